@@ -1,0 +1,100 @@
+//! What the guest may ask of the host during a crank.
+//!
+//! Every effect is provisional until the crank ends well. An ask that breaks a rule (a write from a
+//! view, a second answer, a value that is too large) is not answered: it ends the crank, which fails.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Failure};
+
+/// One question or effect. Unless a variant says otherwise, its answer is empty.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Ask<'a> {
+    /// Replace the actor's root value.
+    SetRoot(&'a [u8]),
+    /// Read one row of an ordered map. Answer: `Option<&[u8]>`.
+    Get { map: &'a str, key: &'a [u8] },
+    /// Write one row, or with no value remove it.
+    Put { map: &'a str, key: &'a [u8], value: Option<&'a [u8]> },
+    /// Read up to `limit` rows with `from <= key < until`, in the order of their bytes.
+    /// Answer: [`Rows`].
+    Range { map: &'a str, from: &'a [u8], until: Option<&'a [u8]>, reverse: bool, limit: u32 },
+    /// Remove the actor's root value, maps and timers.
+    Destroy,
+
+    /// Send a one-way message. If its delivery fails it becomes a dead letter.
+    Send(#[serde(borrow)] Envelope<'a>),
+    /// Send a message whose reply resumes this task. Answer: [`CallId`].
+    Call {
+        #[serde(borrow)]
+        message: Envelope<'a>,
+        timeout_ms: Option<u64>,
+    },
+    /// Resume this task after a while. Answer: [`CallId`].
+    Sleep { duration_ms: u64 },
+    /// Register a call to be made should this task fail in a later crank.
+    Undo(#[serde(borrow)] Envelope<'a>),
+    /// The point of no return: forget the undo calls. A later failure leaves the task stalled.
+    ClearUndo,
+
+    /// Deliver a one-way message to this actor once the batch time reaches `at_ms`.
+    /// Answer: [`TimerId`].
+    SetTimer { at_ms: u64, method: &'a str, argument: &'a [u8] },
+    /// Cancel one of this actor's timers. Answer: `bool`, whether it was still to be delivered.
+    CancelTimer(TimerId),
+
+    /// Draw from the batch's logged seed. Answer: `[u8; 32]`.
+    Random,
+    /// Publish an event to the world outside.
+    Emit { topic: &'a str, data: &'a [u8] },
+    /// Leave a line for whoever traces this crank.
+    Log { level: LogLevel, text: &'a str },
+
+    /// Answer the caller. This, or `Forward`, spends the reply handle.
+    Return(&'a [u8]),
+    /// Hand the reply handle to another method, whose result goes straight to our caller.
+    Forward(#[serde(borrow)] Envelope<'a>),
+    /// End the crank as a failure. The host does not return from this.
+    Fail(Failure),
+}
+
+/// A message as its sender writes it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope<'a> {
+    /// The receiver.
+    #[serde(borrow)]
+    pub to: Address<'a>,
+    /// The method to run.
+    pub method: &'a str,
+    /// Its argument.
+    pub argument: &'a [u8],
+}
+
+/// The answer to [`Ask::Range`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows<'a> {
+    /// Keys and values. The host may give fewer than were asked for, to bound the answer's size.
+    #[serde(borrow)]
+    pub rows: Vec<(&'a [u8], &'a [u8])>,
+    /// Whether the range holds further rows.
+    pub more: bool,
+}
+
+/// Names one call or sleep among those of its task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u32);
+
+/// Names one timer among those of its actor. It is never used again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TimerId(pub u64);
+
+/// How much a log line matters.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the usual meanings")]
+pub enum LogLevel {
+    Debug,
+    Info,
+    Warn,
+    Error,
+}

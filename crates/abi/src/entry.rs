@@ -1,0 +1,74 @@
+//! What the host tells the guest as a crank starts.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CallId, Failure};
+
+/// Why the guest is being run.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry<'a> {
+    /// Return the encoded [`Manifest`](crate::Manifest). Run once, when the module is installed.
+    Describe,
+    /// One delivery to, or one view of, an actor.
+    Deliver {
+        /// The actor and its surroundings.
+        #[serde(borrow)]
+        scene: Scene<'a>,
+        /// What is being delivered.
+        #[serde(borrow)]
+        cause: Cause<'a>,
+    },
+}
+
+/// What every crank is told, whatever it delivers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scene<'a> {
+    /// The actor being run.
+    #[serde(borrow)]
+    pub actor: Address<'a>,
+    /// The batch's time, in milliseconds since the Unix epoch.
+    pub now_ms: u64,
+    /// The actor's root value, if it has one.
+    pub root: Option<&'a [u8]>,
+}
+
+/// What a crank delivers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause<'a> {
+    /// Start a method or a view, in pristine memory.
+    Start {
+        /// Who asks, as stamped by the kernel.
+        #[serde(borrow)]
+        caller: Caller<'a>,
+        /// The method's name.
+        method: &'a str,
+        /// Its argument.
+        argument: &'a [u8],
+    },
+    /// Resume a task, in the memory that it left, because one of its calls or sleeps has ended.
+    Resume {
+        /// Which one.
+        call: CallId,
+        /// The callee's result. A sleep ends with no bytes.
+        #[serde(borrow)]
+        reply: Result<&'a [u8], Failure>,
+    },
+}
+
+/// An actor's name: `type/id`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address<'a> {
+    /// The actor's type, as the manifest names it.
+    pub actor_type: &'a str,
+    /// Which actor of that type.
+    pub id: &'a str,
+}
+
+/// Who sent a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller<'a> {
+    /// A client, by its principal. The principal is empty where the cluster has no tokens.
+    Client(&'a str),
+    /// Another actor, or this one through a timer.
+    Actor(#[serde(borrow)] Address<'a>),
+}

@@ -1,0 +1,44 @@
+//! What host and actor code say to each other.
+//!
+//! A module exports its memory and one function, and imports at most two:
+//!
+//! ```text
+//! export crank_run(length: i32) -> i32        run one crank; returns DONE or WAITING
+//! import crank.take(pointer: i32)             copy the pending bytes into guest memory
+//! import crank.ask(pointer, length) -> i32    put one question; returns the length of its answer
+//! ```
+//!
+//! When `crank_run` starts, the pending bytes are an [`Entry`] of the given length. After an `ask`
+//! they are the answer to that [`Ask`]. Entries, asks and answers are [postcard]. The values inside
+//! them (arguments, results, state) are CBOR, which the host stores and hashes but never interprets.
+//!
+//! These encodings are part of the rules that a history is replayed under: add variants at the end,
+//! and never reorder them.
+
+mod ask;
+mod entry;
+mod failure;
+mod manifest;
+mod placement;
+
+pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
+pub use entry::{Address, Caller, Cause, Entry, Scene};
+pub use failure::{Failure, FailureKind};
+pub use manifest::{Access, ActorType, Manifest, Method, MethodKind};
+pub use placement::{SLOTS, Slot, VatId, Vats};
+
+/// The only module that a guest may import from.
+pub const IMPORT_MODULE: &str = "crank";
+/// The import that puts a question to the host.
+pub const IMPORT_ASK: &str = "ask";
+/// The import that copies the pending bytes into guest memory.
+pub const IMPORT_TAKE: &str = "take";
+/// The export that runs one crank.
+pub const EXPORT_RUN: &str = "crank_run";
+/// The export that names the guest's memory.
+pub const EXPORT_MEMORY: &str = "memory";
+
+/// Returned by `crank_run`: the handler has ended, and its memory can be forgotten.
+pub const DONE: i32 = 0;
+/// Returned by `crank_run`: the handler awaits a reply, and its memory becomes a task.
+pub const WAITING: i32 = 1;

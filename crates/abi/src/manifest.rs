@@ -1,0 +1,82 @@
+//! What a module says about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Vats;
+
+/// An app: its actor types, their methods, and who may call them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The app's name. A module deployed under the same name is an upgrade.
+    pub name: String,
+    /// The author's version, for people.
+    pub version: String,
+    /// The actor types.
+    pub types: Vec<ActorType>,
+}
+
+/// One type of actor.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActorType {
+    /// The `type` of `type/id`.
+    pub name: String,
+    /// The author's description.
+    pub docs: String,
+    /// How actors of this type are grouped into vats.
+    pub vats: Vats,
+    /// The JSON Schema of the root value, as JSON text.
+    pub state_schema: String,
+    /// Its methods and views.
+    pub methods: Vec<Method>,
+}
+
+/// One method or view.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Method {
+    /// The name by which it is called.
+    pub name: String,
+    /// The author's description.
+    pub docs: String,
+    /// Whether it may have effects.
+    pub kind: MethodKind,
+    /// Who may call it.
+    pub access: Access,
+    /// The JSON Schema of the argument, as JSON text.
+    pub argument_schema: String,
+    /// The JSON Schema of the result, as JSON text.
+    pub result_schema: String,
+}
+
+/// Whether a method may have effects.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MethodKind {
+    /// It runs as a crank, in the kernel's order.
+    Update,
+    /// It only reads, so clients can run it without a batch.
+    View,
+}
+
+/// Who may call a method.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    /// Clients, and the app's actors.
+    Public,
+    /// The app's actors.
+    Internal,
+    /// The app's actors of these types.
+    Only(Vec<String>),
+}
+
+impl Manifest {
+    /// The actor type of that name.
+    pub fn actor_type(&self, name: &str) -> Option<&ActorType> {
+        self.types.iter().find(|actor_type| actor_type.name == name)
+    }
+}
+
+impl ActorType {
+    /// The method or view of that name.
+    pub fn method(&self, name: &str) -> Option<&Method> {
+        self.methods.iter().find(|method| method.name == name)
+    }
+}

@@ -1,0 +1,154 @@
+//! The names of things.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crank_abi::Address;
+use serde::{Deserialize, Serialize};
+
+/// A kernel's number, from 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KernelId(pub u32);
+
+/// A batch's place in its kernel's log. The first is 1; 0 is the kernel before any batch.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct BatchIndex(pub u64);
+
+/// Batch time: milliseconds since the Unix epoch.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Time(pub u64);
+
+/// A BLAKE3 hash. It prints and parses as hex.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Hash(pub [u8; 32]);
+
+/// An actor: `type/id`.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ActorId {
+    /// The actor's type.
+    pub actor_type: String,
+    /// Which actor of that type.
+    pub id: String,
+}
+
+/// One input of one batch. A request that is sent twice is two attempts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The batch that carried it.
+    pub batch: BatchIndex,
+    /// Its place among that batch's inputs, from 0.
+    pub position: u32,
+}
+
+/// An idempotency key, hashed together with the caller and the actor that scope it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyDigest(pub [u8; 16]);
+
+/// An admitted request. It prints and parses as `kernel-batch-digest`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    /// The kernel that admitted it.
+    pub kernel: KernelId,
+    /// The batch of its first crank, where a trace of it starts.
+    pub batch: BatchIndex,
+    /// Its key.
+    pub key: KeyDigest,
+}
+
+/// Text that does not spell the id that it was parsed as.
+#[derive(Debug, thiserror::Error)]
+#[error("expected {0}")]
+pub struct ParseError(&'static str);
+
+impl BatchIndex {
+    /// The batch after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl Hash {
+    /// The hash of some bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes())
+    }
+}
+
+impl ActorId {
+    /// The actor `actor_type/id`.
+    pub fn new(actor_type: impl Into<String>, id: impl Into<String>) -> Self {
+        Self { actor_type: actor_type.into(), id: id.into() }
+    }
+
+    /// The same name, borrowed.
+    pub fn address(&self) -> Address<'_> {
+        Address { actor_type: &self.actor_type, id: &self.id }
+    }
+}
+
+impl fmt::Display for KernelId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl fmt::Display for BatchIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl fmt::Display for ActorId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.actor_type, self.id)
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&blake3::Hash::from_bytes(self.0).to_hex())
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Hash {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let hash = blake3::Hash::from_hex(text).map_err(|_| ParseError("64 hex digits"))?;
+        Ok(Self(*hash.as_bytes()))
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let key = u128::from_be_bytes(self.key.0);
+        write!(formatter, "{}-{}-{key:032x}", self.kernel, self.batch)
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let parse = || {
+            let (kernel, rest) = text.split_once('-')?;
+            let (batch, key) = rest.split_once('-')?;
+            Some(Self {
+                kernel: KernelId(kernel.parse().ok()?),
+                batch: BatchIndex(batch.parse().ok()?),
+                key: KeyDigest(u128::from_str_radix(key, 16).ok()?.to_be_bytes()),
+            })
+        };
+        parse().ok_or(ParseError("a request id, as given in the `request` of an answer"))
+    }
+}

@@ -1,0 +1,50 @@
+//! Why something was turned away.
+
+use serde::{Deserialize, Serialize};
+
+/// A refusal: a stable code, and a sentence that says what to do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct Problem {
+    /// For programs.
+    pub code: Code,
+    /// For people.
+    pub detail: String,
+}
+
+/// The reasons for a refusal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The argument does not fit the method's schema.
+    BadArgument,
+    /// The module cannot be deployed.
+    BadModule,
+    /// Something is larger than its limit.
+    TooLarge,
+    /// No deployed app has that actor type.
+    UnknownType,
+    /// The actor type has no such method or view.
+    UnknownMethod,
+    /// The method is not public.
+    Forbidden,
+    /// The actor lives on another kernel.
+    WrongKernel,
+    /// The key was used with another method or argument.
+    KeyConflict,
+    /// The key is older than the window, so its first use may have been forgotten.
+    KeyExpired,
+    /// A vat or kernel that the request needs has too much waiting for it.
+    Overloaded,
+    /// The kernel has no leader with a majority behind it.
+    Unavailable,
+    /// No answer came in time.
+    Timeout,
+}
+
+impl Problem {
+    /// A problem with the given code.
+    pub fn new(code: Code, detail: impl Into<String>) -> Self {
+        Self { code, detail: detail.into() }
+    }
+}

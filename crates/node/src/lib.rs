@@ -1,0 +1,1 @@
+//! Replicas of kernels: consensus, the gate, streams and recovery, without I/O.
