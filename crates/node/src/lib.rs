@@ -1,1 +1,30 @@
 //! Replicas of kernels: consensus, the gate, streams and recovery, without I/O.
+//!
+//! A [`Node`] takes [`Event`]s and the time, and gives [`Effect`]s. It reads no clock, starts no
+//! thread and draws no randomness but from its seed, so the server and the simulator drive the very
+//! same code.
+
+pub mod archive;
+mod client;
+mod config;
+mod effect;
+mod event;
+mod id;
+mod log;
+mod message;
+mod node;
+mod remark;
+mod run;
+mod status;
+
+pub use client::{Freshness, Operation, Reply, Ticket, Until};
+pub use config::{Config, Limits, Placement, Timing};
+pub use effect::Effect;
+pub use event::{Event, Intervention};
+pub use id::{Instant, NodeId, Now, Position};
+pub use log::{Entry, SavedLog, Write, WriteId};
+pub use message::Message;
+pub use node::Node;
+pub use remark::Remark;
+pub use run::{Ran, Run};
+pub use status::{ReplicaState, ReplicaStatus};

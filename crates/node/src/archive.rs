@@ -1,0 +1,110 @@
+//! What a replica and its archive say to each other.
+//!
+//! The archive keeps one kernel's checkpoints and history on this node. It is slow, so it works off
+//! the crank loop, taking [`Order`]s one at a time and sending [`Report`]s back in order. Archives talk
+//! to each other, through their nodes, to fetch what they lack.
+//!
+//! ```text
+//! Load ──▶ Loaded          at the start, and whenever the replica must begin again
+//! Seal ──▶ Sealed          a checkpoint is written, but only this replica stands behind it
+//! Keep ──▶ Kept            a majority computed the same root: now it may be loaded and shared
+//! ```
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Delta, Hash, Kernel};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// From a replica to its archive.
+pub enum Order {
+    /// Forget what was sealed but not kept, and restore the kernel from the newest kept checkpoint.
+    /// If that is damaged or too old, fetch one from a peer, for as long as it takes. The state
+    /// before the first batch counts as a kept checkpoint.
+    ///
+    /// Until this is answered, the replica sends nothing but `Peer` and `Tick`.
+    Load {
+        /// The log begins after this batch, so an earlier checkpoint is of no use.
+        at_least: BatchIndex,
+    },
+    /// Write the next checkpoint, and add the batches that led to it to the history.
+    Seal {
+        /// The changes since the last checkpoint that was sealed or loaded.
+        delta: Delta,
+        /// The batches since then. All have passed the gate.
+        batches: Vec<Recorded>,
+    },
+    /// A majority computed the same root for this sealed checkpoint. Earlier ones may go.
+    Keep(BatchIndex),
+    /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
+    Peer(NodeId, Bytes),
+    /// About a second has passed: retry, fill gaps in the history, scrub.
+    Tick,
+}
+
+/// From an archive to its replica.
+pub enum Report {
+    /// The answer to `Load`.
+    Loaded {
+        /// The kernel.
+        kernel: Box<Kernel>,
+        /// The checkpoint that it came from.
+        checkpoint: Checkpoint,
+    },
+    /// The answer to `Seal`, once both checkpoint and history are durable.
+    Sealed(Checkpoint),
+    /// The answer to `Keep`, once a restart would load it.
+    Kept(BatchIndex),
+    /// The history here is durable and has no gap from the first batch to this one. Reported when it
+    /// changes; it falls if damage is found.
+    History(BatchIndex),
+    /// The checkpoints here are damaged and cannot be built on. Seals are ignored until the next `Load`.
+    Broken(String),
+    /// For the archive of the same kernel on another node. At most about a megabyte.
+    Send(NodeId, Bytes),
+}
+
+/// A checkpoint's identity.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// It is the state after this batch.
+    pub batch: BatchIndex,
+    /// The root of its records.
+    pub root: Hash,
+}
+
+/// A batch as the history holds it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    /// Its index.
+    pub index: BatchIndex,
+    /// The encoded [`Batch`](crank_kernel::Batch).
+    pub batch: Bytes,
+    /// The chain hash that a majority agreed on.
+    pub hash: Hash,
+}
+
+impl std::fmt::Debug for Order {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Load { at_least } => write!(formatter, "Load(at least {at_least})"),
+            Self::Seal { delta, .. } => write!(formatter, "Seal({})", delta.batch()),
+            Self::Keep(batch) => write!(formatter, "Keep({batch})"),
+            Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
+            Self::Tick => write!(formatter, "Tick"),
+        }
+    }
+}
+
+impl std::fmt::Debug for Report {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Loaded { checkpoint, .. } => write!(formatter, "Loaded({checkpoint:?})"),
+            Self::Sealed(checkpoint) => write!(formatter, "Sealed({checkpoint:?})"),
+            Self::Kept(batch) => write!(formatter, "Kept({batch})"),
+            Self::History(batch) => write!(formatter, "History({batch})"),
+            Self::Broken(reason) => write!(formatter, "Broken({reason})"),
+            Self::Send(node, bytes) => write!(formatter, "Send({node}, {} bytes)", bytes.len()),
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! What a node wants done.
+
+use crank_kernel::KernelId;
+
+use crate::{Message, NodeId, Remark, Reply, Run, Ticket, Write, archive};
+
+/// One thing from [`Node::poll`](crate::Node::poll).
+///
+/// The node has already waited for whatever an effect depends on, so the driver needs no order
+/// between effects of different kinds.
+#[derive(Debug)]
+pub enum Effect {
+    /// Send a message to another node, or drop it if the connection is down or full.
+    Send(NodeId, Message),
+    /// Answer a client.
+    Reply(Ticket, Reply),
+    /// Write to the log, in order, then report [`Event::Written`](crate::Event::Written).
+    Write(Write),
+    /// [Perform](Run::perform) this on any thread, then report [`Event::Ran`](crate::Event::Ran).
+    Run(Run),
+    /// Pass this to the kernel's archive, in order.
+    Archive(KernelId, archive::Order),
+    /// Something worth a log line or a counter has happened.
+    Remark(KernelId, Remark),
+}

@@ -1,0 +1,51 @@
+//! What happens to a node.
+
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, NodeId, Operation, Ran, Ticket, WriteId, archive};
+
+/// One thing for [`Node::handle`](crate::Node::handle).
+#[derive(Debug)]
+pub enum Event {
+    /// A client wants something.
+    Client {
+        /// Names the operation in its reply.
+        ticket: Ticket,
+        /// The kernel that it is for.
+        kernel: KernelId,
+        /// What to do.
+        operation: Operation,
+        /// After this long, it is answered `Refused` or `Unknown`.
+        patience: Duration,
+    },
+    /// A message came from a node. Messages may be lost, repeated, reordered or very late.
+    Message(NodeId, Message),
+    /// The connection to a node closed, so it has probably died. A hint that only saves time.
+    PeerLost(NodeId),
+    /// This [`Write`](crate::Write), and all before it, are on disk and synced.
+    Written(WriteId),
+    /// The disk has run short of room, or has room again.
+    DiskFull(bool),
+    /// A [`Run`](crate::Run) was performed.
+    Ran(Ran),
+    /// A kernel's archive has news.
+    Archive(KernelId, archive::Report),
+    /// An operator acts on this node's replica of a kernel.
+    Intervene(KernelId, Intervention),
+    /// The node is about to stop: hand over every leadership, and take none.
+    Drain,
+}
+
+/// What an operator can do to one replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intervention {
+    /// Rebuild it, if it has halted.
+    Repair,
+    /// Trust its disk without the witnesses that it is waiting for.
+    Vouch,
+    /// As a drill, silently alter its next state write.
+    Diverge,
+}

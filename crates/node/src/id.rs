@@ -1,0 +1,58 @@
+//! Names for nodes, places in a log, and moments.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use crank_kernel::{BatchIndex, Time};
+use serde::{Deserialize, Serialize};
+
+/// A node's number, from 1. Its replicas go by the same number in their groups.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+/// An entry's place in a log. The order is Raft's: of two logs, the one that ends later is ahead.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// The term of the leader that wrote the entry.
+    pub term: u64,
+    /// The entry's index, which is also its batch's.
+    pub index: BatchIndex,
+}
+
+/// A reading of this node's steady clock: the time since some moment of its own choosing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Instant(pub Duration);
+
+/// Both of a node's clocks.
+#[derive(Debug, Clone, Copy)]
+pub struct Now {
+    /// Never goes back. Timeouts use it, and no promise depends on its rate.
+    pub steady: Instant,
+    /// May jump either way. It only ever votes on the batch time.
+    pub wall: Time,
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration)
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}

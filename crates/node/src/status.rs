@@ -1,0 +1,45 @@
+//! How a replica is doing, for operators.
+
+use crank_kernel::{BatchIndex, Hash, KernelId};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// One replica's view of itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Its kernel.
+    pub kernel: KernelId,
+    /// Whether it serves.
+    pub state: ReplicaState,
+    /// Why not, in words.
+    pub reason: Option<String>,
+    /// If it halted because it was outvoted: the first batch that differs.
+    pub diverged_at: Option<BatchIndex>,
+    /// The leader that it knows of.
+    pub leader: Option<NodeId>,
+    /// Its Raft term.
+    pub term: u64,
+    /// The last batch that has passed its gate.
+    pub batch: BatchIndex,
+    /// That batch's chain hash.
+    pub hash: Hash,
+    /// The last batch that it knows to be committed.
+    pub committed: BatchIndex,
+    /// Its newest kept checkpoint.
+    pub checkpoint: BatchIndex,
+    /// Its archive holds every batch up to this one.
+    pub history: BatchIndex,
+}
+
+/// Whether a replica serves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// It keeps up with its group.
+    Serving,
+    /// It has yet to confirm its disk, load its kernel or reach its group's last batch.
+    CatchingUp,
+    /// It was outvoted or found damage, and waits for repair.
+    Halted,
+}
