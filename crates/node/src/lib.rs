@@ -13,6 +13,7 @@ mod id;
 mod log;
 mod message;
 mod node;
+pub mod rejoin;
 mod remark;
 mod run;
 mod status;

@@ -1,0 +1,313 @@
+//! Keeps a replica out of Raft until it knows what it may have forgotten.
+//!
+//! Raft trusts a disk to remember two kinds of promise: "I voted in this term" and "I hold this
+//! entry". An empty or old disk breaks both, and an old one looks exactly like a good one. So every
+//! start is treated as a loss of memory, and the replica's peers are the witnesses of what it may
+//! have promised:
+//!
+//! 1. It **abstains** (no vote, acknowledgement or campaign) and asks them how far they have got.
+//! 2. Once enough have answered to overlap every majority that it may have been in, it **joins**,
+//!    as if it had voted in the highest term heard. The furthest log heard is its **floor**.
+//! 3. Until its log reaches the floor it stores entries as usual, but helps elect no log that is
+//!    behind the floor, its own included. After that it is an ordinary Raft replica, and silent.
+//!
+//! `verdict.rs` says which answers are enough. `roster.rs` makes sure that a promise of an earlier
+//! boot, still in flight or in a leader's tally, is not counted after the witnesses have spoken.
+//! `docs/recovery.md` has the argument, the cost and the limits, and `tests/rejoin_model` checks
+//! this very code.
+//!
+//! # What the caller must do
+//!
+//! - Give each Raft message a [`Rejoin::stamp`], and drop any that [`Rejoin::accepts`] refuses.
+//! - Drop a request for a vote or pre-vote unless [`Rejoin::may_vote_for`] its log. Start no
+//!   election, by timeout or by transfer, unless [`Rejoin::may_campaign`].
+//! - After [`Rejoin::handle`] and [`Rejoin::tick`], carry out every [`Directive`] before stepping
+//!   Raft again, and then send every [`Hello`].
+//!
+//! The group's membership is fixed for the life of a [`Rejoin`].
+
+mod roster;
+mod verdict;
+
+use std::collections::VecDeque;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Position};
+use roster::Roster;
+pub use roster::{Boot, Greeting, Stamp};
+use verdict::Verdict;
+pub use verdict::{Disk, Log, Loss, Testimony};
+
+/// How many ticks peers get to answer before a replica settles for fewer than all of them. One
+/// that is merely the slowest would otherwise be suspected, and have to be introduced again.
+const PATIENCE_TICKS: u8 = 2;
+
+/// How many ticks peers get to answer after an operator has vouched. It is generous, because a peer
+/// that is overlooked then may hold the only copy of something.
+const VOUCHED_PATIENCE_TICKS: u8 = 20;
+
+/// One replica's side of the protocol, from one start to the next.
+///
+/// Invariant: `floor` is set once, and afterwards only falls.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Rejoin {
+    roster: Roster,
+    disk: Disk,
+    /// `None` while it abstains, and the start of the log once it has caught up.
+    floor: Option<Position>,
+    /// Until it has caught up: the furthest entry that any witness has known to be committed.
+    committed: Position,
+    /// Why the last full round of answers left it shut, if it did.
+    loss: Option<Loss>,
+    patience_ticks: u8,
+    vouched: bool,
+    /// Bounded by the caller, who empties it after every call.
+    directives: VecDeque<Directive>,
+}
+
+/// The protocol's only message: question, answer and introduction at once. It may be lost,
+/// repeated or delayed without limit.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hello {
+    /// Who the sender is, and whom it has met.
+    pub greeting: Greeting,
+    /// How far the sender has got.
+    pub testimony: Testimony,
+}
+
+/// What the replica must do next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Directive {
+    /// This peer may have restarted, so what it has promised so far must not be counted any more.
+    /// A leader forgets how much of its log the peer holds, and a candidate forgets its vote. Any
+    /// Raft message for the peer that has no stamp yet is dropped, as it may rest on those beliefs.
+    Forget(NodeId),
+    /// Take part in Raft from now on, as a follower in `term` that has already voted, for itself.
+    Join {
+        /// No lower than the replica's own term.
+        term: u64,
+    },
+    /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far.
+    MarkWhole,
+}
+
+/// Where a replica stands. It prints as a sentence for the operator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It abstains until it has heard from enough peers.
+    Waiting {
+        /// Those that have not answered.
+        unheard: Vec<NodeId>,
+    },
+    /// Too much is lost. Only [`Rejoin::vouch`], or the return of a lost disk, helps.
+    Shut(Loss),
+    /// It takes part, but its log may lack entries that it once acknowledged.
+    Behind {
+        /// Where its log must get to.
+        floor: Position,
+    },
+    /// It is an ordinary Raft replica.
+    CaughtUp,
+}
+
+impl Rejoin {
+    /// Starts out abstaining. `peers` are the group's other members.
+    pub fn new(me: NodeId, peers: &[NodeId], boot: Boot, disk: Disk) -> Self {
+        Self {
+            roster: Roster::new(me, peers, boot),
+            disk,
+            floor: None,
+            committed: Position::default(),
+            loss: None,
+            patience_ticks: PATIENCE_TICKS,
+            vouched: false,
+            directives: VecDeque::new(),
+        }
+    }
+
+    /// Takes a peer's message. One from outside the group is ignored.
+    pub fn handle(&mut self, from: NodeId, hello: &Hello, log: Log) {
+        let met_before = self.roster.edition();
+        let renewed = self.roster.greet(from, hello);
+        self.forget(renewed);
+        if self.is_caught_up() {
+            return;
+        }
+        if self.roster.edition() != met_before {
+            // Answers must all date from one time, or disks that were bad one after another could
+            // each be asked at its worst.
+            self.ask_afresh();
+        }
+        self.roster.hear(from, hello);
+        self.judge(log);
+    }
+
+    /// Asks again, unless it has caught up. Call it at the start, and then about once a heartbeat.
+    pub fn tick(&mut self, log: Log) {
+        self.patience_ticks = self.patience_ticks.saturating_sub(1);
+        self.judge(log);
+        if !self.is_caught_up() {
+            self.roster.ask_all();
+        }
+    }
+
+    /// The operator's word that the replicas that can be reached hold all that is worth keeping.
+    /// After a last round of questions this one joins, with the furthest of their logs as its floor.
+    /// It must be given to each replica that has not caught up, and it does not outlast a restart.
+    pub fn vouch(&mut self) {
+        if !self.is_caught_up() {
+            self.vouched = true;
+            // Answers from peers that have gone since would set a floor that nobody can reach.
+            self.ask_afresh();
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_directive(&mut self) -> Option<Directive> {
+        self.directives.pop_front()
+    }
+
+    /// The next message to send, and to whom.
+    pub fn poll_hello(&mut self, log: Log) -> Option<(NodeId, Hello)> {
+        assert!(self.directives.is_empty(), "directives come first, as they change the testimony");
+        let (to, greeting) = self.roster.poll_greeting()?;
+        Some((to, Hello { greeting, testimony: self.testimony(log) }))
+    }
+
+    /// What a Raft message for `to` must carry.
+    pub fn stamp(&self, to: NodeId) -> Stamp {
+        self.roster.stamp(to)
+    }
+
+    /// Whether Raft may see a message that came with this stamp. A refusal may leave a [`Hello`] to
+    /// send, which puts the sender right.
+    pub fn accepts(&mut self, from: NodeId, stamp: Stamp) -> bool {
+        self.has_joined() && self.roster.check(from, stamp)
+    }
+
+    /// Whether it may vote, or pre-vote, for a log that ends at `last`. Raft's rules still apply.
+    pub fn may_vote_for(&self, last: Position) -> bool {
+        self.floor.is_some_and(|floor| last >= floor)
+    }
+
+    /// Whether it may stand for election, with a log that ends at `last`.
+    pub fn may_campaign(&self, last: Position) -> bool {
+        self.may_vote_for(last)
+    }
+
+    /// Whether it takes part in Raft.
+    pub fn has_joined(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    /// Whether its log has reached the floor, so that it holds all that it ever helped to commit.
+    pub fn is_caught_up(&self) -> bool {
+        self.floor == Some(Position::default())
+    }
+
+    /// Where it stands, for reports.
+    pub fn standing(&self) -> Standing {
+        match (&self.loss, self.floor) {
+            _ if self.is_caught_up() => Standing::CaughtUp,
+            (Some(loss), _) => Standing::Shut(loss.clone()),
+            (None, Some(floor)) => Standing::Behind { floor },
+            (None, None) => Standing::Waiting { unheard: self.roster.unheard() },
+        }
+    }
+
+    fn testimony(&self, log: Log) -> Testimony {
+        let committed = log.committed.max(self.committed);
+        Testimony { log: Log { committed, ..log }, disk: self.disk, floor: self.floor }
+    }
+
+    /// Voids every answer so far, and any that is on its way.
+    fn ask_afresh(&mut self) {
+        self.patience_ticks = if self.vouched { VOUCHED_PATIENCE_TICKS } else { PATIENCE_TICKS };
+        let renewed = self.roster.renew_all();
+        self.forget(renewed);
+    }
+
+    fn forget(&mut self, peers: Vec<NodeId>) {
+        if self.has_joined() {
+            self.directives.extend(peers.into_iter().map(Directive::Forget));
+        }
+    }
+
+    /// Draws what follows from the answers so far.
+    fn judge(&mut self, log: Log) {
+        if self.is_caught_up() {
+            return;
+        }
+        let mut heard = self.roster.testimonies();
+        heard.push((self.roster.me(), self.testimony(log)));
+        self.committed = verdict::furthest(&heard, |witness| witness.log.committed);
+
+        let members = self.roster.members();
+        let verdict = if heard.len() < members && self.patience_ticks > 0 {
+            Verdict::Wait
+        } else if self.vouched {
+            self.committed = Position::default();
+            verdict::on_trust(&heard)
+        } else {
+            verdict::on_evidence(&heard, members)
+        };
+        self.loss = None;
+        match verdict {
+            Verdict::Wait => {}
+            Verdict::Found => self.mark_whole(),
+            Verdict::Shut(loss) => self.loss = Some(loss),
+            Verdict::Join { term, floor } => self.join(term, floor),
+        }
+        if self.may_campaign(log.last) {
+            self.finish();
+        }
+    }
+
+    fn join(&mut self, term: u64, floor: Position) {
+        if !self.has_joined() {
+            self.directives.push_back(Directive::Join { term });
+            self.roster.tell_all();
+        }
+        // Each verdict is safe by itself, so the lowest is. A floor that an uncommitted entry set,
+        // on a disk that has lost it since, would otherwise never be reached.
+        self.floor = Some(self.floor.map_or(floor, |earlier| earlier.min(floor)));
+    }
+
+    fn finish(&mut self) {
+        self.floor = Some(Position::default());
+        self.committed = Position::default();
+        self.loss = None;
+        self.roster.drop_testimonies();
+        self.mark_whole();
+    }
+
+    fn mark_whole(&mut self) {
+        if self.disk != Disk::Whole {
+            self.disk = Disk::Whole;
+            self.directives.push_back(Directive::MarkWhole);
+            self.roster.tell_all();
+        }
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Waiting { unheard } if unheard.is_empty() => {
+                write!(formatter, "abstains until every member of the new group is ready")
+            }
+            Self::Waiting { unheard } => write!(
+                formatter,
+                "abstains, as its disk may be old: has not heard from {}",
+                verdict::name_nodes(unheard)
+            ),
+            Self::Shut(loss) => write!(formatter, "shut: {loss}"),
+            Self::Behind { floor } => {
+                write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)
+            }
+            Self::CaughtUp => write!(formatter, "caught up"),
+        }
+    }
+}
