@@ -1,0 +1,208 @@
+//! The JSON of the HTTP API, as a client sees it. Members that are not listed here are ignored.
+
+use std::fmt;
+
+use crank_abi::Manifest;
+use serde::{Deserialize, Serialize};
+
+/// What became of a request that has no result.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It has had no effect and never will.
+    Refused,
+    /// It was saved and run. It left no effect, or all were undone.
+    Failed,
+    /// It was saved, failed midway, and waits for an operator.
+    Stalled,
+    /// It may be saved: send it again with the same key.
+    Unknown,
+}
+
+/// An `application/problem+json` answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// The HTTP status.
+    pub status: u16,
+    /// A stable name for what went wrong.
+    pub code: String,
+    /// What to do about it.
+    pub detail: String,
+    /// What became of the attempt that got this answer.
+    pub outcome: Outcome,
+    /// The request's name in the history, if it was saved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
+}
+
+/// The answer to `GET /v1/route/{type}/{id}`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The vat that hosts the actor.
+    pub vat: String,
+    /// The kernel that hosts the vat.
+    pub kernel: u32,
+    /// The node that leads the kernel.
+    pub leader: Option<u64>,
+}
+
+/// The answer to `GET /v1/cluster`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// Every node.
+    pub nodes: Vec<Node>,
+    /// Every kernel.
+    pub kernels: Vec<Kernel>,
+}
+
+/// One node of a [`Cluster`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Its number.
+    pub id: u64,
+    /// Where it serves clients, if it has ever said.
+    pub url: Option<String>,
+    /// Whether the node that answered can reach it.
+    pub up: bool,
+}
+
+/// One kernel of a [`Cluster`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kernel {
+    /// Its number.
+    pub id: u32,
+    /// The node that leads it.
+    pub leader: Option<u64>,
+    /// Its copies.
+    pub replicas: Vec<Replica>,
+}
+
+/// One copy of a [`Kernel`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// The node that hosts it.
+    pub node: u64,
+    /// Whether it serves.
+    pub state: ReplicaState,
+    /// The last batch that it has reached, unless it is unreachable.
+    pub batch: Option<u64>,
+    /// That batch's chain hash, in hex.
+    pub hash: Option<String>,
+    /// Why it does not serve.
+    pub reason: Option<String>,
+    /// The first batch that differs, if it was outvoted.
+    pub diverged_at: Option<u64>,
+    /// Its Raft term.
+    pub term: Option<u64>,
+    /// The last batch that it knows to be committed.
+    pub committed: Option<u64>,
+    /// The batch of its newest checkpoint.
+    pub checkpoint: Option<u64>,
+    /// Its history holds every batch up to this one.
+    pub history: Option<u64>,
+}
+
+/// Whether a [`Replica`] serves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// It keeps up with its group.
+    Serving,
+    /// It is behind, and neither votes nor answers yet.
+    CatchingUp,
+    /// It diverged or found damage, and waits for repair.
+    Halted,
+    /// Its node does not answer.
+    Unreachable,
+}
+
+/// The answer to `GET /v1/node/kernels/{k}/batches/{n}`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchHash {
+    /// The batch.
+    pub batch: u64,
+    /// Its chain hash, in hex.
+    pub hash: String,
+}
+
+/// The answer to `GET /v1/apps`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Apps {
+    /// How many kernels the actors are spread over.
+    pub kernels: u32,
+    /// The deployed apps.
+    pub apps: Vec<App>,
+}
+
+/// One deployed app.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct App {
+    /// The hash of its module, in hex.
+    pub module: String,
+    /// What the module says about itself.
+    pub manifest: Manifest,
+}
+
+/// The answer to `POST /v1/apps`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deployed {
+    /// The app's name.
+    pub name: String,
+    /// The author's version.
+    pub version: String,
+    /// The hash of its module, in hex.
+    pub module: String,
+}
+
+impl Problem {
+    /// The problem of an attempt that never left this process.
+    pub(crate) fn unsent(detail: impl Into<String>) -> Self {
+        let (code, outcome) = ("unreachable".to_owned(), Outcome::Refused);
+        Self { status: 503, code, detail: detail.into(), outcome, request: None }
+    }
+
+    /// The problem of an attempt that left, and got no answer that could be read.
+    pub(crate) fn unanswered(detail: impl Into<String>) -> Self {
+        let (code, outcome) = ("unanswered".to_owned(), Outcome::Unknown);
+        Self { status: 504, code, detail: detail.into(), outcome, request: None }
+    }
+
+    /// Reads an error's body. One that is not ours, a proxy's for instance, proves nothing.
+    pub(crate) fn from_body(status: u16, body: &[u8]) -> Self {
+        serde_json::from_slice(body).unwrap_or_else(|_| {
+            let start = String::from_utf8_lossy(&body[..body.len().min(200)]);
+            Self::unanswered(format!("an answer of status {status} made no sense: {start}"))
+        })
+    }
+
+    /// Whether the same request may fare better later.
+    pub fn is_transient(&self) -> bool {
+        match self.outcome {
+            Outcome::Refused => matches!(self.status, 429 | 503),
+            Outcome::Unknown => true,
+            Outcome::Failed | Outcome::Stalled => false,
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Refused => "refused",
+            Self::Failed => "failed",
+            Self::Stalled => "stalled",
+            Self::Unknown => "unknown",
+        })
+    }
+}
+
+impl fmt::Display for ReplicaState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Serving => "serving",
+            Self::CatchingUp => "catching_up",
+            Self::Halted => "halted",
+            Self::Unreachable => "unreachable",
+        })
+    }
+}

@@ -1,0 +1,215 @@
+//! Sends a request until it has an answer that is final, or time is up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crank_abi::Address;
+use hyper::Method;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::api::{Cluster, Deployed, Problem, Route};
+use crate::routes::Routes;
+use crate::{Answer, Attempts, Endpoint, Error, Request, Response, TransportError};
+
+/// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+/// Describing the cluster takes a node no durable step, so it is soon worth asking another.
+const GET_LIMIT: Duration = Duration::from_secs(3);
+
+/// How to reach a cluster.
+#[derive(Debug, Clone)]
+#[non_exhaustive]
+pub struct Config {
+    /// The nodes to start from. The client learns of the others.
+    pub nodes: Vec<Endpoint>,
+    /// How long to keep trying one request: 30 seconds unless changed.
+    pub timeout: Duration,
+}
+
+/// A handle on a cluster. Clones share connections, which live on the Tokio runtime that made them.
+#[derive(Debug, Clone)]
+pub struct Client {
+    routes: Arc<Routes>,
+    timeout: Duration,
+    /// Ends with the last clone.
+    _refresher: Arc<JoinSet<()>>,
+}
+
+impl Config {
+    /// Starts from one URL, or several with commas between them.
+    pub fn new(urls: &str) -> Result<Self, TransportError> {
+        let nodes = urls.split(',').map(str::parse).collect::<Result<_, _>>()?;
+        Ok(Self { nodes, timeout: Duration::from_secs(30) })
+    }
+
+    /// Sets how long to keep trying one request.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+}
+
+impl Client {
+    /// Learns the cluster's routes from the first of its nodes to answer. Fails if none does.
+    pub async fn connect(config: Config) -> Result<Self, Error> {
+        let routes = Arc::new(Routes::new(&config.nodes));
+        let mut last = Problem::unsent("no node was named");
+        // A few at a time: one may be paused, and a list may name hundreds.
+        for nodes in config.nodes.chunks(3).cycle().take(config.nodes.len().div_ceil(3) * 3) {
+            let mut asked = JoinSet::new();
+            for node in nodes {
+                let (routes, node) = (routes.clone(), node.clone());
+                asked.spawn(async move { routes.refresh(&node).await });
+            }
+            while let Some(Ok(refreshed)) = asked.join_next().await {
+                match refreshed {
+                    Ok(()) => return Ok(Self::with_routes(routes, config.timeout)),
+                    Err(problem) => last = problem,
+                }
+            }
+        }
+        Err(last.into())
+    }
+
+    fn with_routes(routes: Arc<Routes>, timeout: Duration) -> Self {
+        let mut refresher = JoinSet::new();
+        refresher.spawn(routes.clone().keep_fresh());
+        Self { routes, timeout, _refresher: Arc::new(refresher) }
+    }
+
+    /// The same client and connections, with another limit on how long it keeps trying.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Calls or reads an actor. Send many at once: they share a stream to each node.
+    ///
+    /// If this ends [unknown](crate::api::Outcome::Unknown), or is dropped, send the same request
+    /// again to learn what became of it.
+    pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
+        let (answer, attempts) = self
+            .retry(ATTEMPT_LIMIT, |retries, deadline| async move {
+                self.routes.choose(request.actor(), retries).attempt(request, deadline).await
+            })
+            .await?;
+        Ok(Answer { attempts, ..answer })
+    }
+
+    /// The kernel that hosts an actor: computed here if its type is listed, or else asked for.
+    pub async fn kernel_of(&self, actor_type: &str, id: &str) -> Result<u32, Error> {
+        match self.routes.kernel_of(Address { actor_type, id }) {
+            Some(kernel) => Ok(kernel),
+            None => Ok(self.route(actor_type, id).await?.kernel),
+        }
+    }
+
+    /// Asks where an actor lives.
+    pub async fn route(&self, actor_type: &str, id: &str) -> Result<Route, Error> {
+        let escape = |segment| utf8_percent_encode(segment, NON_ALPHANUMERIC);
+        self.get(&format!("/v1/route/{}/{}", escape(actor_type), escape(id))).await
+    }
+
+    /// Asks how the nodes and replicas are doing.
+    pub async fn cluster(&self) -> Result<Cluster, Error> {
+        self.get("/v1/cluster").await
+    }
+
+    /// Installs or upgrades an app. Deploying a module twice is the same as deploying it once.
+    pub async fn deploy(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
+        let deployed = self.json(Method::POST, "/v1/apps", module.into(), self.timeout).await;
+        self.routes.doubt();
+        deployed
+    }
+
+    /// Gets any path from any node, with retries, and decodes the answer.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.json(Method::GET, path, Bytes::new(), GET_LIMIT).await
+    }
+
+    /// Sends anything to any node, and returns the response whatever its status. It is sent again
+    /// only if it cannot have arrived, so it need not be idempotent.
+    pub async fn request(
+        &self,
+        method: Method,
+        path: &str,
+        body: impl Into<Bytes>,
+    ) -> Result<Response, Error> {
+        let (method, body) = (&method, &body.into());
+        let attempt = |_, deadline| async move {
+            match self.exchange(method, path, body, deadline).await {
+                Err(problem) if problem.outcome == crate::api::Outcome::Refused => Err(problem),
+                sent => Ok(sent),
+            }
+        };
+        Ok(self.retry(self.timeout, attempt).await?.0?)
+    }
+
+    async fn json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let (method, body) = (&method, &body);
+        let attempt =
+            |_, deadline| async move { self.exchange(method, path, body, deadline).await?.json() };
+        Ok(self.retry(limit, attempt).await?.0)
+    }
+
+    async fn exchange(
+        &self,
+        method: &Method,
+        path: &str,
+        body: &Bytes,
+        deadline: Instant,
+    ) -> Result<Response, Problem> {
+        let link = self.routes.any();
+        let node = link.endpoint();
+        match timeout_at(deadline, node.exchange(method.clone(), path, &[], body.clone())).await {
+            Ok(response) => Ok(response?),
+            Err(_) => Err(Problem::unanswered(format!("{node} did not answer in time"))),
+        }
+    }
+
+    /// Repeats `attempt`, which is told how many came before it and when it must end.
+    async fn retry<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        attempt_limit: Duration,
+        attempt: impl Fn(u32, Instant) -> F,
+    ) -> Result<(T, Attempts), Error> {
+        let started = Instant::now();
+        let deadline = started + self.timeout;
+        let (mut now, mut attempts) = (started, Attempts::default());
+        loop {
+            let problem = match attempt(attempts.total(), deadline.min(now + attempt_limit)).await {
+                Ok(value) => return Ok((value, attempts)),
+                Err(problem) => problem,
+            };
+            attempts.count(&problem);
+            let pause = backoff(&problem, attempts.total()).mul_f64(rand::random_range(0.5..1.0));
+            if !problem.is_transient() || Instant::now() + pause >= deadline {
+                return Err(Error { problem, attempts });
+            }
+            if problem.status != 429 {
+                self.routes.doubt();
+            }
+            sleep(pause).await;
+            now = Instant::now();
+        }
+    }
+}
+
+/// The longest pause after that many attempts in vain.
+///
+/// An election takes a few hundred milliseconds, and `Retry-After` cannot say less than a second.
+/// So pauses start short and grow by half: a request is late by at most about half of what it had
+/// to wait anyway. Overload starts higher, since retries are what would keep it going.
+fn backoff(problem: &Problem, attempts: u32) -> Duration {
+    let first_ms = if problem.status == 429 { 50.0 } else { 8.0 };
+    let pause_ms = first_ms * 1.5_f64.powi(attempts.min(20) as i32 - 1);
+    Duration::from_secs_f64(pause_ms.min(1000.0) / 1000.0)
+}

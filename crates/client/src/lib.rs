@@ -1,0 +1,36 @@
+//! The Rust client of a Crankworks cluster.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! use crank_client::{Client, Config, Request};
+//! use serde_json::{Value, json};
+//!
+//! let client = Client::connect(Config::new("http://127.0.0.1:7401")?).await?;
+//! let settle = Request::call("contract", "c1", "settle").args(&json!({"qty": 2, "price": 10}))?;
+//! let outcome: Value = client.send(&settle).await?.decode()?;
+//! # Ok(()) }
+//! ```
+//!
+//! A [`Request`] gets its idempotency key when it is made, and every attempt carries that key, so
+//! the client may retry freely: through refusals that pass, unknown outcomes, and nodes that die or
+//! fall silent. When it gives up, [`Error::outcome`] speaks for all attempts together. It says
+//! `refused` only if none of them can have been saved.
+//!
+//! From the top down: `client` retries; `routes` knows which node leads which kernel; `link` keeps
+//! one `/v1/batch` stream to one node and decides when that node is gone; `pipeline` matches that
+//! stream's answers to its requests; `endpoint` opens connections.
+
+pub mod api;
+mod client;
+mod endpoint;
+mod error;
+mod link;
+mod pipeline;
+mod request;
+mod routes;
+
+pub use client::{Client, Config};
+pub use endpoint::{Endpoint, Response, TransportError};
+pub use error::{Attempts, Error};
+pub use hyper::Method;
+pub use request::{Answer, Request};

@@ -1,0 +1,201 @@
+//! One long-lived `/v1/batch` stream to one node, and the verdict on whether that node is there.
+//!
+//! A dead process closes its connections, but one that is paused or cut off just falls silent, and
+//! so does a healthy node whose requests all wait for a distant kernel. After a short silence the
+//! link therefore asks `/healthz`. If that goes unanswered too, the link is *down*: its attempts
+//! end, and it takes no more until the node answers again. No request is spent on finding out.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming};
+use hyper::{Method, header};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::api::Problem;
+use crate::endpoint::drive;
+use crate::pipeline::{Pipeline, Told};
+use crate::request::read_line;
+use crate::{Endpoint, Request};
+
+/// How often deadlines are checked. One timer for the link is far cheaper than one a request.
+const TICK: Duration = Duration::from_millis(100);
+/// This many ticks without an answer, while some are due, make the link ask after the node.
+const SILENT_TICKS: u32 = 3;
+/// A node that takes longer than this over `/healthz` is gone. A wrong verdict costs only retries.
+const PROBE_LIMIT: Duration = Duration::from_millis(600);
+
+/// The stream is opened at the first attempt, and closed when the link is dropped.
+#[derive(Debug)]
+pub(crate) struct Link {
+    line: Arc<Line>,
+    task: OnceLock<JoinHandle<()>>,
+}
+
+/// What the link's task shares with those who send.
+#[derive(Debug)]
+struct Line {
+    endpoint: Endpoint,
+    /// Absent while the link is down.
+    pipeline: Mutex<Option<Pipeline>>,
+    /// Whether anything has arrived since the last tick.
+    heard: AtomicBool,
+    went_down: Arc<Notify>,
+}
+
+impl Link {
+    pub fn new(endpoint: Endpoint, went_down: Arc<Notify>) -> Self {
+        let pipeline = Mutex::new(Some(Pipeline::default()));
+        let line = Line { endpoint, pipeline, heard: AtomicBool::new(false), went_down };
+        Self { line: Arc::new(line), task: OnceLock::new() }
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.line.endpoint
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.line.pipeline.lock().is_some()
+    }
+
+    /// Sends a request once.
+    pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
+        self.task.get_or_init(|| tokio::spawn(self.line.clone().keep_open()));
+        let told = match &mut *self.line.pipeline.lock() {
+            Some(pipeline) => pipeline.push(request, deadline)?,
+            None => return Err(Problem::unsent(format!("{} does not answer", self.endpoint()))),
+        };
+        told.await.unwrap_or_else(|_| Err(Problem::unanswered("the client was shut down")))
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        if let Some(task) = self.task.get() {
+            task.abort();
+        }
+    }
+}
+
+impl Line {
+    async fn keep_open(self: Arc<Self>) {
+        loop {
+            // The connection is dropped by the end of this statement, so no line leaves after it.
+            let Err(problem) = tokio::select! {
+                biased;
+                ended = self.stream() => ended,
+                silent = self.watch() => silent,
+            };
+            let pipeline = self.pipeline.lock().take();
+            pipeline.expect("only this task takes the link down").abandon(&problem);
+            self.went_down.notify_one();
+
+            let mut pause = Duration::from_millis(10);
+            loop {
+                sleep(pause).await;
+                if self.is_healthy().await {
+                    break;
+                }
+                pause = (pause * 2).min(Duration::from_millis(500));
+            }
+            *self.pipeline.lock() = Some(Pipeline::default());
+        }
+    }
+
+    /// Runs one stream. It ends with the problem of the attempts that it leaves unanswered.
+    async fn stream(self: &Arc<Self>) -> Result<Infallible, Problem> {
+        let (mut sender, connection) = self.endpoint.dial().await?;
+        let head = self.endpoint.head(Method::POST, "/v1/batch");
+        let request = head.header(header::CONTENT_TYPE, "application/x-ndjson");
+        let request = request.body(Lines(self.clone())).expect("the head is well formed");
+        drive(connection, async {
+            let response = sender.send_request(request).await.map_err(|error| self.lost(error))?;
+            if response.status().is_success() {
+                return self.read_answers(response.into_body()).await;
+            }
+            let status = response.status().as_u16();
+            let body = response.into_body().collect().await.map_err(|error| self.lost(error))?;
+            Err(Problem::from_body(status, &body.to_bytes()))
+        })
+        .await
+    }
+
+    async fn read_answers(&self, mut body: Incoming) -> Result<Infallible, Problem> {
+        let mut unread = Vec::new();
+        while let Some(frame) = body.frame().await {
+            let Ok(data) = frame.map_err(|error| self.lost(error))?.into_data() else { continue };
+            self.heard.store(true, Relaxed);
+            let searched = unread.len();
+            unread.extend_from_slice(&data);
+            let mut start = 0;
+            for end in memchr::memchr_iter(b'\n', &data).map(|offset| searched + offset) {
+                let line = unread[start..end].trim_ascii();
+                start = end + 1;
+                if !line.is_empty() {
+                    let (index, told) = read_line(line).map_err(|error| self.lost(error))?;
+                    self.with_pipeline(|pipeline| pipeline.answer(index, told));
+                }
+            }
+            unread.drain(..start);
+        }
+        Err(self.lost("the node ended it"))
+    }
+
+    /// Expires attempts, and ends if the node has fallen silent.
+    async fn watch(&self) -> Result<Infallible, Problem> {
+        let mut silent_ticks = 0;
+        loop {
+            sleep(TICK).await;
+            let waiting = self.with_pipeline(|pipeline| {
+                pipeline.expire(Instant::now());
+                pipeline.is_waiting()
+            });
+            let heard = self.heard.swap(false, Relaxed);
+            silent_ticks = if waiting && !heard { silent_ticks + 1 } else { 0 };
+            if silent_ticks == SILENT_TICKS {
+                if !self.is_healthy().await && !self.heard.load(Relaxed) {
+                    return Err(self.lost("the node has fallen silent"));
+                }
+                silent_ticks = 0;
+            }
+        }
+    }
+
+    async fn is_healthy(&self) -> bool {
+        let probe = timeout(PROBE_LIMIT, self.endpoint.get("/healthz")).await;
+        matches!(probe, Ok(Ok(response)) if response.status == 200)
+    }
+
+    fn with_pipeline<T>(&self, work: impl FnOnce(&mut Pipeline) -> T) -> T {
+        work(self.pipeline.lock().as_mut().expect("a link with a stream is up"))
+    }
+
+    fn lost(&self, reason: impl std::fmt::Display) -> Problem {
+        Problem::unanswered(format!("the stream to {} was lost: {reason}", self.endpoint))
+    }
+}
+
+/// The body of the stream's request, which never ends.
+struct Lines(Arc<Line>);
+
+impl Body for Lines {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let lines = self.0.with_pipeline(|pipeline| pipeline.poll_lines(context));
+        lines.map(|lines| Some(Ok(Frame::data(lines))))
+    }
+}

@@ -1,0 +1,110 @@
+//! The requests in flight on one `/v1/batch` stream.
+//!
+//! Requests append their lines to one buffer, and the connection takes whatever has gathered each
+//! time that it can write. So a lone request leaves at once, and under load one system call carries
+//! hundreds, without any timer.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::api::Problem;
+use crate::{Answer, Request};
+
+/// Lines that may wait for a node that has stopped reading. Further requests back off instead.
+const UNSENT_BYTES_MAX: usize = 8 << 20;
+
+/// What one attempt was told.
+pub(crate) type Told = Result<Answer, Problem>;
+
+/// Invariant: `waiting[n]` is the line with index `first + n`, and `waiting[0]` is still waiting.
+#[derive(Debug, Default)]
+pub(crate) struct Pipeline {
+    first: u64,
+    waiting: VecDeque<Option<Waiting>>,
+    /// Lines from this index on are still in `unsent`, so the node cannot have seen them.
+    first_unsent: u64,
+    unsent: Vec<u8>,
+    writer: Option<Waker>,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    deadline: Instant,
+    tell: oneshot::Sender<Told>,
+}
+
+impl Pipeline {
+    /// Adds a request to the stream. Whatever happens, its receiver is told something.
+    pub fn push(
+        &mut self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<oneshot::Receiver<Told>, Problem> {
+        if self.unsent.len() >= UNSENT_BYTES_MAX {
+            return Err(Problem::unsent("the node takes requests more slowly than they come"));
+        }
+        let (tell, told) = oneshot::channel();
+        request.write_line(&mut self.unsent);
+        self.waiting.push_back(Some(Waiting { deadline, tell }));
+        if let Some(writer) = self.writer.take() {
+            writer.wake();
+        }
+        Ok(told)
+    }
+
+    /// Hands over the lines that have gathered.
+    pub fn poll_lines(&mut self, context: &Context<'_>) -> Poll<Bytes> {
+        if self.unsent.is_empty() {
+            self.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        self.first_unsent = self.first + self.waiting.len() as u64;
+        let room = Vec::with_capacity(self.unsent.len().min(1 << 16));
+        Poll::Ready(std::mem::replace(&mut self.unsent, room).into())
+    }
+
+    /// Passes on the answer to one line, unless its attempt has expired.
+    pub fn answer(&mut self, index: u64, told: Told) {
+        let slot = index.checked_sub(self.first).and_then(|n| self.waiting.get_mut(n as usize));
+        if let Some(waiting) = slot.and_then(Option::take) {
+            let _ = waiting.tell.send(told);
+        }
+        self.trim();
+    }
+
+    /// Gives up on attempts that are past their deadline. Even an unsent one may yet be sent.
+    pub fn expire(&mut self, now: Instant) {
+        for slot in &mut self.waiting {
+            if let Some(waiting) = slot.take_if(|waiting| waiting.deadline <= now) {
+                let _ = waiting.tell.send(Err(Problem::unanswered("no answer came in time")));
+            }
+        }
+        self.trim();
+    }
+
+    /// Ends every attempt, because the stream has ended: those that left with `sent`.
+    pub fn abandon(self, sent: &Problem) {
+        let unsent = Problem::unsent(&sent.detail);
+        for (index, waiting) in (self.first..).zip(self.waiting) {
+            let problem = if index < self.first_unsent { sent } else { &unsent };
+            if let Some(waiting) = waiting {
+                let _ = waiting.tell.send(Err(problem.clone()));
+            }
+        }
+    }
+
+    /// Whether any attempt waits for its answer.
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    fn trim(&mut self) {
+        while self.waiting.pop_front_if(|slot| slot.is_none()).is_some() {
+            self.first += 1;
+        }
+    }
+}

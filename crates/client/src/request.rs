@@ -1,0 +1,157 @@
+//! A call or a read and its answer, each one line of `/v1/batch`.
+
+use crank_abi::Address;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use uuid::Uuid;
+
+use crate::Attempts;
+use crate::api::Problem;
+
+/// A call or a read. However often one `Request` is sent, it takes effect at most once.
+#[derive(Debug, Clone, Serialize)]
+pub struct Request {
+    #[serde(rename = "type")]
+    actor_type: String,
+    id: String,
+    #[serde(flatten)]
+    action: Action,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    args: Option<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+    #[serde(rename = "async", skip_serializing_if = "std::ops::Not::not")]
+    until_saved: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_batch: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Action {
+    Method(String),
+    View(String),
+}
+
+/// The answer to a request that went well.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Answer {
+    /// What the method or view returned, as JSON. A call that was only saved has none yet.
+    #[serde(default, deserialize_with = "even_null", skip_serializing_if = "Option::is_none")]
+    pub result: Option<Box<RawValue>>,
+    /// A call's name in the history.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
+    /// The kernel that answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kernel: Option<u32>,
+    /// The batch of a call's last crank, or the batch that a read reflects.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batch: Option<u64>,
+    /// The chain hash of a call's batch, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hash: Option<String>,
+    /// The attempts in vain that came before this answer.
+    #[serde(skip)]
+    pub attempts: Attempts,
+}
+
+impl Request {
+    /// A call of a method, with a fresh UUIDv7 as its idempotency key.
+    pub fn call(actor_type: &str, id: impl Into<String>, method: &str) -> Self {
+        let key = Uuid::now_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned();
+        Self::new(actor_type, id.into(), Action::Method(method.to_owned())).key(key)
+    }
+
+    /// A linearizable read of a view.
+    pub fn view(actor_type: &str, id: impl Into<String>, view: &str) -> Self {
+        Self::new(actor_type, id.into(), Action::View(view.to_owned()))
+    }
+
+    fn new(actor_type: &str, id: String, action: Action) -> Self {
+        let actor_type = actor_type.to_owned();
+        Self { actor_type, id, action, args: None, key: None, until_saved: false, min_batch: None }
+    }
+
+    /// Gives the argument.
+    pub fn args(mut self, args: &(impl Serialize + ?Sized)) -> serde_json::Result<Self> {
+        let mut json = serde_json::value::to_raw_value(args)?;
+        // Only raw JSON can hold a line break, and only between tokens. It would split our line.
+        if json.get().contains('\n') {
+            json = RawValue::from_string(json.get().replace('\n', " "))?;
+        }
+        self.args = Some(json);
+        Ok(self)
+    }
+
+    /// Replaces a call's key with one of the caller's own, which can outlive this process.
+    pub fn key(mut self, key: impl Into<String>) -> Self {
+        self.key = Some(key.into());
+        self
+    }
+
+    /// Has a call answered as soon as it is saved, without its result.
+    pub fn until_saved(mut self) -> Self {
+        self.until_saved = true;
+        self
+    }
+
+    /// Lets any replica that has reached this batch answer a read.
+    pub fn min_batch(mut self, batch: u64) -> Self {
+        self.min_batch = Some(batch);
+        self
+    }
+
+    /// The actor that this is for.
+    pub fn actor(&self) -> Address<'_> {
+        Address { actor_type: &self.actor_type, id: &self.id }
+    }
+
+    /// A call's idempotency key.
+    pub fn idempotency_key(&self) -> Option<&str> {
+        self.key.as_deref()
+    }
+
+    pub(crate) fn write_line(&self, lines: &mut Vec<u8>) {
+        serde_json::to_writer(&mut *lines, self).expect("strings and JSON always encode");
+        lines.push(b'\n');
+    }
+}
+
+impl Answer {
+    /// Decodes the result. One that is absent reads as `null`.
+    pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> serde_json::Result<T> {
+        serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))
+    }
+}
+
+/// Reads one line of answer: the index of its request, and what that request was told.
+pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Result<Answer, Problem>)> {
+    // Spelled out, since serde can flatten neither raw JSON nor without buffering.
+    #[derive(Deserialize)]
+    struct Line {
+        index: u64,
+        status: u16,
+        #[serde(default, deserialize_with = "even_null")]
+        result: Option<Box<RawValue>>,
+        request: Option<String>,
+        kernel: Option<u32>,
+        batch: Option<u64>,
+        hash: Option<String>,
+    }
+
+    let Line { index, status, result, request, kernel, batch, hash } =
+        serde_json::from_slice(line)?;
+    if !matches!(status, 200 | 202) {
+        return Ok((index, Err(Problem::from_body(status, line))));
+    }
+    Ok((index, Ok(Answer { result, request, kernel, batch, hash, attempts: Attempts::default() })))
+}
+
+/// Keeps a result of `null` apart from no result.
+fn even_null<'de, D>(deserializer: D) -> Result<Option<Box<RawValue>>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+{
+    Deserialize::deserialize(deserializer).map(Some)
+}

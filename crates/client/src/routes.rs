@@ -1,0 +1,158 @@
+//! Which node to ask.
+//!
+//! Any node answers for any actor, so these routes only save a hop: they may be stale or missing
+//! without harm. They are refreshed in the background, and no request ever waits for that.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_abi::{Address, Vats};
+use parking_lot::RwLock;
+use rand::seq::IndexedRandom;
+use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::Endpoint;
+use crate::api::{Apps, Cluster, Problem};
+use crate::link::Link;
+
+/// Leaders also move without any error that would tell us, since the old one forwards.
+const REFRESH_PERIOD: Duration = Duration::from_secs(3);
+/// However many requests fail, the cluster is asked about itself no more often than this.
+const REFRESH_GAP: Duration = Duration::from_millis(150);
+/// A node that takes longer than this to describe the cluster is passed over.
+const REFRESH_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) struct Routes {
+    table: RwLock<Table>,
+    doubted: Arc<Notify>,
+}
+
+#[derive(Debug, Default)]
+struct Table {
+    /// The nodes that we were given, then those that they told us of.
+    links: Vec<Arc<Link>>,
+    /// Where each kernel is, by its number.
+    kernels: Vec<Hosts>,
+    types: HashMap<String, Vats>,
+}
+
+#[derive(Debug, Default)]
+struct Hosts {
+    leader: Option<Arc<Link>>,
+    replicas: Vec<Arc<Link>>,
+}
+
+impl Routes {
+    pub fn new(seeds: &[Endpoint]) -> Self {
+        assert!(!seeds.is_empty(), "a client needs a node to start from");
+        let (mut table, doubted) = (Table::default(), Arc::default());
+        for seed in seeds {
+            table.link_to(seed.clone(), &doubted);
+        }
+        Self { table: RwLock::new(table), doubted }
+    }
+
+    /// The kernel that hosts an actor, if its type is in the list of apps.
+    pub fn kernel_of(&self, actor: Address<'_>) -> Option<u32> {
+        self.table.read().kernel_of(actor)
+    }
+
+    /// The best node for an actor that is up: its leader, another replica, or any.
+    ///
+    /// Every third retry passes the leader over. A node that is cut off from its peers but not from
+    /// us would otherwise hold a request for as long as our routes name it.
+    pub fn choose(&self, actor: Address<'_>, retries: u32) -> Arc<Link> {
+        let table = self.table.read();
+        let hosts = table.kernel_of(actor).map(|kernel| &table.kernels[kernel as usize]);
+        let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
+        match leader.filter(|leader| retries % 3 != 2 && leader.is_up()) {
+            Some(leader) => leader.clone(),
+            None => hosts.and_then(|hosts| any_up(&hosts.replicas)).unwrap_or_else(|| table.any()),
+        }
+    }
+
+    /// Some node: one that is up, if any is.
+    pub fn any(&self) -> Arc<Link> {
+        self.table.read().any()
+    }
+
+    /// Has the routes refreshed soon.
+    pub fn doubt(&self) {
+        self.doubted.notify_one();
+    }
+
+    pub async fn keep_fresh(self: Arc<Self>) {
+        loop {
+            sleep(REFRESH_GAP).await;
+            if self.table.read().all_leaders_are_up() {
+                let _ = timeout(REFRESH_PERIOD, self.doubted.notified()).await;
+            }
+            if self.refresh(self.any().endpoint()).await.is_err() {
+                self.doubt();
+            }
+        }
+    }
+
+    /// Takes the routes that one node knows.
+    pub async fn refresh(&self, from: &Endpoint) -> Result<(), Problem> {
+        let (cluster, apps) =
+            tokio::join!(fetch::<Cluster>(from, "/v1/cluster"), fetch::<Apps>(from, "/v1/apps"));
+        let cluster = cluster?;
+        let mut table = self.table.write();
+        if let Ok(apps) = apps {
+            let types = apps.apps.into_iter().flat_map(|app| app.manifest.types);
+            table.types.extend(types.map(|actor_type| (actor_type.name, actor_type.vats)));
+        }
+        let mut nodes = HashMap::new();
+        for node in cluster.nodes.into_iter().filter(|node| node.up) {
+            if let Some(Ok(endpoint)) = node.url.map(|url| url.parse()) {
+                nodes.insert(node.id, table.link_to(endpoint, &self.doubted));
+            }
+        }
+        let link = |node: u64| nodes.get(&node).cloned();
+        let hosts = cluster.kernels.iter().map(|kernel| Hosts {
+            leader: kernel.leader.and_then(link),
+            replicas: kernel.replicas.iter().filter_map(|replica| link(replica.node)).collect(),
+        });
+        table.kernels = hosts.collect();
+        Ok(())
+    }
+}
+
+impl Table {
+    fn kernel_of(&self, actor: Address<'_>) -> Option<u32> {
+        let vats = self.types.get(actor.actor_type).filter(|_| !self.kernels.is_empty())?;
+        Some(vats.vat_of(actor).slot().home(self.kernels.len() as u32))
+    }
+
+    fn any(&self) -> Arc<Link> {
+        any_up(&self.links).unwrap_or_else(|| self.links[0].clone())
+    }
+
+    fn all_leaders_are_up(&self) -> bool {
+        self.kernels.iter().all(|hosts| hosts.leader.as_ref().is_some_and(|link| link.is_up()))
+    }
+
+    fn link_to(&mut self, endpoint: Endpoint, doubted: &Arc<Notify>) -> Arc<Link> {
+        if let Some(link) = self.links.iter().find(|link| *link.endpoint() == endpoint) {
+            return link.clone();
+        }
+        let link = Arc::new(Link::new(endpoint, doubted.clone()));
+        self.links.push(link.clone());
+        link
+    }
+}
+
+fn any_up(links: &[Arc<Link>]) -> Option<Arc<Link>> {
+    let up: Vec<_> = links.iter().filter(|link| link.is_up()).collect();
+    up.choose(&mut rand::rng()).map(|&link| link.clone())
+}
+
+async fn fetch<T: DeserializeOwned>(from: &Endpoint, path: &str) -> Result<T, Problem> {
+    let response = timeout(REFRESH_LIMIT, from.get(path)).await;
+    response.map_err(|_| Problem::unsent(format!("{from} does not answer")))??.json()
+}
