@@ -1,0 +1,127 @@
+//! The two functions that a guest may import, and what it is told if it wants any other.
+
+use std::ptr::NonNull;
+
+use crank_abi::{FailureKind, IMPORT_ASK, IMPORT_MODULE, IMPORT_TAKE};
+use wasmparser::{FuncType, ValType::I32};
+use wasmtime::{Caller, Engine, InstancePre, Linker, Memory};
+
+use crate::inspect::Refusal;
+use crate::ledger::Ledger;
+use crate::rules::{CROSSING_FUEL, bytes_fuel};
+use crate::{End, Fault, Host, Stop};
+
+/// What to do without an import, by the first of these words that its module or name contains.
+const ADVICE: &[(&[&str], &str)] = &[
+    (&["random", "rand", "entropy", "crypto"], "use `ctx.random()`, which replays"),
+    (&["sleep", "timeout", "poll_oneoff"], "use `ctx.sleep()` or a timer"),
+    (&["clock", "time", "date", "now"], "use `ctx.now()`, which is the batch's time"),
+    (&["fd_write", "print", "console"], "use `ctx.log()` or `ctx.emit()`"),
+    (&["sock", "http", "fetch"], "actors have no network; emit an event for a client to act on"),
+    (&["path_", "fd_", "file"], "actors have no files; keep data in the actor's state and maps"),
+    (&["wasi"], "actors have no operating system; build for wasm32-unknown-unknown, not WASI"),
+    (&["wbindgen", "wbg"], "actors have no JavaScript; drop the dependency that uses wasm-bindgen"),
+];
+
+/// Checks one imported function.
+pub fn check(module: &str, name: &str, signature: &FuncType) -> Result<(), Refusal> {
+    let (expected, spelled) = match (module, name) {
+        (IMPORT_MODULE, IMPORT_ASK) => (FuncType::new([I32, I32], [I32]), "(i32, i32) -> i32"),
+        (IMPORT_MODULE, IMPORT_TAKE) => (FuncType::new([I32], []), "(i32)"),
+        _ => return Err(refuse(module, name)),
+    };
+    if *signature == expected {
+        return Ok(());
+    }
+    Err(Refusal(format!("the module imports `{module}.{name}` with a type other than `{spelled}`")))
+}
+
+/// Names an import that is not on offer, and says what to use instead.
+pub fn refuse(module: &str, name: &str) -> Refusal {
+    let import = format!("{module:.100}.{name:.100}");
+    let lowered = import.to_ascii_lowercase();
+    let advice = ADVICE
+        .iter()
+        .find(|(words, _)| words.iter().any(|word| lowered.contains(word)))
+        .map_or("use the SDK: only `crank.ask` and `crank.take` exist", |(_, advice)| advice);
+    Refusal(format!("the module imports `{import}`, which actors cannot have: {advice}"))
+}
+
+/// Compiles a rewritten module and joins it to the imports.
+pub fn link(engine: &Engine, wasm: &[u8]) -> Result<InstancePre<Link>, Fault> {
+    let mut linker = Linker::new(engine);
+    linker.func_wrap(IMPORT_MODULE, IMPORT_ASK, ask)?;
+    linker.func_wrap(IMPORT_MODULE, IMPORT_TAKE, take)?;
+    Ok(linker.instantiate_pre(&wasmtime::Module::from_binary(engine, wasm)?)?)
+}
+
+/// What the imports need in order to serve one instance.
+#[derive(Default)]
+pub struct Link {
+    /// Absent only while the instance is being made, when no guest code runs.
+    pub memories: Option<Memories>,
+    /// Invariant: present only while `Instance::call` holds the borrow that it was made from.
+    pub host: Option<NonNull<dyn Host>>,
+    /// The bytes that `take` copies.
+    pub pending: Vec<u8>,
+}
+
+/// An instance's two memories.
+#[derive(Clone, Copy)]
+pub struct Memories {
+    pub guest: Memory,
+    pub ledger: Memory,
+}
+
+/// Unwinds the guest from within an import.
+#[derive(Debug, thiserror::Error)]
+#[error("the run has ended")]
+pub struct Ended(pub End);
+
+fn ask(mut caller: Caller<'_, Link>, pointer: u32, length: u32) -> wasmtime::Result<u32> {
+    let memories = caller.data().memories.expect("a running guest has memories");
+    let (pointer, length) = (pointer as usize, length as usize);
+    if pointer + length > memories.guest.data_size(&caller) {
+        return Err(outside_memory(IMPORT_ASK));
+    }
+    spend(&mut caller, memories, CROSSING_FUEL + bytes_fuel(length))?;
+
+    let (memory, link) = memories.guest.data_and_store_mut(&mut caller);
+    #[allow(unsafe_code, reason = "a store's data cannot hold a borrow")]
+    // SAFETY: by the invariant on `Link::host`, the pointer comes from an exclusive borrow that is
+    // still live, and that its holder does not touch until the guest returns.
+    let host = unsafe { link.host.expect("a running guest has a host").as_mut() };
+    link.pending.clear();
+    let fuel = host
+        .ask(&memory[pointer..][..length], &mut link.pending)
+        .map_err(|Stop| Ended(End::Stopped))?;
+    let answer_length = u32::try_from(link.pending.len())?;
+    spend(&mut caller, memories, fuel)?;
+    Ok(answer_length)
+}
+
+fn take(mut caller: Caller<'_, Link>, pointer: u32) -> wasmtime::Result<()> {
+    let memories = caller.data().memories.expect("a running guest has memories");
+    let length = caller.data().pending.len();
+    let target = pointer as usize..pointer as usize + length;
+    spend(&mut caller, memories, CROSSING_FUEL + bytes_fuel(length))?;
+
+    let (memory, link) = memories.guest.data_and_store_mut(&mut caller);
+    let bytes = memory.get_mut(target.clone()).ok_or_else(|| outside_memory(IMPORT_TAKE))?;
+    bytes.copy_from_slice(&link.pending);
+    Ledger(memories.ledger.data_mut(&mut caller)).mark(target);
+    Ok(())
+}
+
+fn spend(caller: &mut Caller<'_, Link>, memories: Memories, fuel: u64) -> Result<(), Ended> {
+    let mut ledger = Ledger(memories.ledger.data_mut(caller));
+    ledger.spend(fuel);
+    // The overdraft speaks for itself: it outranks whatever end is given here.
+    if ledger.fuel() < 0 { Err(Ended(End::Stopped)) } else { Ok(()) }
+}
+
+#[cold]
+fn outside_memory(import: &str) -> wasmtime::Error {
+    let message = format!("the actor gave `{import}` bytes that lie outside its memory");
+    Ended(End::Failed(crank_abi::Failure::new(FailureKind::Violation, message))).into()
+}

@@ -1,0 +1,358 @@
+//! Rewrites one function so that it counts its fuel and depth, and marks what it writes.
+//!
+//! - **Fuel** is kept in a local, and subtracted once for each straight run of instructions. It is
+//!   saved to the ledger around calls, and saved and checked on entry and at the head of each loop.
+//! - **Depth** falls by the function's weight on entry, and rises again as it leaves.
+//! - **Stores** mark their card afterwards, when the address is known to be in bounds.
+//! - **Mutable globals** move into the ledger, where the host can treat them as bytes.
+//! - **Arithmetic on floats** turns every NaN into the same one.
+//!
+//! The body is wrapped in a block and `return` branches to its end, so there is one way out.
+
+use wasm_encoder::{BlockType, Encode, Ieee32, Ieee64, InstructionSink, MemArg, ValType};
+use wasmparser::Operator;
+
+use crate::image::WORD_BYTES;
+use crate::inspect::{Function, Outline, Refusal};
+use crate::ledger::{self, CARD_BYTES, Verdict};
+use crate::rules::{BULK_FUEL, BYTES_PER_FUEL, PAGE_BYTES, bytes_fuel, call_fuel, frame_weight};
+
+const CARD_SHIFT: i32 = CARD_BYTES.ilog2() as i32;
+const CANONICAL_NAN_32: u32 = 0x7fc0_0000;
+const CANONICAL_NAN_64: u64 = 0x7ff8_0000_0000_0000;
+
+/// The locals that we add after the function's own.
+#[derive(Clone, Copy)]
+enum Local {
+    Fuel,
+    Address,
+    Length,
+    I32,
+    I64,
+    F32,
+    F64,
+}
+
+/// Their types, in the same order.
+const LOCAL_TYPES: [ValType; 7] = {
+    use ValType::{F32, F64, I32, I64};
+    [I64, I32, I32, I32, I64, F32, F64]
+};
+
+/// Returns the function's new body.
+pub fn instrument(
+    wasm: &[u8],
+    outline: &Outline<'_>,
+    function: &Function<'_>,
+) -> Result<Vec<u8>, Refusal> {
+    let mut locals = Vec::new();
+    for group in function.body.get_locals_reader()? {
+        let (count, value_type) = group?;
+        locals.push((count, encoded(value_type)));
+    }
+    locals.extend(LOCAL_TYPES.map(|value_type| (1, value_type)));
+    let mut code = Vec::new();
+    locals.len().encode(&mut code);
+    for (count, value_type) in locals {
+        count.encode(&mut code);
+        value_type.encode(&mut code);
+    }
+
+    let mut writer = Writer { outline, function, code, owed: 0, nesting: 0 };
+    writer.enter();
+    let mut operators = function.body.get_operators_reader()?;
+    while !operators.eof() {
+        let (operator, start) = operators.read_with_offset()?;
+        writer.translate(&operator, &wasm[start..operators.original_position()]);
+    }
+    writer.leave();
+    Ok(writer.code)
+}
+
+struct Writer<'a> {
+    outline: &'a Outline<'a>,
+    function: &'a Function<'a>,
+    code: Vec<u8>,
+    /// The price of the instructions written since fuel was last subtracted.
+    owed: u64,
+    /// How many of the guest's own blocks are open.
+    nesting: u32,
+}
+
+impl Writer<'_> {
+    fn enter(&mut self) {
+        self.load_fuel();
+        self.owed = call_fuel(self.function.locals.into(), self.weight());
+        self.check_fuel();
+        // A function that calls nothing is the last frame, and the native stack has room for one.
+        if self.function.calls {
+            self.add_to_depth(-self.weight().cast_signed());
+            self.emit().i32_const(0).i64_load(account(ledger::DEPTH));
+            self.trap_if_negative();
+        }
+        let result = self.function.result.map(encoded);
+        self.emit().block(result.map_or(BlockType::Empty, BlockType::Result));
+    }
+
+    /// Follows the guest's last `end`, which has closed the block that `enter` opened.
+    fn leave(&mut self) {
+        self.save_fuel();
+        if self.function.calls {
+            self.add_to_depth(self.weight().cast_signed());
+        }
+        self.emit().end();
+    }
+
+    fn translate(&mut self, operator: &Operator<'_>, original: &[u8]) {
+        use Operator::*;
+        // Marks of structure compile to nothing, so they are free.
+        if !matches!(operator, Block { .. } | End | Else | Nop) {
+            self.owed += 1;
+        }
+        match *operator {
+            Block { .. } => {
+                self.copy(original);
+                self.nesting += 1;
+            }
+            If { .. } => {
+                self.pay();
+                self.copy(original);
+                self.nesting += 1;
+            }
+            Loop { .. } => {
+                self.pay();
+                self.copy(original);
+                self.nesting += 1;
+                self.check_fuel();
+            }
+            End => {
+                self.pay();
+                self.copy(original);
+                self.nesting = self.nesting.saturating_sub(1);
+            }
+            Else | Br { .. } | BrIf { .. } | BrTable { .. } => {
+                self.pay();
+                self.copy(original);
+            }
+            Return => {
+                self.pay();
+                let outermost = self.nesting;
+                self.emit().br(outermost);
+            }
+            Unreachable => {
+                self.save_fuel();
+                self.copy(original);
+            }
+            Call { .. } | CallIndirect { .. } => {
+                self.save_fuel();
+                self.copy(original);
+                self.load_fuel();
+            }
+
+            GlobalGet { global_index } => self.get_global(global_index, original),
+            GlobalSet { global_index } => self.set_global(global_index),
+
+            I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => {
+                self.store(Local::I32, memarg.offset, original);
+            }
+            I64Store { memarg }
+            | I64Store8 { memarg }
+            | I64Store16 { memarg }
+            | I64Store32 { memarg } => self.store(Local::I64, memarg.offset, original),
+            F32Store { memarg } => self.store(Local::F32, memarg.offset, original),
+            F64Store { memarg } => self.store(Local::F64, memarg.offset, original),
+            MemoryCopy { .. } | MemoryFill { .. } => self.copy_or_fill(original),
+            MemoryGrow { .. } => self.grow(),
+
+            // The other operations on floats move bits exactly, or do not produce floats from floats.
+            F32Add | F32Sub | F32Mul | F32Div | F32Min | F32Max | F32Sqrt | F32Ceil | F32Floor
+            | F32Trunc | F32Nearest | F32DemoteF64 => {
+                self.copy(original);
+                let value = self.index(Local::F32);
+                self.emit().local_tee(value).f32_const(Ieee32::new(CANONICAL_NAN_32));
+                self.emit().local_get(value).local_get(value).f32_eq().select();
+            }
+            F64Add | F64Sub | F64Mul | F64Div | F64Min | F64Max | F64Sqrt | F64Ceil | F64Floor
+            | F64Trunc | F64Nearest | F64PromoteF32 => {
+                self.copy(original);
+                let value = self.index(Local::F64);
+                self.emit().local_tee(value).f64_const(Ieee64::new(CANONICAL_NAN_64));
+                self.emit().local_get(value).local_get(value).f64_eq().select();
+            }
+
+            _ => self.copy(original),
+        }
+    }
+
+    /// Subtracts what is owed from the fuel in the local.
+    fn pay(&mut self) {
+        let (owed, fuel) = (std::mem::take(&mut self.owed), self.index(Local::Fuel));
+        if owed > 0 {
+            self.emit().local_get(fuel).i64_const(owed.cast_signed()).i64_sub().local_set(fuel);
+        }
+    }
+
+    /// Pays `price` for each unit of the count in `Local::Length`, shifted right by `shift`.
+    fn pay_for_length(&mut self, shift: u32, price: u64) {
+        let (fuel, length) = (self.index(Local::Fuel), self.index(Local::Length));
+        self.owed += BULK_FUEL;
+        self.pay();
+        self.emit().local_get(fuel).local_get(length).i64_extend_i32_u();
+        self.emit().i64_const(shift.into()).i64_shr_u().i64_const(price.cast_signed()).i64_mul();
+        self.emit().i64_sub().local_set(fuel);
+    }
+
+    fn load_fuel(&mut self) {
+        let fuel = self.index(Local::Fuel);
+        self.emit().i32_const(0).i64_load(account(ledger::FUEL)).local_set(fuel);
+    }
+
+    fn save_fuel(&mut self) {
+        self.pay();
+        let fuel = self.index(Local::Fuel);
+        self.emit().i32_const(0).local_get(fuel).i64_store(account(ledger::FUEL));
+    }
+
+    fn check_fuel(&mut self) {
+        self.save_fuel();
+        let fuel = self.index(Local::Fuel);
+        self.emit().local_get(fuel);
+        self.trap_if_negative();
+    }
+
+    fn add_to_depth(&mut self, weight: i64) {
+        let depth = account(ledger::DEPTH);
+        self.emit().i32_const(0).i32_const(0).i64_load(depth);
+        self.emit().i64_const(weight).i64_add().i64_store(depth);
+    }
+
+    fn trap_if_negative(&mut self) {
+        self.emit().i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    }
+
+    fn trap_if_true(&mut self, verdict: Verdict) {
+        self.emit().if_(BlockType::Empty).i32_const(0).i64_const(verdict as i64);
+        self.emit().i64_store(account(ledger::VERDICT)).unreachable().end();
+    }
+
+    fn get_global(&mut self, index: u32, original: &[u8]) {
+        let Some((word, value_type)) = self.mutable_global(index) else {
+            return self.copy(original);
+        };
+        let mut sink = self.emit();
+        sink.i32_const(0);
+        match value_type {
+            ValType::I32 => sink.i32_load(word),
+            ValType::I64 => sink.i64_load(word),
+            ValType::F32 => sink.f32_load(word),
+            _ => sink.f64_load(word),
+        };
+    }
+
+    fn set_global(&mut self, index: u32) {
+        let (word, value_type) = self.mutable_global(index).expect("validated as mutable");
+        let value = self.index(match value_type {
+            ValType::I32 => Local::I32,
+            ValType::I64 => Local::I64,
+            ValType::F32 => Local::F32,
+            _ => Local::F64,
+        });
+        let mut sink = self.emit();
+        sink.local_set(value).i32_const(0).local_get(value);
+        match value_type {
+            ValType::I32 => sink.i32_store(word),
+            ValType::I64 => sink.i64_store(word),
+            ValType::F32 => sink.f32_store(word),
+            _ => sink.f64_store(word),
+        };
+    }
+
+    fn mutable_global(&self, index: u32) -> Option<(MemArg, ValType)> {
+        let globals = &self.outline.mutable_globals;
+        let position = globals.binary_search_by_key(&index, |global| global.index).ok()?;
+        let word = account(ledger::GLOBALS + position * WORD_BYTES);
+        Some((word, encoded(globals[position].value_type)))
+    }
+
+    fn store(&mut self, value: Local, offset: u64, original: &[u8]) {
+        let (value, address) = (self.index(value), self.index(Local::Address));
+        self.emit().local_set(value).local_tee(address).local_get(value);
+        self.copy(original);
+        self.mark(offset as usize / CARD_BYTES);
+    }
+
+    /// Marks the card that lies `cards` beyond that of `Local::Address`.
+    fn mark(&mut self, cards: usize) {
+        let address = self.index(Local::Address);
+        self.emit().local_get(address).i32_const(CARD_SHIFT).i32_shr_u();
+        self.emit().i32_const(1).i32_store8(account(ledger::MARKS + cards));
+    }
+
+    /// Most are short, and within the reach of one mark. A long one must be paid for before it runs.
+    fn copy_or_fill(&mut self, original: &[u8]) {
+        let [address, source, length] =
+            [Local::Address, Local::I32, Local::Length].map(|local| self.index(local));
+        self.emit().local_set(length).local_set(source).local_set(address);
+        self.pay_for_length(BYTES_PER_FUEL.ilog2(), 1);
+
+        self.emit().local_get(length).i32_const(CARD_BYTES as i32).i32_le_u().if_(BlockType::Empty);
+        self.emit().local_get(address).local_get(source).local_get(length);
+        self.copy(original);
+        self.mark(0);
+
+        self.emit().else_();
+        self.check_fuel();
+        self.emit().local_get(address).local_get(source).local_get(length);
+        self.copy(original);
+        // As many marks as the length has cards. If it starts mid-card, the last mark's reach covers it.
+        self.emit().local_get(address).i32_const(CARD_SHIFT).i32_shr_u();
+        self.emit().i32_const(ledger::MARKS as i32).i32_add().i32_const(1);
+        self.emit().local_get(length).i32_const(CARD_BYTES as i32 - 1).i32_add();
+        self.emit().i32_const(CARD_SHIFT).i32_shr_u().memory_fill(ledger::MEMORY).end();
+    }
+
+    /// Growth within the limit always succeeds, and growth beyond it ends the run. The guest never
+    /// sees a failure, which might be this machine's alone.
+    fn grow(&mut self) {
+        let (pages, before) = (self.index(Local::Length), self.index(Local::I32));
+        let maximum_pages = self.outline.maximum_pages as i32;
+        self.emit().local_tee(pages).i32_const(maximum_pages).memory_size(0).i32_sub().i32_gt_u();
+        self.trap_if_true(Verdict::OverMemoryLimit);
+        self.pay_for_length(0, bytes_fuel(PAGE_BYTES));
+        self.check_fuel();
+        self.emit().local_get(pages).memory_grow(0).local_tee(before).i32_const(-1).i32_eq();
+        self.trap_if_true(Verdict::HostOutOfMemory);
+        self.emit().local_get(before);
+    }
+
+    fn weight(&self) -> u64 {
+        frame_weight(self.function.locals.into(), self.function.instructions)
+    }
+
+    fn index(&self, local: Local) -> u32 {
+        self.function.locals + local as u32
+    }
+
+    fn copy(&mut self, original: &[u8]) {
+        self.code.extend_from_slice(original);
+    }
+
+    fn emit(&mut self) -> InstructionSink<'_> {
+        InstructionSink::new(&mut self.code)
+    }
+}
+
+/// An address in the ledger.
+fn account(address: usize) -> MemArg {
+    MemArg { offset: address as u64, align: 0, memory_index: ledger::MEMORY }
+}
+
+fn encoded(value_type: wasmparser::ValType) -> ValType {
+    match value_type {
+        wasmparser::ValType::I32 => ValType::I32,
+        wasmparser::ValType::I64 => ValType::I64,
+        wasmparser::ValType::F32 => ValType::F32,
+        wasmparser::ValType::F64 => ValType::F64,
+        other => unreachable!("{other} is not among the allowed features"),
+    }
+}

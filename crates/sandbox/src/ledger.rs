@@ -1,0 +1,133 @@
+//! The second memory, where injected code keeps its accounts and the host reads them.
+//!
+//! The guest was validated as having one memory, so none of its own instructions can name this one.
+//!
+//! ```text
+//! fuel | depth | verdict | the guest's mutable globals, a word each | a mark for each card
+//! ```
+//!
+//! A card is 512 bytes of guest memory. A mark says that bytes *may* have changed, from the start of
+//! its card up to [`REACH_BYTES`] on. That reach lets a store mark its base address alone, with no
+//! addition and no thought of straddling.
+
+use std::ops::Range;
+
+use crate::image::WORD_BYTES;
+use crate::rules::{MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES};
+
+/// The name under which the rewritten module exports the ledger.
+pub const EXPORT: &str = "ledger";
+/// The ledger's index among the memories.
+pub const MEMORY: u32 = 1;
+
+/// The fuel left: an `i64` that is negative once it has run out.
+pub const FUEL: usize = 0;
+/// The frame weight left: an `i64` that is negative once calls are too deep.
+pub const DEPTH: usize = 8;
+/// A [`Verdict`], or zero.
+pub const VERDICT: usize = 16;
+/// The first of the guest's mutable globals.
+pub const GLOBALS: usize = 64;
+/// The first card's mark.
+pub const MARKS: usize = GLOBALS + MAX_MUTABLE_GLOBALS * WORD_BYTES;
+
+pub const CARD_BYTES: usize = 512;
+/// A base address within the card, an offset of less than a card, and the widest store.
+pub const REACH_BYTES: usize = 2 * CARD_BYTES + WORD_BYTES;
+
+/// The ledger's size. An empty copy may mark the card just past the end of memory.
+pub const PAGES: u64 = (MARKS + MAX_MEMORY_BYTES / CARD_BYTES + 1).div_ceil(PAGE_BYTES) as u64;
+
+/// Marks are searched this many at a time, which is one page's worth.
+const GROUP: usize = PAGE_BYTES / CARD_BYTES;
+
+/// Why injected code trapped, where neither counter tells.
+#[derive(Clone, Copy)]
+pub enum Verdict {
+    /// The guest asked for more memory than it may have.
+    OverMemoryLimit = 1,
+    /// The machine could not give memory that the guest may have.
+    HostOutOfMemory = 2,
+}
+
+/// The host's view of the ledger's bytes.
+pub struct Ledger<'a>(pub &'a mut [u8]);
+
+impl Ledger<'_> {
+    /// Sets the accounts for a new run.
+    pub fn open(&mut self, fuel: i64, globals: &[u8]) {
+        self.write(FUEL, fuel);
+        self.write(DEPTH, MAX_DEPTH_WEIGHT);
+        self.write(VERDICT, 0);
+        self.globals(globals.len()).copy_from_slice(globals);
+    }
+
+    pub fn fuel(&self) -> i64 {
+        self.read(FUEL)
+    }
+
+    pub fn spend(&mut self, fuel: u64) {
+        self.write(FUEL, self.fuel().saturating_sub_unsigned(fuel));
+    }
+
+    pub fn is_too_deep(&self) -> bool {
+        self.read(DEPTH) < 0
+    }
+
+    pub fn says(&self, verdict: Verdict) -> bool {
+        self.read(VERDICT) == verdict as i64
+    }
+
+    pub fn globals(&mut self, bytes: usize) -> &mut [u8] {
+        &mut self.0[GLOBALS..][..bytes]
+    }
+
+    /// Records that the host wrote to these bytes of guest memory.
+    pub fn mark(&mut self, bytes: Range<usize>) {
+        for card in bytes.start / CARD_BYTES..bytes.end.div_ceil(CARD_BYTES) {
+            self.0[MARKS + card] = 1;
+        }
+    }
+
+    /// Clears the marks and returns how many there were. `dirty` becomes the parts of memory that
+    /// they cover: in order, apart from each other, and on word boundaries.
+    pub fn sweep(&mut self, memory_bytes: usize, dirty: &mut Vec<Range<usize>>) -> u64 {
+        dirty.clear();
+        let mut count = 0;
+        let cards = memory_bytes / CARD_BYTES;
+        // That mark covers nothing now, but would if a later run grew the memory.
+        self.0[MARKS + cards] = 0;
+        let (groups, _) = self.0[MARKS..][..cards].as_chunks_mut::<GROUP>();
+        for (group_index, group) in groups.iter_mut().enumerate() {
+            let (words, _) = group.as_chunks::<8>();
+            if words.iter().fold(0, |any, word| any | u64::from_le_bytes(*word)) == 0 {
+                continue;
+            }
+            for (word_index, word) in words.iter().enumerate() {
+                // A mark is the byte 1, so each set bit is one card.
+                let mut marks = u64::from_le_bytes(*word);
+                while marks != 0 {
+                    let first_card = group_index * GROUP + word_index * 8;
+                    let start = (first_card + marks.trailing_zeros() as usize / 8) * CARD_BYTES;
+                    let end = (start + REACH_BYTES).min(memory_bytes);
+                    match dirty.last_mut() {
+                        Some(last) if start <= last.end => last.end = end,
+                        _ => dirty.push(start..end),
+                    }
+                    marks &= marks - 1;
+                    count += 1;
+                }
+            }
+            group.fill(0);
+        }
+        count
+    }
+
+    fn read(&self, address: usize) -> i64 {
+        i64::from_le_bytes(*self.0[address..].first_chunk().expect("accounts are in the ledger"))
+    }
+
+    fn write(&mut self, address: usize, value: i64) {
+        self.0[address..][..WORD_BYTES].copy_from_slice(&value.to_le_bytes());
+    }
+}

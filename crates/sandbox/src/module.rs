@@ -1,0 +1,84 @@
+//! A module that is ready to run.
+
+use std::fmt;
+use std::sync::Arc;
+
+use wasmtime::{Engine, InstancePre};
+
+use crate::imports::{self, Link};
+use crate::inspect::{Refusal, inspect};
+use crate::rewrite::rewrite;
+use crate::{Fault, Host, Image, Run, warm};
+
+/// A module that was checked, rewritten and compiled. Cheap to clone, and usable from any thread.
+#[derive(Clone)]
+pub struct Module(pub(crate) Arc<Compiled>);
+
+/// What all instances of a module share.
+pub(crate) struct Compiled {
+    pub hash: [u8; 32],
+    pub linked: InstancePre<Link>,
+    pub pristine: Pristine,
+}
+
+/// The state in which every delivery finds the guest.
+pub(crate) struct Pristine {
+    /// As long as memory can ever grow, so that grown pages too have something to differ from.
+    /// The zeros cost address space only.
+    pub memory: Vec<u8>,
+    /// How much of `memory` the guest starts with.
+    pub memory_bytes: usize,
+    /// The mutable globals, one word each.
+    pub globals: Vec<u8>,
+    /// Which of those is the pointer of a stack that grows down to address zero, if any.
+    pub stack_pointer: Option<usize>,
+}
+
+/// Why a module cannot be loaded.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum LoadError {
+    /// The module is at fault, and every machine says so in the same words.
+    #[error("{0}")]
+    Refused(String),
+    /// This machine is at fault.
+    #[error(transparent)]
+    Fault(#[from] Fault),
+}
+
+impl From<Refusal> for LoadError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal.0)
+    }
+}
+
+impl Module {
+    pub(crate) fn compile(engine: &Engine, wasm: &[u8], hash: [u8; 32]) -> Result<Self, LoadError> {
+        let outline = inspect(wasm)?;
+        let linked = imports::link(engine, &rewrite(wasm, &outline)?)?;
+        Ok(Self(Arc::new(Compiled { hash, linked, pristine: outline.pristine() })))
+    }
+
+    /// The BLAKE3 hash of the module as it was given.
+    pub fn hash(&self) -> &[u8; 32] {
+        &self.0.hash
+    }
+
+    /// Runs one crank on this thread's warm instance, from pristine memory or from a task's image.
+    ///
+    /// An image that is damaged, or was taken from another module, is a fault.
+    pub fn run(
+        &self,
+        entry: &[u8],
+        task: Option<&Image>,
+        fuel: u64,
+        host: &mut dyn Host,
+    ) -> Result<Run, Fault> {
+        warm::with_instance(&self.0, |instance| instance.run(entry, task, fuel, host))
+    }
+}
+
+impl fmt::Debug for Module {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Module({})", blake3::Hash::from_bytes(self.0.hash))
+    }
+}

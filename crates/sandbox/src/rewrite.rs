@@ -1,0 +1,65 @@
+//! Reassembles a module around its instrumented functions.
+//!
+//! No function, type or global is added, so every index keeps its meaning and most sections are
+//! copied as they are. The result gains the ledger, and loses its other exports and its debugging
+//! sections.
+
+use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
+use wasm_encoder::{CodeSection, ExportKind, ExportSection, MemorySection, MemoryType, RawSection};
+use wasmparser::{Parser, Payload};
+
+use crate::inspect::{Outline, Refusal, at_most};
+use crate::instrument::instrument;
+use crate::ledger;
+
+/// Safely under the 7.6 MB at which engines refuse a function.
+const MAX_INSTRUMENTED_BYTES: u64 = 2 << 20;
+
+/// Rewrites a module that has passed inspection.
+pub fn rewrite(wasm: &[u8], outline: &Outline<'_>) -> Result<Vec<u8>, Refusal> {
+    let mut module = wasm_encoder::Module::new();
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload? {
+            Payload::MemorySection(_) => {
+                let mut memories = MemorySection::new();
+                memories.memory(memory(outline.initial_pages, outline.maximum_pages));
+                memories.memory(memory(ledger::PAGES, ledger::PAGES));
+                module.section(&memories);
+            }
+            Payload::ExportSection(_) => {
+                let mut exports = ExportSection::new();
+                exports.export(EXPORT_RUN, ExportKind::Func, outline.run);
+                exports.export(EXPORT_MEMORY, ExportKind::Memory, 0);
+                exports.export(ledger::EXPORT, ExportKind::Memory, ledger::MEMORY);
+                module.section(&exports);
+            }
+            Payload::CodeSectionStart { .. } => {
+                let mut code = CodeSection::new();
+                for function in &outline.functions {
+                    let body = instrument(wasm, outline, function)?;
+                    let size = body.len() as u64;
+                    at_most("bytes in one instrumented function", size, MAX_INSTRUMENTED_BYTES)?;
+                    code.raw(&body);
+                }
+                module.section(&code);
+            }
+            Payload::CustomSection(_) => {}
+            other => {
+                if let Some((id, range)) = other.as_section() {
+                    module.section(&RawSection { id, data: &wasm[range] });
+                }
+            }
+        }
+    }
+    Ok(module.finish())
+}
+
+fn memory(minimum: u64, maximum: u64) -> MemoryType {
+    MemoryType {
+        minimum,
+        maximum: Some(maximum),
+        memory64: false,
+        shared: false,
+        page_size_log2: None,
+    }
+}

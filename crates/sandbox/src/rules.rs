@@ -1,0 +1,61 @@
+//! The limits and prices that decide how a run ends.
+//!
+//! These are rules of the log: a history replays only under the numbers that it was made with.
+//! One unit of fuel is one WebAssembly instruction, and the other prices are set to match its time.
+
+/// The largest module, debugging sections included.
+pub const MAX_MODULE_BYTES: usize = 16 << 20;
+/// The most code in a module.
+pub const MAX_CODE_BYTES: usize = 4 << 20;
+/// The largest function. The compiler's work grows faster than a function's size.
+pub const MAX_FUNCTION_BYTES: usize = 256 << 10;
+/// The most functions, and the most types, globals, table elements or segments.
+pub const MAX_ITEMS: u32 = 20_000;
+/// The most mutable globals. Compilers use a handful, and all are reset after every run.
+pub const MAX_MUTABLE_GLOBALS: usize = 256;
+/// The most that one function may have of branches times locals. The compiler tracks each local
+/// along each branch, so a few kilobytes of both could otherwise keep it busy for minutes.
+pub const MAX_FUNCTION_COMPLEXITY: u64 = 4_000_000;
+/// The most complexity in all of a module's functions together.
+pub const MAX_MODULE_COMPLEXITY: u64 = 32_000_000;
+
+/// The size of a WebAssembly page.
+pub const PAGE_BYTES: usize = 64 << 10;
+/// The most memory that a guest may have.
+pub const MAX_MEMORY_BYTES: usize = 64 << 20;
+/// The largest image of a waiting task.
+pub const MAX_IMAGE_BYTES: usize = 4 << 20;
+
+/// The most that the frames of the calls in progress may weigh together.
+pub const MAX_DEPTH_WEIGHT: i64 = 64 << 20;
+
+/// What a function's frame weighs: more than the bytes of native stack that it can need.
+///
+/// Counting locals is not enough. An optimiser may keep any value that the function has computed,
+/// to use it again after a call. Each takes an instruction to make, one to use, and 16 bytes.
+pub const fn frame_weight(locals: u64, instructions: u64) -> u64 {
+    1024 + 16 * locals + 8 * instructions
+}
+
+/// The price of entering a function: clearing its locals and probing its frame.
+pub const fn call_fuel(locals: u64, frame_weight: u64) -> u64 {
+    4 + locals / 4 + frame_weight / 2048
+}
+
+/// How many bytes one unit of fuel copies, fills or grows, in the guest or across its boundary.
+pub const BYTES_PER_FUEL: usize = 8;
+/// The price of `memory.copy`, `memory.fill` or `memory.grow`, before its bytes.
+pub const BULK_FUEL: u64 = 16;
+/// The price of an `ask` or a `take`, before its bytes and the host's own work.
+pub const CROSSING_FUEL: u64 = 100;
+/// The price of putting back one card of memory.
+pub const CARD_FUEL: u64 = 32;
+/// The price of a trap, which goes through the operating system.
+pub const TRAP_FUEL: u64 = 20_000;
+/// The price of ending with grown memory. Memory cannot shrink, so the instance must be replaced.
+pub const GROWN_FUEL: u64 = 200_000;
+
+/// The price of moving that many bytes.
+pub const fn bytes_fuel(bytes: usize) -> u64 {
+    (bytes / BYTES_PER_FUEL) as u64
+}
