@@ -1,0 +1,83 @@
+//! One crate to one module.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use crate::error::{At, Error};
+use crate::process::{lock_folder, run};
+use crate::{TARGET, Toolchain, toolchain};
+
+/// The profile is ours, not the crate's, so that every app is built alike.
+const PROFILE: [&str; 8] = [
+    "inherits='release'",
+    "opt-level=3",
+    "lto='fat'",
+    "codegen-units=1",
+    "panic='abort'",
+    // A sum of money that wraps around must fail its crank.
+    "overflow-checks=true",
+    "debug=false",
+    "strip='symbols'",
+];
+
+const LAYOUT: [&str; 4] = [
+    // The stack grows down from 64 KiB to address zero, so an overflow traps. Placed after the
+    // data, it would overwrite it.
+    "-Clink-arg=--stack-first",
+    "-Clink-arg=-zstack-size=65536",
+    // The sandbox leaves the dead stack out of a waiting task, if it can tell where that ends.
+    "-Clink-arg=--export=__stack_pointer",
+    // Enough that an ordinary crank never grows memory, which is dear to undo.
+    "-Clink-arg=--initial-heap=262144",
+];
+
+/// An actor crate to be built.
+#[derive(Debug, Clone)]
+pub struct Build<'a> {
+    /// The root of the crate's workspace.
+    pub workspace: &'a Path,
+    /// The crate's package.
+    pub package: &'a str,
+    /// The app's name, which the module's file takes.
+    pub app: &'a str,
+    /// Cargo's target folder, as an absolute path.
+    pub target: &'a Path,
+    /// Whether the compiler's messages go to the terminal as they come, instead of into the error.
+    pub show_progress: bool,
+}
+
+impl Build<'_> {
+    /// Builds the crate unless it is up to date, and returns its module: `TARGET/apps/APP.wasm`.
+    pub fn run(&self, toolchain: &Toolchain) -> Result<PathBuf, Error> {
+        // A folder apart, as the compiler may differ from the one that builds the rest.
+        let scratch = self.target.join("wasm");
+        let _turn = lock_folder(&scratch)?;
+
+        let mut cargo = toolchain::cargo(toolchain.rustc(), &LAYOUT, &[(self.workspace, "/app")]);
+        cargo.args(["rustc", "--lib", "--crate-type", "cdylib", "--package", self.package]);
+        cargo.args(["--target", TARGET, "--profile", "actor", "--target-dir"]).arg(&scratch);
+        cargo.args(PROFILE.map(|setting| format!("--config=profile.actor.{setting}")));
+        if self.show_progress {
+            cargo.stderr(Stdio::inherit());
+        }
+        run(cargo.current_dir(self.workspace))?;
+
+        let file = format!("{}.wasm", self.package.replace('-', "_"));
+        self.publish(&scratch.join(TARGET).join("actor").join(file))
+    }
+
+    /// Puts the module in its place in one step, since other processes may be reading it there.
+    fn publish(&self, built: &Path) -> Result<PathBuf, Error> {
+        let apps = self.target.join("apps");
+        let module = apps.join(format!("{}.wasm", self.app));
+        let wasm = fs::read(built).at(built)?;
+        if !fs::read(&module).is_ok_and(|published| published == wasm) {
+            let partial = module.with_extension("partial");
+            fs::create_dir_all(&apps).at(&apps)?;
+            fs::write(&partial, wasm).at(&partial)?;
+            fs::rename(&partial, &module).at(&module)?;
+        }
+        Ok(module)
+    }
+}

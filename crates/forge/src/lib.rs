@@ -1,0 +1,26 @@
+//! Builds actor crates to WebAssembly.
+//!
+//! An actor crate is an ordinary library. [`Build`] turns it into one `.wasm` file whose bytes depend
+//! on the source and the compiler's version, but not on where either lies, so an auditor can match a
+//! module's hash to its source. [`Toolchain`] finds or installs the compiler.
+//!
+//! Tests get an app of this repository in one line:
+//!
+//! ```no_run
+//! let wasm: Vec<u8> = crank_forge::app("tidewater");
+//! ```
+
+mod build;
+mod debian;
+mod error;
+mod process;
+mod repository;
+mod toolchain;
+
+pub use build::Build;
+pub use error::Error;
+pub use repository::{app, app_path, build_app};
+pub use toolchain::Toolchain;
+
+/// The only target that actors are built for.
+const TARGET: &str = "wasm32-unknown-unknown";
