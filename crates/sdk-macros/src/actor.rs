@@ -1,0 +1,201 @@
+//! `#[actor]`: from an `impl` block, a dispatcher, a part of the manifest and a typed reference.
+
+use std::num::NonZeroU32;
+
+use heck::ToSnakeCase;
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote, quote_spanned};
+use syn::meta::ParseNestedMeta;
+use syn::spanned::Spanned;
+use syn::{Error, ImplItem, ItemImpl, LitInt, LitStr, Result, Type};
+
+use crate::method::{self, Access, Method, State};
+
+#[derive(Default)]
+pub struct Options {
+    name: Option<String>,
+    vats: Option<NonZeroU32>,
+}
+
+impl Options {
+    pub fn parse(&mut self, option: &ParseNestedMeta<'_>) -> Result<()> {
+        if option.path.is_ident("name") {
+            self.name = Some(option.value()?.parse::<LitStr>()?.value());
+        } else if option.path.is_ident("vats") {
+            self.vats = Some(option.value()?.parse::<LitInt>()?.base10_parse()?);
+        } else {
+            return Err(option.error("the options are `name = \"..\"` and `vats = N`"));
+        }
+        Ok(())
+    }
+}
+
+/// A faulty method is reported and left out, so that one mistake gives one error.
+pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
+    let mut methods = Vec::new();
+    let mut errors = TokenStream::new();
+    for item in &mut block.items {
+        let ImplItem::Fn(function) = item else { continue };
+        let markers = method::take_markers(function);
+        if !markers.is_empty() {
+            match Method::parse(function, &markers, &block.self_ty) {
+                Ok(method) => methods.push(method),
+                Err(error) => errors.extend(error.into_compile_error()),
+            }
+        }
+    }
+    let generated = generate(options, &block, &methods).unwrap_or_else(Error::into_compile_error);
+    quote!(#errors #block #generated)
+}
+
+fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<TokenStream> {
+    let actor = &block.self_ty;
+    let ident = match &**actor {
+        Type::Path(path) if block.trait_.is_none() => path.path.get_ident(),
+        _ => None,
+    };
+    let ident = ident.ok_or_else(|| Error::new_spanned(actor, "write `impl Name { .. }`"))?;
+    let name = options.name.clone().unwrap_or_else(|| ident.to_string().to_snake_case());
+    let reference = format_ident!("{ident}Ref");
+    let reference_docs = format!("A `{name}` actor, to be called.");
+    let docs = method::docs(&block.attrs);
+
+    let initial = if methods.iter().any(|method| method.state == State::Created) {
+        quote!(None)
+    } else {
+        quote_spanned!(actor.span()=> Some(::crankworks::__private::default::<#actor>()))
+    };
+    let vats = match options.vats.map(NonZeroU32::get) {
+        Some(size) => quote!(Pool(::core::num::NonZeroU32::new(#size).unwrap())),
+        None => quote!(OneEach),
+    };
+    let names = methods.iter().map(Method::name);
+    let handlers = methods.iter().map(handler);
+    let descriptions = methods.iter().map(description);
+    let stubs = methods.iter().map(stub);
+
+    Ok(quote! {
+        #[doc = #reference_docs]
+        #[derive(Debug, Clone)]
+        pub struct #reference<'a>(::crankworks::__private::Handle<'a>);
+
+        const _: () = {
+            use ::crankworks::__private as __sdk;
+
+            impl ::crankworks::Actor for #actor {
+                const NAME: &'static str = #name;
+                type Ref<'a> = #reference<'a>;
+
+                fn initial() -> Option<Self> {
+                    #initial
+                }
+
+                fn start(__method: &str, __bytes: &[u8]) {
+                    match __method {
+                        #(#names => { #handlers })*
+                        _ => __sdk::unknown_method(#name, __method),
+                    }
+                }
+
+                fn describe() -> __sdk::abi::ActorType {
+                    __sdk::abi::ActorType {
+                        name: #name.into(),
+                        docs: #docs.into(),
+                        vats: __sdk::abi::Vats::#vats,
+                        state_schema: __sdk::schema::<Self>(),
+                        methods: ::std::vec![#(#descriptions),*],
+                    }
+                }
+            }
+
+            impl<'a> From<__sdk::Handle<'a>> for #reference<'a> {
+                fn from(handle: __sdk::Handle<'a>) -> Self {
+                    Self(handle)
+                }
+            }
+
+            #[allow(dead_code, private_interfaces, clippy::new_ret_no_self)]
+            #[allow(clippy::wrong_self_convention)]
+            impl #reference<'_> {
+                #(#stubs)*
+            }
+        };
+    })
+}
+
+/// Decodes the argument, lends the state, runs the function and answers.
+fn handler(method: &Method) -> TokenStream {
+    let (decode, argument) = match &method.argument {
+        Some((_, argument)) => (
+            quote_spanned!(argument.span()=> let __argument = __sdk::argument::<#argument>(__bytes);),
+            Some(quote!(__argument)),
+        ),
+        None => (quote!(__sdk::no_argument(__bytes);), None),
+    };
+    let receiver = matches!(method.state, State::Read | State::Written).then(|| quote!(__state));
+    let context = method.takes_context.then(|| quote!(__sdk::context::<Self>()));
+    let inputs = [receiver, context, argument].into_iter().flatten();
+
+    let ident = &method.ident;
+    let wait = method.is_async.then(|| quote!(.await));
+    let returned = quote!(Self::#ident(#(#inputs),*) #wait);
+    let result = if method.is_fallible {
+        quote!(#returned.map_err(::crankworks::Error::from))
+    } else {
+        quote!(::crankworks::Result::<_>::Ok(#returned))
+    };
+    let result = match method.state {
+        State::Untouched => result,
+        State::Read => quote!(__sdk::read(|__state: &Self| #result).flatten()),
+        State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
+        State::Created => quote!(__sdk::create::<Self>(|| #result)),
+    };
+    let wrap = (!method.may_forward).then(|| quote!(.map(::crankworks::Answer::Value)));
+    let answer = quote!(__sdk::answer(#result #wrap));
+    if method.is_async {
+        quote!(#decode __sdk::spawn(async move { #answer });)
+    } else {
+        quote!(#decode #answer;)
+    }
+}
+
+fn description(method: &Method) -> TokenStream {
+    let Method { docs, result, .. } = method;
+    let name = method.name();
+    let kind = if method.is_view { quote!(View) } else { quote!(Update) };
+    let access = match &method.access {
+        Access::Public => quote!(Public),
+        Access::Internal => quote!(Internal),
+        Access::Only(types) => {
+            quote!(Only(::std::vec![#(<#types as ::crankworks::Actor>::NAME.into()),*]))
+        }
+    };
+    let argument = method.argument.as_ref().map_or(quote!(()), |(_, argument)| quote!(#argument));
+    quote! {
+        __sdk::abi::Method {
+            name: #name.into(),
+            docs: #docs.into(),
+            kind: __sdk::abi::MethodKind::#kind,
+            access: __sdk::abi::Access::#access,
+            argument_schema: __sdk::schema::<#argument>(),
+            result_schema: __sdk::schema::<#result>(),
+        }
+    }
+}
+
+/// The method as its callers see it.
+fn stub(method: &Method) -> TokenStream {
+    let Method { ident, docs, result, .. } = method;
+    let name = method.name();
+    let docs = if docs.is_empty() { &format!("Calls `{name}`.") } else { docs };
+    let (parameter, argument) = match &method.argument {
+        Some((name, argument)) => (quote!(#name: #argument), quote!(#name)),
+        None => (quote!(), quote!(())),
+    };
+    quote! {
+        #[doc = #docs]
+        pub fn #ident(&self, #parameter) -> ::crankworks::Call<#result> {
+            self.0.call(#name, &#argument)
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! `#[data]` and `#[state]`.
+
+use heck::ToUpperCamelCase;
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote};
+use syn::ext::IdentExt;
+use syn::{DeriveInput, ItemStruct, PathArguments, Type, parse_quote};
+
+pub fn expand_data(item: &DeriveInput) -> TokenStream {
+    let derives = derives();
+    quote!(#derives #item)
+}
+
+/// Takes each map out of the root value, and gives it its field's name as a type.
+pub fn expand_state(mut item: ItemStruct) -> TokenStream {
+    let mut names = TokenStream::new();
+    for field in &mut item.fields {
+        let (Some(ident), Type::Path(path)) = (&field.ident, &mut field.ty) else { continue };
+        let Some(last) = path.path.segments.last_mut() else { continue };
+        let PathArguments::AngleBracketed(generics) = &mut last.arguments else { continue };
+        if last.ident != "Map" || generics.args.len() != 2 {
+            continue;
+        }
+        let name = ident.unraw().to_string();
+        let marker = format_ident!("{}{}Map", item.ident, name.to_upper_camel_case());
+        let visibility = &item.vis;
+        generics.args.push(parse_quote!(#marker));
+        field.attrs.push(parse_quote!(#[serde(skip)]));
+        names.extend(quote! {
+            #[doc(hidden)]
+            #visibility enum #marker {}
+
+            impl ::crankworks::MapName for #marker {
+                const NAME: &'static str = #name;
+            }
+        });
+    }
+    let derives = derives();
+    quote!(#derives #item #names)
+}
+
+/// Refers to the SDK's own copies of the libraries, so that an app depends on the SDK alone.
+fn derives() -> TokenStream {
+    quote! {
+        #[derive(
+            ::crankworks::__private::serde::Serialize,
+            ::crankworks::__private::serde::Deserialize,
+            ::crankworks::__private::schemars::JsonSchema,
+        )]
+        #[serde(crate = "::crankworks::__private::serde")]
+        #[schemars(crate = "::crankworks::__private::schemars")]
+    }
+}

@@ -1,0 +1,101 @@
+//! What `#[actor]` implements, and the steps that its dispatcher is made of.
+
+use crank_abi::{ActorType, Ask, FailureKind};
+use schemars::JsonSchema;
+use serde::Serialize;
+
+use crate::call::Call;
+use crate::encoding::{Data, decode, encode};
+use crate::{Result, host};
+
+/// A type of actor. The type's value is the actor's state. Implement it with [`actor`](crate::actor).
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not an actor",
+    note = "put `#[crankworks::actor]` on the `impl` block that has its methods"
+)]
+pub trait Actor: Data + 'static {
+    /// The `type` of `type/id`.
+    const NAME: &'static str;
+
+    /// What others call it through: it has one method for each of the actor's.
+    type Ref<'a>: From<Handle<'a>>;
+
+    /// The state of an actor that has none stored, unless a constructor has to make it.
+    #[doc(hidden)]
+    fn initial() -> Option<Self>;
+
+    /// Runs a method, or spawns it if it is `async`.
+    #[doc(hidden)]
+    fn start(method: &str, argument: &[u8]);
+
+    /// This type's part of the manifest.
+    #[doc(hidden)]
+    fn describe() -> ActorType;
+}
+
+/// The result of a handler that may leave the answering to another: see [`Call::forward`].
+#[must_use = "return it from the handler"]
+pub enum Answer<T> {
+    /// Answer with this.
+    Value(T),
+    /// Make this call, and let its result go straight to our caller.
+    Forward(Call<T>),
+}
+
+/// An actor's name, which is all that a typed reference holds.
+#[derive(Debug, Clone)]
+pub struct Handle<'a> {
+    pub(crate) actor_type: &'static str,
+    /// With no id, the actor that is running.
+    pub(crate) id: Option<&'a str>,
+}
+
+/// `Default`, under a name whose absence the compiler can explain.
+#[diagnostic::on_unimplemented(
+    message = "nothing says how a `{Self}` actor begins",
+    note = "derive `Default`, or write a constructor: a `#[public]` method that returns `Self`"
+)]
+pub trait Begins: Default {}
+
+#[diagnostic::do_not_recommend]
+impl<A: Default> Begins for A {}
+
+/// The state that an actor with no constructor begins in.
+pub fn default<A: Begins>() -> A {
+    A::default()
+}
+
+/// Decodes a method's argument, or fails the crank.
+pub fn argument<T: Data>(bytes: &[u8]) -> T {
+    decode(bytes).unwrap_or_else(|error| {
+        host::fail(FailureKind::BadArgument, format!("the argument does not fit: {error}"))
+    })
+}
+
+/// Checks that a method with no argument was given none: `null`, or `{}`.
+pub fn no_argument(bytes: &[u8]) {
+    if !matches!(bytes, [0xf6 | 0xa0]) {
+        host::fail(FailureKind::BadArgument, "this method takes no argument");
+    }
+}
+
+/// Fails a crank that names no method of its actor.
+pub fn unknown_method(actor_type: &str, method: &str) -> ! {
+    host::fail(FailureKind::UnknownMethod, format!("{actor_type} has no method `{method}`"))
+}
+
+/// Spends the reply handle on a handler's result.
+pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
+    match result {
+        Ok(Answer::Value(value)) => host::tell(&Ask::Return(&encode(&value))),
+        Ok(Answer::Forward(call)) => host::tell(&Ask::Forward(call.into_message().envelope())),
+        // An error passed on from a callee loses its kind: that the callee could not decode its
+        // argument says nothing about ours.
+        Err(error) => host::fail(FailureKind::Error, error.0.message),
+    }
+}
+
+/// A type's JSON Schema, as text.
+pub fn schema<T: JsonSchema>() -> String {
+    schemars::schema_for!(T).as_value().to_string()
+}

@@ -1,0 +1,186 @@
+//! The guest's allocator, made for memory that is thrown away after a crank or kept as a diff.
+//!
+//! Most cranks allocate a few hundred bytes and end, and the host resets the heap. So the allocator
+//! starts from all zeroes, with nothing to set up, and mostly bumps a pointer. Freed blocks go on one
+//! list for each size, and are never split or merged: a heap lasts only as long as one handler.
+//!
+//! A waiting task is stored as the words that differ from the pristine image, where the heap is
+//! zero. So freed memory must be zero too, but only by then: the work is left to [`Heap::scrub`],
+//! and a handler that never waits never pays for it.
+
+#![allow(unsafe_code, reason = "an allocator")]
+
+use std::alloc::Layout;
+use std::ptr::{self, null_mut};
+
+/// Every block is aligned to this, and a multiple of it.
+const GRAIN: usize = 16;
+/// Up to here a block is rounded to the grain; beyond, to a power of two.
+const SMALL_BYTES: usize = 256;
+const CLASSES: usize = SMALL_BYTES / GRAIN + (usize::BITS - SMALL_BYTES.ilog2()) as usize;
+
+/// Invariants, with `used <= touched <= capacity` all counted from `base`:
+/// every byte from `touched` on is zero; every byte before `used` is in a live block, a listed block,
+/// or padding; and a listed block's first word points to the next one on its list.
+struct Heap {
+    base: *mut u8,
+    used: usize,
+    touched: usize,
+    capacity: usize,
+    free: [*mut u8; CLASSES],
+}
+
+/// The list for blocks of `size` bytes, and the size that its blocks have.
+fn class_of(size: usize) -> (usize, usize) {
+    if size <= SMALL_BYTES {
+        let grains = size.div_ceil(GRAIN);
+        (grains - 1, grains * GRAIN)
+    } else {
+        // A layout's size is at most `isize::MAX`, so this cannot overflow.
+        let block = size.next_power_of_two();
+        (SMALL_BYTES / GRAIN + (block.ilog2() - SMALL_BYTES.ilog2() - 1) as usize, block)
+    }
+}
+
+fn block_bytes(class: usize) -> usize {
+    match class.checked_sub(SMALL_BYTES / GRAIN) {
+        None => (class + 1) * GRAIN,
+        Some(doublings) => (2 * SMALL_BYTES) << doublings,
+    }
+}
+
+impl Heap {
+    const EMPTY: Self =
+        Self { base: null_mut(), used: 0, touched: 0, capacity: 0, free: [null_mut(); CLASSES] };
+
+    /// Returns null if the heap needs more capacity.
+    fn allocate(&mut self, layout: Layout) -> *mut u8 {
+        let (class, bytes) = class_of(layout.size());
+        let listed = self.free[class];
+        if !listed.is_null() && listed.addr() & (layout.align() - 1) == 0 {
+            // SAFETY: a listed block is ours, aligned, and starts with a pointer.
+            self.free[class] = unsafe { listed.cast::<*mut u8>().read() };
+            return listed;
+        }
+        let top = self.base.wrapping_add(self.used);
+        let padding = top.addr().wrapping_neg() & (layout.align() - 1);
+        if padding.saturating_add(bytes) > self.capacity - self.used {
+            return null_mut();
+        }
+        self.used += padding + bytes;
+        self.touched = self.touched.max(self.used);
+        top.wrapping_add(padding)
+    }
+
+    /// # Safety
+    ///
+    /// `block` came from [`allocate`](Self::allocate) for this size, and is not used again.
+    unsafe fn release(&mut self, block: *mut u8, size: usize) {
+        let (class, bytes) = class_of(size);
+        if block.wrapping_add(bytes) == self.base.wrapping_add(self.used) {
+            self.used -= bytes;
+        } else {
+            // SAFETY: the block is ours again, and at least a grain long.
+            unsafe { block.cast::<*mut u8>().write(self.free[class]) };
+            self.free[class] = block;
+        }
+    }
+
+    /// Zeroes all free memory, but for the links of the lists.
+    fn scrub(&mut self) {
+        const LINK: usize = size_of::<*mut u8>();
+        for (class, &first) in self.free.iter().enumerate() {
+            let mut block = first;
+            while !block.is_null() {
+                // SAFETY: a listed block is ours, has its class's size, and starts with a pointer.
+                unsafe {
+                    ptr::write_bytes(block.add(LINK), 0, block_bytes(class) - LINK);
+                    block = block.cast::<*mut u8>().read();
+                }
+            }
+        }
+        // SAFETY: nothing from `used` on is live, and `touched` is within the heap.
+        unsafe { ptr::write_bytes(self.base.add(self.used), 0, self.touched - self.used) };
+        self.touched = self.used;
+    }
+}
+
+#[cfg(target_arch = "wasm32")]
+pub use guest::zero_free_memory;
+
+/// The heap as the guest's global allocator: from the end of its data to the end of its memory.
+#[cfg(target_arch = "wasm32")]
+mod guest {
+    use std::alloc::{GlobalAlloc, Layout};
+    use std::arch::wasm32;
+    use std::cell::UnsafeCell;
+    use std::ptr::{self, null_mut};
+
+    use super::{GRAIN, Heap, class_of};
+
+    const PAGE_BYTES: usize = 65536;
+
+    unsafe extern "C" {
+        /// Defined by the linker.
+        static mut __heap_base: u8;
+    }
+
+    struct Allocator(UnsafeCell<Heap>);
+
+    // SAFETY: the sandbox allows no threads.
+    unsafe impl Sync for Allocator {}
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator =
+        Allocator(UnsafeCell::new(Heap { base: &raw mut __heap_base, ..Heap::EMPTY }));
+
+    /// Makes the heap ready to be kept as a task.
+    pub fn zero_free_memory() {
+        // SAFETY: there is one thread, and no method of the heap calls back into the allocator.
+        unsafe { (*ALLOCATOR.0.get()).scrub() }
+    }
+
+    /// Takes in the memory that there is, and grows it if that is too little.
+    #[inline(never)]
+    fn extend_and_allocate(heap: &mut Heap, layout: Layout) -> *mut u8 {
+        assert!(heap.base.addr().is_multiple_of(GRAIN));
+        heap.capacity = wasm32::memory_size::<0>() * PAGE_BYTES - heap.base.addr();
+        let wanted = class_of(layout.size()).1.saturating_add(layout.align());
+        let pages = wanted.saturating_sub(heap.capacity - heap.used).div_ceil(PAGE_BYTES);
+        if pages > 0 && wasm32::memory_grow::<0>(pages) == usize::MAX {
+            return null_mut();
+        }
+        heap.capacity += pages * PAGE_BYTES;
+        heap.allocate(layout)
+    }
+
+    // SAFETY: `Heap` hands out disjoint, aligned blocks, and each method is its only user.
+    unsafe impl GlobalAlloc for Allocator {
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            // SAFETY: as in `zero_free_memory`.
+            let heap = unsafe { &mut *self.0.get() };
+            let block = heap.allocate(layout);
+            if block.is_null() { extend_and_allocate(heap, layout) } else { block }
+        }
+
+        unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+            // SAFETY: as in `zero_free_memory`, and by this trait's contract.
+            unsafe { (*self.0.get()).release(block, layout.size()) }
+        }
+
+        unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+            if class_of(size) == class_of(layout.size()) {
+                return block;
+            }
+            // SAFETY: by this trait's contract; and a new block never overlaps a live one.
+            unsafe {
+                let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                if !moved.is_null() {
+                    ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
+                    self.dealloc(block, layout);
+                }
+                moved
+            }
+        }
+    }
+}

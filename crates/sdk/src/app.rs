@@ -1,0 +1,93 @@
+//! The module's one export: from the host's entry to a handler.
+
+use std::panic::{self, PanicHookInfo};
+
+use crank_abi::{ActorType, Ask, Cause, DONE, Entry, FailureKind, Manifest, WAITING};
+
+use crate::{Actor, crank, host, task};
+
+/// Makes an app of some actor types: `crankworks::app!("tidewater": Firm, Contract);`.
+///
+/// Write it once, at the crate's root. The app's version is the crate's.
+#[macro_export]
+macro_rules! app {
+    ($name:literal: $($actor:ty),+ $(,)?) => {
+        #[allow(unsafe_code, dead_code)]
+        #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+        extern "C" fn crank_run(entry_length: usize) -> i32 {
+            const TYPES: &[$crate::__private::Registered] =
+                &[$($crate::__private::Registered::of::<$actor>()),+];
+            $crate::__private::run($name, ::core::env!("CARGO_PKG_VERSION"), TYPES, entry_length)
+        }
+    };
+}
+
+/// An actor type, with its Rust type erased.
+pub struct Registered {
+    name: &'static str,
+    start: fn(&str, &[u8]),
+    describe: fn() -> ActorType,
+}
+
+impl Registered {
+    /// The entry for one type.
+    pub const fn of<A: Actor>() -> Self {
+        Self { name: A::NAME, start: A::start, describe: A::describe }
+    }
+}
+
+/// Runs one crank.
+pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize) -> i32 {
+    let entry = host::take(entry_length);
+    match host::parse(&entry) {
+        Entry::Describe => describe(name, version, types),
+        Entry::Deliver { scene, cause: Cause::Start { caller, method, argument } } => {
+            // The hook lives in memory, so a task that resumes still has it.
+            panic::set_hook(Box::new(report_panic));
+            let wanted = scene.actor.actor_type;
+            let Some(actor_type) = types.iter().find(|known| known.name == wanted) else {
+                host::fail(FailureKind::UnknownType, format!("{name} has no type `{wanted}`"));
+            };
+            crank::begin(&scene, Some(caller));
+            (actor_type.start)(method, argument);
+        }
+        Entry::Deliver { scene, cause: Cause::Resume { call, reply } } => {
+            crank::begin(&scene, None);
+            task::deliver(call, reply);
+        }
+    }
+    if !task::advance() {
+        return DONE;
+    }
+
+    // What is left in memory now is stored, hashed and copied until the task resumes.
+    drop(entry);
+    crank::end();
+    #[cfg(target_arch = "wasm32")]
+    crate::allocator::zero_free_memory();
+    WAITING
+}
+
+#[cold]
+fn describe(name: &str, version: &str, types: &[Registered]) {
+    let manifest = Manifest {
+        name: name.to_owned(),
+        version: version.to_owned(),
+        types: types.iter().map(|actor_type| (actor_type.describe)()).collect(),
+    };
+    host::tell(&Ask::Return(&postcard::to_allocvec(&manifest).expect("a manifest encodes")));
+}
+
+fn report_panic(panic: &PanicHookInfo<'_>) {
+    let message = match panic.payload_as_str() {
+        Some("time not implemented on this platform") => {
+            "the system clock differs between replicas: use `ctx.now_ms()`"
+        }
+        Some(message) => message,
+        None => "panicked",
+    };
+    match panic.location() {
+        Some(at) => host::fail(FailureKind::Panic, format!("{message} (at {at})")),
+        None => host::fail(FailureKind::Panic, message),
+    }
+}

@@ -1,0 +1,155 @@
+//! A message to an actor, and the ways to send it.
+
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use crank_abi::{Address, Ask, Envelope};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::actor::Handle;
+use crate::encoding::{decode, encode};
+use crate::task::Reply;
+use crate::{Answer, Error, Result, crank, host};
+
+/// A message that is written but not yet sent, to a method that answers with a `T`.
+///
+/// Await it for the answer, [`send`](Self::send) it one way, or [`forward`](Self::forward) it.
+/// Awaiting sends it when it is first polled; [`join`](crate::join) polls in the order written.
+#[must_use = "a call does nothing until it is awaited, sent or forwarded"]
+pub struct Call<T> {
+    stage: Stage,
+    result: PhantomData<fn() -> T>,
+}
+
+enum Stage {
+    /// Boxed, so that a call takes two words in a waiting task.
+    Written(Box<Draft>),
+    Sent(Reply),
+    Answered,
+}
+
+struct Draft {
+    message: Message,
+    timeout_ms: Option<u64>,
+    undo: Option<Message>,
+}
+
+pub(crate) struct Message {
+    actor_type: &'static str,
+    id: String,
+    method: &'static str,
+    argument: Vec<u8>,
+}
+
+impl Message {
+    pub fn envelope(&self) -> Envelope<'_> {
+        let to = Address { actor_type: self.actor_type, id: &self.id };
+        Envelope { to, method: self.method, argument: &self.argument }
+    }
+}
+
+impl Handle<'_> {
+    /// Writes a message to this actor.
+    pub fn call<T>(&self, method: &'static str, argument: &impl Serialize) -> Call<T> {
+        let id = self.id.map_or_else(|| crank::with(|crank| crank.id.clone()), str::to_owned);
+        let message =
+            Message { actor_type: self.actor_type, id, method, argument: encode(argument) };
+        let draft = Box::new(Draft { message, timeout_ms: None, undo: None });
+        Call { stage: Stage::Written(draft), result: PhantomData }
+    }
+}
+
+impl<T> Call<T> {
+    /// Sends the message and forgets it. If its delivery fails it becomes a dead letter.
+    pub fn send(mut self) {
+        let draft = self.draft();
+        assert!(draft.timeout_ms.is_none(), "only a call that is awaited can have a timeout");
+        draft.register_undo();
+        host::tell(&Ask::Send(draft.message.envelope()));
+    }
+
+    /// Leaves the answering to the receiver, whose result goes straight to our caller.
+    /// Return this from a handler whose result is an [`Answer`].
+    pub fn forward(self) -> Answer<T> {
+        Answer::Forward(self)
+    }
+
+    /// Stops waiting after this much batch time, with an error whose kind is
+    /// [`Timeout`](crate::FailureKind::Timeout). The call may still take effect.
+    pub fn timeout(mut self, limit: Duration) -> Self {
+        self.draft().timeout_ms = Some(milliseconds(limit));
+        self
+    }
+
+    /// Names the call that takes this one back, should the handler fail in a later crank.
+    ///
+    /// The two are recorded in the same crank, so there is never one without the other. The undo is
+    /// made whether or not this call succeeded, and must succeed in either case.
+    pub fn undo_with<U>(mut self, undo: Call<U>) -> Self {
+        self.draft().undo = Some(undo.into_message());
+        self
+    }
+
+    /// The bare message, for the uses in which nobody here waits for its reply.
+    pub(crate) fn into_message(self) -> Message {
+        match self.stage {
+            Stage::Written(draft) if draft.timeout_ms.is_none() && draft.undo.is_none() => {
+                draft.message
+            }
+            _ => panic!("a forward, an undo or a timer takes a new call, with no timeout or undo"),
+        }
+    }
+
+    fn draft(&mut self) -> &mut Draft {
+        match &mut self.stage {
+            Stage::Written(draft) => draft,
+            _ => panic!("the call was already sent"),
+        }
+    }
+}
+
+impl Draft {
+    fn register_undo(&self) {
+        if let Some(undo) = &self.undo {
+            host::tell(&Ask::Undo(undo.envelope()));
+        }
+    }
+}
+
+impl Stage {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Vec<u8>>> {
+        if let Self::Written(draft) = self {
+            draft.register_undo();
+            let ask = Ask::Call { message: draft.message.envelope(), timeout_ms: draft.timeout_ms };
+            *self = Self::Sent(Reply::to(&ask));
+        }
+        let Self::Sent(reply) = self else { panic!("the call was already answered") };
+        let reply = ready!(Pin::new(reply).poll(context));
+        *self = Self::Answered;
+        Poll::Ready(reply)
+    }
+}
+
+impl<T: DeserializeOwned> Future for Call<T> {
+    type Output = Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
+        let reply = ready!(self.stage.poll(context))?;
+        Poll::Ready(decode(&reply).map_err(|error| {
+            // Not `FailureKind::Error`, which would say that the callee refused and did nothing.
+            Error::of_kind(
+                crate::FailureKind::Violation,
+                format!("the reply does not fit: {error}"),
+            )
+        }))
+    }
+}
+
+/// Rounds up, so that nothing happens earlier than was asked.
+pub(crate) fn milliseconds(duration: Duration) -> u64 {
+    let fraction = duration.subsec_nanos().div_ceil(1_000_000);
+    duration.as_secs().saturating_mul(1000).saturating_add(fraction.into())
+}

@@ -1,0 +1,214 @@
+//! A handler's view of the world.
+
+use std::fmt::Display;
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use crank_abi::{Ask, LogLevel, TimerId};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::actor::Handle;
+use crate::call::milliseconds;
+use crate::encoding::encode;
+use crate::task::Reply;
+use crate::{Actor, Call, Data, Result, crank, host, root};
+
+/// Everything that a handler of an actor of type `A` can reach. It is free to copy.
+///
+/// Each effect is provisional: it happens only if the crank ends well. In a view, any effect fails
+/// the view.
+pub struct Context<A>(PhantomData<fn() -> A>);
+
+/// Who sent a message. The kernel stamps it, so it cannot be forged.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Caller {
+    /// A client.
+    Client {
+        /// Whose token it showed. Empty where the cluster has no tokens.
+        principal: String,
+    },
+    /// Another actor, or this one through a timer.
+    Actor {
+        /// The `type` of `type/id`.
+        actor_type: String,
+        /// The `id` of `type/id`.
+        id: String,
+    },
+}
+
+/// A timer that was set. Keep it in the actor's state to [`cancel`](Context::cancel) it later.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Timer(u64);
+
+/// The context of the crank that is running.
+pub fn context<A>() -> Context<A> {
+    Context(PhantomData)
+}
+
+/// # State
+impl<A: Actor> Context<A> {
+    /// Reads and changes the actor's state, which is how an `async` handler reaches it.
+    ///
+    /// Other deliveries run while a handler waits, so each `with` may see a different state.
+    /// It is an error if the actor has a constructor that has not been called.
+    pub fn with<R>(self, change: impl FnOnce(&mut A) -> R) -> Result<R> {
+        root::write(change)
+    }
+
+    /// Like [`with`](Self::with), but only reads, which is cheaper.
+    pub fn read<R>(self, look: impl FnOnce(&A) -> R) -> Result<R> {
+        root::read(look)
+    }
+
+    /// Whether the actor has state: it was constructed, or its type needs no constructor.
+    pub fn exists(self) -> bool {
+        root::is_stored() || A::initial().is_some()
+    }
+
+    /// Removes the actor's state, maps and timers. Its name can be used again.
+    pub fn destroy(self) {
+        root::destroy();
+    }
+}
+
+/// # Messages
+impl<A: Actor> Context<A> {
+    /// The actor of type `B` with this id, to be called.
+    pub fn actor<B: Actor>(self, id: &str) -> B::Ref<'_> {
+        Handle { actor_type: B::NAME, id: Some(id) }.into()
+    }
+
+    /// This actor, to be called in a later crank.
+    pub fn me(self) -> A::Ref<'static> {
+        Handle { actor_type: A::NAME, id: None }.into()
+    }
+
+    /// A call that the compiler cannot check, to an actor whose Rust type is not at hand.
+    pub fn call<T: Data>(
+        self,
+        actor_type: &'static str,
+        id: &str,
+        method: &'static str,
+        argument: &impl Serialize,
+    ) -> Call<T> {
+        Handle { actor_type, id: Some(id) }.call(method, argument)
+    }
+
+    /// Registers a call to be made should this handler fail in a later crank.
+    ///
+    /// This is for undoing a change to our own state. For another's, see [`Call::undo_with`].
+    pub fn undo<T>(self, undo: Call<T>) {
+        host::tell(&Ask::Undo(undo.into_message().envelope()));
+    }
+
+    /// Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator.
+    pub fn point_of_no_return(self) {
+        host::tell(&Ask::ClearUndo);
+    }
+}
+
+/// # Time
+impl<A: Actor> Context<A> {
+    /// The batch's time, in milliseconds since the Unix epoch. It never goes back.
+    pub fn now_ms(self) -> u64 {
+        crank::with(|crank| crank.now_ms)
+    }
+
+    /// Ends the crank, and goes on after this much batch time.
+    pub async fn sleep(self, duration: Duration) {
+        let reply = Reply::to(&Ask::Sleep { duration_ms: milliseconds(duration) });
+        reply.await.expect("a sleep cannot fail");
+    }
+
+    /// Ends the crank, and goes on with fresh fuel once others have had a turn.
+    pub async fn yield_now(self) {
+        self.sleep(Duration::ZERO).await;
+    }
+
+    /// Sends this actor a one-way message after a while: `ctx.after(delay, |me| me.close())`.
+    pub fn after<T>(self, delay: Duration, write: impl FnOnce(A::Ref<'_>) -> Call<T>) -> Timer {
+        self.at(self.now_ms().saturating_add(milliseconds(delay)), write)
+    }
+
+    /// Sends this actor a one-way message once the batch time reaches `at_ms`.
+    pub fn at<T>(self, at_ms: u64, write: impl FnOnce(A::Ref<'_>) -> Call<T>) -> Timer {
+        let message = write(self.me()).into_message();
+        let crank_abi::Envelope { to, method, argument } = message.envelope();
+        assert!(
+            to.actor_type == A::NAME && crank::with(|crank| crank.id == to.id),
+            "a timer's message goes to the actor that sets it: call the closure's argument"
+        );
+        let TimerId(id) = host::parse(&host::ask(&Ask::SetTimer { at_ms, method, argument }));
+        Timer(id)
+    }
+
+    /// Cancels one of this actor's timers, and says whether it was still to be delivered.
+    pub fn cancel(self, timer: Timer) -> bool {
+        host::parse(&host::ask(&Ask::CancelTimer(TimerId(timer.0))))
+    }
+}
+
+/// # Surroundings
+impl<A: Actor> Context<A> {
+    /// This actor's id.
+    pub fn id(self) -> String {
+        crank::with(|crank| crank.id.clone())
+    }
+
+    /// Who sent the message that started this handler.
+    pub fn caller(self) -> Caller {
+        crank::with(|crank| crank.caller.clone()).expect("every handler was started by someone")
+    }
+
+    /// A random number from the batch's logged seed. Whoever holds the history can compute it.
+    pub fn random(self) -> u64 {
+        let bytes = self.random_bytes();
+        u64::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+    }
+
+    /// Like [`random`](Self::random), but enough to seed a generator.
+    pub fn random_bytes(self) -> [u8; 32] {
+        // An array is encoded as its bare bytes.
+        host::ask(&Ask::Random).try_into().expect("the host draws 32 bytes")
+    }
+
+    /// Publishes an event to the world outside.
+    pub fn emit(self, topic: &str, data: &impl Serialize) {
+        host::tell(&Ask::Emit { topic, data: &encode(data) });
+    }
+
+    /// Leaves a line for whoever traces this crank.
+    pub fn log(self, level: LogLevel, text: impl Display) {
+        host::tell(&Ask::Log { level, text: &text.to_string() });
+    }
+}
+
+impl<A> Clone for Context<A> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<A> Copy for Context<A> {}
+
+impl Caller {
+    /// The caller's id, if it is an actor of type `A`.
+    pub fn id_of<A: Actor>(self) -> Result<String> {
+        match self {
+            Self::Actor { actor_type, id } if actor_type == A::NAME => Ok(id),
+            _ => crate::bail!("the caller is not a {}", A::NAME),
+        }
+    }
+}
+
+impl From<crank_abi::Caller<'_>> for Caller {
+    fn from(caller: crank_abi::Caller<'_>) -> Self {
+        match caller {
+            crank_abi::Caller::Client(principal) => Self::Client { principal: principal.into() },
+            crank_abi::Caller::Actor(actor) => {
+                Self::Actor { actor_type: actor.actor_type.into(), id: actor.id.into() }
+            }
+        }
+    }
+}

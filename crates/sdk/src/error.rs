@@ -1,0 +1,68 @@
+//! How a handler says no.
+
+use std::fmt;
+
+use crank_abi::{Failure, FailureKind};
+
+/// What a handler or a call comes to.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a handler or a call failed.
+///
+/// A handler that returns one leaves no writes and no sends from that crank, and its caller gets the
+/// message. Any standard error becomes one with `?`; see also [`bail!`](crate::bail) and
+/// [`ensure!`](crate::ensure).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Error(pub(crate) Box<Failure>);
+
+impl Error {
+    /// An error with a message for the caller.
+    pub fn new(message: impl Into<String>) -> Self {
+        Self::of_kind(FailureKind::Error, message)
+    }
+
+    /// What went wrong. [`FailureKind::Error`] means that a handler said no, on purpose.
+    pub fn kind(&self) -> FailureKind {
+        self.0.kind
+    }
+
+    /// What went wrong, in words.
+    pub fn message(&self) -> &str {
+        &self.0.message
+    }
+
+    pub(crate) fn of_kind(kind: FailureKind, message: impl Into<String>) -> Self {
+        Self(Box::new(Failure::new(kind, message)))
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+// This is why `Error` is not itself a standard error: the conversion would overlap `From<T> for T`.
+impl<E: std::error::Error> From<E> for Error {
+    fn from(error: E) -> Self {
+        Self::new(error.to_string())
+    }
+}
+
+/// Returns an [`Error`] with a formatted message.
+#[macro_export]
+macro_rules! bail {
+    ($($message:tt)+) => {
+        return ::core::result::Result::Err($crate::Error::new(::std::format!($($message)+)))
+    };
+}
+
+/// Returns an [`Error`] with a formatted message unless a condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            $crate::bail!($($message)+);
+        }
+    };
+}

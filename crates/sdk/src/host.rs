@@ -1,0 +1,79 @@
+//! The two imports: the only way out of the sandbox.
+
+use crank_abi::{Ask, Failure, FailureKind};
+use serde::Deserialize;
+
+/// Holds most asks whole, so that encoding one allocates once.
+const USUAL_ASK_BYTES: usize = 256;
+
+/// Has the host do something that needs no answer.
+pub fn tell(ask: &Ask<'_>) {
+    put(ask);
+}
+
+/// Puts a question to the host, and returns its answer, still encoded.
+pub fn ask(ask: &Ask<'_>) -> Vec<u8> {
+    take(put(ask))
+}
+
+/// Decodes what the host said.
+pub fn parse<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
+    postcard::from_bytes(bytes).expect("the host speaks this SDK's version of the interface")
+}
+
+/// Ends the crank as a failure, which leaves no writes and no sends.
+#[cold]
+pub fn fail(kind: FailureKind, message: impl Into<String>) -> ! {
+    tell(&Ask::Fail(Failure::new(kind, message)));
+    std::process::abort()
+}
+
+/// Fetches the bytes that the host holds ready.
+pub fn take(length: usize) -> Vec<u8> {
+    imports::take_pending(length)
+}
+
+/// Returns the length of the answer.
+fn put(ask: &Ask<'_>) -> usize {
+    let question = postcard::to_extend(ask, Vec::with_capacity(USUAL_ASK_BYTES));
+    imports::put_question(&question.expect("every ask can be encoded"))
+}
+
+#[cfg(target_arch = "wasm32")]
+#[allow(unsafe_code, reason = "calls to the host")]
+mod imports {
+    #[link(wasm_import_module = "crank")]
+    unsafe extern "C" {
+        fn ask(question: *const u8, length: usize) -> usize;
+        fn take(into: *mut u8);
+    }
+
+    pub fn put_question(question: &[u8]) -> usize {
+        // SAFETY: the host only reads the slice.
+        unsafe { ask(question.as_ptr(), question.len()) }
+    }
+
+    pub fn take_pending(length: usize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(length);
+        // SAFETY: the host writes exactly as many bytes as it last announced, which is `length`.
+        unsafe {
+            take(bytes.as_mut_ptr());
+            bytes.set_len(length);
+        }
+        bytes
+    }
+}
+
+/// Actor crates compile for the host as well, for the sake of their types, docs and lints.
+#[cfg(not(target_arch = "wasm32"))]
+mod imports {
+    const OUTSIDE: &str = "actor code reaches its kernel only from WebAssembly: use `crank build`";
+
+    pub fn put_question(_question: &[u8]) -> usize {
+        panic!("{OUTSIDE}")
+    }
+
+    pub fn take_pending(_length: usize) -> Vec<u8> {
+        panic!("{OUTSIDE}")
+    }
+}

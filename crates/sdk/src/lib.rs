@@ -1,0 +1,77 @@
+//! Write actors whose every delivery happens in one recorded order.
+//!
+//! ```
+//! use crankworks::{Context, Result};
+//!
+//! #[crankworks::state]
+//! #[derive(Default)]
+//! pub struct Counter {
+//!     count: u64,
+//! }
+//!
+//! #[crankworks::actor]
+//! impl Counter {
+//!     /// Adds to the count, and answers with the sum.
+//!     #[public]
+//!     fn add(&mut self, amount: u64) -> u64 {
+//!         self.count += amount;
+//!         self.count
+//!     }
+//!
+//!     /// Moves the whole count to another counter.
+//!     #[public]
+//!     async fn pour(ctx: Context<Self>, into: String) -> Result<u64> {
+//!         let count = ctx.with(|counter| std::mem::take(&mut counter.count))?;
+//!         ctx.undo(ctx.me().add(count));
+//!         ctx.actor::<Counter>(&into).add(count).await
+//!     }
+//! }
+//!
+//! crankworks::app!("counter": Counter);
+//! ```
+//!
+//! Start from [`actor`] and [`Context`]. `docs/sdk.md` in the repository is the guide.
+
+mod actor;
+#[cfg(any(target_arch = "wasm32", test))]
+mod allocator;
+mod app;
+mod call;
+mod context;
+mod crank;
+mod encoding;
+mod error;
+mod host;
+mod join;
+mod key;
+mod map;
+mod root;
+mod scan;
+mod task;
+
+pub use actor::{Actor, Answer};
+pub use call::Call;
+pub use context::{Caller, Context, Timer};
+pub use crank_abi::{FailureKind, LogLevel};
+pub use crankworks_macros::{actor, data, state};
+pub use encoding::Data;
+pub use error::{Error, Result};
+pub use join::{join, join_all};
+pub use key::{Key, WriteKey};
+pub use map::{Map, MapName};
+pub use scan::Scan;
+
+/// What the macros' output refers to. Nothing here is for authors, or stable.
+#[doc(hidden)]
+pub mod __private {
+    pub use crank_abi as abi;
+    pub use {schemars, serde};
+
+    pub use crate::actor::{
+        Handle, answer, argument, default, no_argument, schema, unknown_method,
+    };
+    pub use crate::app::{Registered, run};
+    pub use crate::context::context;
+    pub use crate::root::{create, read, write};
+    pub use crate::task::spawn;
+}

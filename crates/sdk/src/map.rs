@@ -1,0 +1,105 @@
+//! Ordered maps that live on the host, so that a crank costs only the rows that it touches.
+
+use std::borrow::Borrow;
+use std::marker::PhantomData;
+use std::ops::{Bound, RangeBounds};
+
+use crank_abi::Ask;
+
+use crate::encoding::{decode_stored, encode};
+use crate::{Data, Key, Scan, WriteKey, host, key};
+
+/// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
+///
+/// The field holds nothing. Rows are read and written one at a time and by value, so a map of a
+/// million costs a crank no more than an empty one. `N` is the field's name, which `state` fills in.
+pub struct Map<K, V, N>(PhantomData<(K, V, N)>);
+
+/// The name under which a [`Map`]'s rows are stored.
+pub trait MapName {
+    /// The name.
+    const NAME: &'static str;
+}
+
+impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
+    /// The map, for a constructor to put in its field. A new actor's maps are empty.
+    pub fn new() -> Self {
+        Self(PhantomData)
+    }
+
+    /// A copy of the value under a key.
+    pub fn get<Q: WriteKey + ?Sized>(&self, key: &Q) -> Option<V>
+    where
+        K: Borrow<Q>,
+    {
+        let answer = host::ask(&Ask::Get { map: N::NAME, key: &key::encode(key) });
+        host::parse::<Option<&[u8]>>(&answer).map(|value| decode_stored(value, N::NAME))
+    }
+
+    /// Writes a row, over any that has the same key.
+    pub fn insert<Q: WriteKey + ?Sized>(&mut self, key: &Q, value: &V)
+    where
+        K: Borrow<Q>,
+    {
+        host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: Some(&encode(value)) });
+    }
+
+    /// Removes a row, if it is there.
+    pub fn remove<Q: WriteKey + ?Sized>(&mut self, key: &Q)
+    where
+        K: Borrow<Q>,
+    {
+        host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: None });
+    }
+
+    /// Removes a row and returns its value.
+    pub fn take<Q: WriteKey + ?Sized>(&mut self, key: &Q) -> Option<V>
+    where
+        K: Borrow<Q>,
+    {
+        self.get(key).inspect(|_| self.remove(key))
+    }
+
+    /// Every row, in the order of the keys.
+    pub fn iter(&self) -> Scan<'_, K, V> {
+        self.range(..)
+    }
+
+    /// The rows whose keys lie in a range, in order.
+    pub fn range(&self, range: impl RangeBounds<K>) -> Scan<'_, K, V> {
+        let from = match range.start_bound() {
+            Bound::Included(first) => Some(key::encode(first)),
+            Bound::Excluded(before) => key::after(key::encode(before)),
+            Bound::Unbounded => Some(Vec::new()),
+        };
+        let until = match range.end_bound() {
+            Bound::Included(last) => key::after(key::encode(last)),
+            Bound::Excluded(beyond) => Some(key::encode(beyond)),
+            Bound::Unbounded => None,
+        };
+        Scan::new(N::NAME, from, until)
+    }
+}
+
+impl<A: Key, B: Key, V: Data, N: MapName> Map<(A, B), V, N> {
+    /// The rows whose keys have this first part, in the order of the second.
+    pub fn under<Q: WriteKey + ?Sized>(&self, first: &Q) -> Scan<'_, (A, B), V>
+    where
+        A: Borrow<Q>,
+    {
+        let prefix = key::encode(first);
+        Scan::new(N::NAME, Some(prefix.clone()), key::after(prefix))
+    }
+}
+
+impl<K: Key, V: Data, N: MapName> Default for Map<K, V, N> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl<K, V, N: MapName> std::fmt::Debug for Map<K, V, N> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Map").field(&N::NAME).finish()
+    }
+}

@@ -1,0 +1,94 @@
+//! An actor's root value, lent out for the length of a closure.
+//!
+//! No decoded copy outlives its closure, and a closure cannot await. So whatever other deliveries
+//! do to the actor while a task waits, the task has no stale state to read or to write back.
+
+use std::cell::Cell;
+
+use crank_abi::Ask;
+
+use crate::encoding::{decode_stored, encode};
+use crate::{Actor, Error, Result, crank, ensure, host};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loan {
+    None,
+    Out,
+    /// The actor was destroyed while its state was out, so that state must not be written back.
+    Void,
+}
+
+thread_local! {
+    static LOAN: Cell<Loan> = const { Cell::new(Loan::None) };
+}
+
+/// Lends the state for reading.
+pub fn read<A: Actor, R>(look: impl FnOnce(&A) -> R) -> Result<R> {
+    let state = load::<A>()?;
+    Ok(lend(|| look(&state)).0)
+}
+
+/// Lends the state for writing, and stores it if it changed.
+pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
+    let mut state = load::<A>()?;
+    // An actor that is still as it began takes no room.
+    let initial = (!is_stored()).then(|| encode(&state));
+    let (result, alive) = lend(|| change(&mut state));
+    if alive {
+        let root = encode(&state);
+        if crank::with(|crank| crank.root.as_ref().or(initial.as_ref()) != Some(&root)) {
+            store(root);
+        }
+    }
+    Ok(result)
+}
+
+/// Runs a constructor, and stores the state that it makes.
+pub fn create<A: Actor>(construct: impl FnOnce() -> Result<A>) -> Result<()> {
+    ensure!(!is_stored(), "{} already exists", name::<A>());
+    let (state, alive) = lend(construct);
+    let root = encode(&state?);
+    if alive {
+        store(root);
+    }
+    Ok(())
+}
+
+pub fn destroy() {
+    host::tell(&Ask::Destroy);
+    crank::with(|crank| crank.root = None);
+    if LOAN.get() == Loan::Out {
+        LOAN.set(Loan::Void);
+    }
+}
+
+pub fn is_stored() -> bool {
+    crank::with(|crank| crank.root.is_some())
+}
+
+/// Runs the borrower, and says whether the actor outlived it.
+fn lend<R>(borrower: impl FnOnce() -> R) -> (R, bool) {
+    // A second copy would miss the first one's changes, and then be overwritten by them.
+    assert!(
+        LOAN.replace(Loan::Out) == Loan::None,
+        "the actor's state is already at hand: use `self`, or the closure's argument"
+    );
+    let result = borrower();
+    (result, LOAN.replace(Loan::None) == Loan::Out)
+}
+
+fn load<A: Actor>() -> Result<A> {
+    crank::with(|crank| crank.root.as_deref().map(|root| decode_stored(root, "state")))
+        .or_else(A::initial)
+        .ok_or_else(|| Error::new(format!("{} does not exist", name::<A>())))
+}
+
+fn store(root: Vec<u8>) {
+    host::tell(&Ask::SetRoot(&root));
+    crank::with(|crank| crank.root = Some(root));
+}
+
+#[cold]
+fn name<A: Actor>() -> String {
+    crank::with(|crank| format!("{}/{}", A::NAME, crank.id))
+}
