@@ -1,0 +1,171 @@
+//! An agreement between two firms to trade one symbol.
+
+use crankworks::{Call, Context, Error, FailureKind, Result, ensure, join, join_all};
+
+use crate::firm::{FirmRef, Hold, Leg, Ticket};
+use crate::{Amount, Firm};
+
+/// A contract's books. There are millions, so this is all that one keeps.
+#[crankworks::state]
+pub struct Contract {
+    terms: Terms,
+    count: u64,
+    qty: Amount,
+}
+
+/// Who trades what.
+#[crankworks::data]
+#[derive(Debug, Clone)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The firm that pays.
+    pub buyer: String,
+    /// The firm that delivers. It may be the buyer.
+    pub seller: String,
+    /// What is delivered.
+    pub symbol: String,
+}
+
+/// One trade: the seller delivers `qty` shares, and the buyer pays `qty` x `price`.
+#[crankworks::data]
+#[derive(Debug, Clone, Copy)]
+#[serde(deny_unknown_fields)]
+pub struct Trade {
+    /// How many shares.
+    pub qty: Amount,
+    /// The cash for each.
+    pub price: Amount,
+}
+
+/// What became of a trade.
+#[crankworks::data]
+#[derive(Debug, PartialEq, Eq)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum Outcome {
+    /// Both firms have committed it.
+    Settled,
+    /// Nothing moved, and nothing is held.
+    Rejected {
+        /// Why not.
+        reason: String,
+    },
+}
+
+/// A contract's terms, and what has been settled under them.
+#[crankworks::data]
+#[derive(Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// The firm that pays.
+    pub buyer: String,
+    /// The firm that delivers.
+    pub seller: String,
+    /// What is delivered.
+    pub symbol: String,
+    /// How many trades have settled.
+    pub settled_count: u64,
+    /// How many shares they moved.
+    pub settled_qty: Amount,
+}
+
+/// Settles trades between two firms.
+#[crankworks::actor(vats = 4096)]
+impl Contract {
+    /// Opens the contract. Fails if it is already open.
+    #[public]
+    fn open(terms: Terms) -> Self {
+        Self { terms, count: 0, qty: Amount::ZERO }
+    }
+
+    /// Delivery versus payment: both legs move, or neither.
+    #[public]
+    async fn settle(ctx: Context<Self>, trade: Trade) -> Result<Outcome> {
+        let terms = ctx.read(|contract| contract.terms.clone())?;
+        let (payment, delivery) = match trade.legs(&terms) {
+            Ok(legs) => legs,
+            Err(refusal) => return Outcome::rejected(refusal),
+        };
+        let ticket = ctx.random();
+        let buyer = Side { firm: ctx.actor::<Firm>(&terms.buyer), ticket };
+        let seller = Side { firm: ctx.actor::<Firm>(&terms.seller), ticket: !ticket };
+
+        let (cash, shares) = join(buyer.hold(payment), seller.hold(delivery)).await;
+        let held = [cash.is_ok().then_some(&buyer), shares.is_ok().then_some(&seller)];
+        let decision = cash.and(shares).and_then(|()| ctx.with(|books| books.record(trade))?);
+        if let Err(refusal) = decision {
+            let releases = held.into_iter().flatten().map(Side::release);
+            join_all(releases).await.into_iter().collect::<Result<()>>()?;
+            return Outcome::rejected(refusal);
+        }
+
+        ctx.point_of_no_return();
+        let (paid, delivered) = if terms.buyer == terms.seller {
+            join(buyer.release(), seller.release()).await
+        } else {
+            join(buyer.commit(), seller.commit()).await
+        };
+        paid.and(delivered).map(|()| Outcome::Settled)
+    }
+
+    /// The terms, and what has been settled under them.
+    #[view]
+    fn summary(&self) -> Summary {
+        let Terms { buyer, seller, symbol } = self.terms.clone();
+        Summary { buyer, seller, symbol, settled_count: self.count, settled_qty: self.qty }
+    }
+
+    /// Counts a trade in the crank that decides it, the last in which it can still be rejected.
+    fn record(&mut self, trade: Trade) -> Result<()> {
+        let qty = self.qty.plus(trade.qty);
+        self.qty = qty.ok_or_else(|| Error::new("the contract's settled_qty would overflow"))?;
+        self.count += 1;
+        Ok(())
+    }
+}
+
+impl Trade {
+    /// The buyer's leg and the seller's.
+    ///
+    /// A firm that trades with itself must have the cash and the shares like any other, but it
+    /// ends with what it began with. So its legs ask for no room, and are released, not committed.
+    fn legs(self, terms: &Terms) -> Result<(Leg, Leg)> {
+        ensure!(self.qty != Amount::ZERO, "qty is 0");
+        let cost = self.qty.times(self.price).ok_or_else(|| Error::new("qty x price overflows"))?;
+        let (cost, qty) = (i64::from(cost), i64::from(self.qty));
+        let leg = |cash, shares| Leg { symbol: terms.symbol.clone(), cash, shares };
+        if terms.buyer == terms.seller {
+            Ok((leg(-cost, 0), leg(0, -qty)))
+        } else {
+            Ok((leg(-cost, qty), leg(cost, -qty)))
+        }
+    }
+}
+
+impl Outcome {
+    /// Only a deliberate no is a rejection. A trap or a lack of fuel fails the settlement.
+    fn rejected(refusal: Error) -> Result<Self> {
+        match refusal.kind() {
+            FailureKind::Error => Ok(Self::Rejected { reason: refusal.to_string() }),
+            _ => Err(refusal),
+        }
+    }
+}
+
+/// One firm's part in one settlement.
+struct Side<'a> {
+    firm: FirmRef<'a>,
+    ticket: Ticket,
+}
+
+impl Side<'_> {
+    fn hold(&self, leg: Leg) -> Call<()> {
+        self.firm.hold(Hold { ticket: self.ticket, leg }).undo_with(self.release())
+    }
+
+    fn commit(&self) -> Call<()> {
+        self.firm.commit(self.ticket)
+    }
+
+    fn release(&self) -> Call<()> {
+        self.firm.release(self.ticket)
+    }
+}
