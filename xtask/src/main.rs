@@ -1,0 +1,24 @@
+//! The repository's own commands. Each is one file, with an `Options` and its `run`.
+
+mod build;
+mod shell;
+mod test;
+
+use clap::Parser;
+
+/// Builds and checks Crankworks. Each command installs what it lacks.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Build target/release/crank, target/release/tidewater and target/apps/tidewater.wasm
+    Build(build::Options),
+    /// Run everything that CI runs: format, lints and all tests
+    Test(test::Options),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Task::parse() {
+        Task::Build(options) => options.run(),
+        Task::Test(options) => options.run(),
+    }
+}

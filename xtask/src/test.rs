@@ -1,0 +1,69 @@
+//! `cargo xtask test`: everything that CI runs, cheapest first.
+//!
+//! All of it uses the `dev` profile and the whole workspace's features, so that each dependency is
+//! compiled once.
+
+use std::thread::available_parallelism;
+
+use anyhow::{Context, Result};
+
+use crate::shell::{cargo, command, read, run};
+
+/// What a test that starts a cluster is counted as. `.config/nextest.toml` says the same.
+const CORES_PER_CLUSTER: usize = 4;
+
+const EVERYTHING: [&str; 2] = ["--workspace", "--locked"];
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Check the format and the lints, and run no test
+    #[arg(long)]
+    lints_only: bool,
+}
+
+impl Options {
+    pub fn run(self) -> Result<()> {
+        install("fmt", "rustfmt")?;
+        install("clippy", "clippy")?;
+        run(&mut cargo(&["fmt", "--all", "--check"]))?;
+        run(cargo(&["clippy", "--all-targets"]).args(EVERYTHING).args(["--", "-D", "warnings"]))?;
+        if self.lints_only {
+            return Ok(());
+        }
+        build_apps()?;
+        run_tests()
+    }
+}
+
+fn has(subcommand: &str) -> bool {
+    read(&mut cargo(&[subcommand, "--version"])).is_ok()
+}
+
+fn install(subcommand: &str, component: &str) -> Result<()> {
+    if has(subcommand) {
+        return Ok(());
+    }
+    run(&mut command("rustup", &["component", "add", component]))
+        .with_context(|| format!("`cargo {subcommand}` is missing: install {component}"))
+}
+
+/// Tests would build these themselves, but against their time limits.
+fn build_apps() -> Result<()> {
+    let packages = read(cargo(&["tree", "--depth", "0", "--prefix", "none"]).args(EVERYTHING))?;
+    let names = packages.lines().filter_map(|line| line.split(' ').next());
+    for app in names.filter_map(|package| package.strip_suffix("-actors")) {
+        eprintln!("==> app {app}");
+        crank_forge::build_app(app, true)?;
+    }
+    Ok(())
+}
+
+fn run_tests() -> Result<()> {
+    if has("nextest") {
+        run(cargo(&["test", "--doc"]).args(EVERYTHING))?;
+        return run(cargo(&["nextest", "run"]).args(EVERYTHING));
+    }
+    // Cargo's own runner cannot tell a cluster from a unit test, so it takes each for a cluster.
+    let at_once = available_parallelism()?.get().div_ceil(CORES_PER_CLUSTER).to_string();
+    run(cargo(&["test", "--no-fail-fast"]).args(EVERYTHING).env("RUST_TEST_THREADS", at_once))
+}
