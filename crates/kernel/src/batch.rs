@@ -1,9 +1,11 @@
 //! What goes into a kernel. The log holds these and nothing else.
 
 use bytes::Bytes;
+use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Hash, Packet, Time};
+use crate::encoding::{append, decode_own};
+use crate::{ActorId, Fault, Hash, KeyDigest, Packet, RULES, Time};
 
 /// One entry of a kernel's log.
 ///
@@ -71,6 +73,11 @@ pub enum Command {
         /// The hash of the `.wasm` file.
         module: Hash,
     },
+    /// Let a parked vat run again, until it next sends beyond its limit.
+    Unpark {
+        /// The vat.
+        vat: VatId,
+    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.
@@ -80,23 +87,72 @@ pub struct Settings {
     pub kernels: u32,
     /// How long a key is kept, in batch time.
     pub key_window_ms: u64,
+    /// How much may wait.
+    pub quotas: Quotas,
+}
+
+/// Limits on what waits. A backlog counts each message once, and once more for every KiB of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quotas {
+    /// With this much waiting for one vat, requests that would add to it are refused.
+    pub vat_backlog: u64,
+    /// The same for one kernel, towards which no vat counts for more than `vat_backlog`.
+    pub kernel_backlog: u64,
+    /// A vat is parked when this much of what it has sent is still waiting on its kernel.
+    pub runaway_backlog: u64,
+    /// How many messages a stream carries before it waits for an ack. At least 1.
+    pub window_messages: u64,
+    /// How many bytes of them. At least 1.
+    pub window_bytes: u64,
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self {
+            // About 40 ms of ordinary deliveries.
+            vat_backlog: 10_000,
+            kernel_backlog: 1 << 16,
+            // A few hundred megabytes of small messages.
+            runaway_backlog: 2_000_000,
+            // Half of this, which is what a flood gets, takes under a millisecond to take in.
+            window_messages: 4096,
+            window_bytes: 4 << 20,
+        }
+    }
+}
+
+impl Request {
+    /// The name under which a kernel keeps this request's key.
+    pub fn digest(&self) -> KeyDigest {
+        let mut scope = Vec::with_capacity(128);
+        append(&mut scope, &(&self.principal, &self.actor, &self.key));
+        KeyDigest(*Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest"))
+    }
 }
 
 impl Settings {
     /// The defaults, for a cluster of so many kernels.
     pub fn new(kernels: u32) -> Self {
-        Self { kernels, key_window_ms: 15 * 60 * 1000 }
+        Self { kernels, key_window_ms: 15 * 60 * 1000, quotas: Quotas::default() }
     }
 }
 
 impl Batch {
     /// The bytes that the log and the history hold.
     pub fn encode(&self) -> Bytes {
-        todo!()
+        let mut bytes = vec![RULES];
+        append(&mut bytes, self);
+        bytes.into()
     }
 
     /// The reverse of [`encode`](Self::encode). No bytes at all are the default batch.
-    pub fn decode(_bytes: &Bytes) -> Result<Self, crate::Fault> {
-        todo!()
+    pub fn decode(bytes: &Bytes) -> Result<Self, Fault> {
+        match bytes.split_first() {
+            None => Ok(Self::default()),
+            Some((&RULES, batch)) => decode_own(batch),
+            Some((rules, _)) => Err(Fault::Damaged(format!(
+                "a batch needs rules {rules}; this build knows {RULES}"
+            ))),
+        }
     }
 }

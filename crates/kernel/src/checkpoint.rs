@@ -3,9 +3,16 @@
 //! Storage sees only keys and values. How it layers, merges and compresses them is its own affair,
 //! because the root depends on the set alone.
 
-use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::fmt;
 
-use crate::{BatchIndex, Hash};
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::changes::Change;
+use crate::encoding::{append, decode_own};
+use crate::{BatchIndex, Fault, RootSum};
 
 /// One piece of a kernel's state.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -16,36 +23,154 @@ pub struct Record {
     pub value: Option<Bytes>,
 }
 
+/// The first byte of a record's key, which says what kind of record it is. Never renumber these.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Section {
+    Head = 0,
+    Modules = 1,
+    ActiveApps = 2,
+    Roots = 3,
+    Rows = 4,
+    Timers = 5,
+    Tasks = 6,
+    Alarms = 7,
+    RunningKeys = 8,
+    KeyPages = 9,
+    OpenKeyPage = 10,
+    Queues = 11,
+    VatTurns = 12,
+    LaneTurns = 13,
+    Messages = 14,
+    SuspendedVats = 15,
+    Streams = 16,
+    Unacknowledged = 17,
+    Warnings = 18,
+    DeadLetters = 19,
+    Stalled = 20,
+}
+
+/// What a record's key or value can be made from. Clones must be cheap.
+pub(crate) trait Field: Clone + Serialize + DeserializeOwned + Send + 'static {}
+
+impl<T: Clone + Serialize + DeserializeOwned + Send + 'static> Field for T {}
+
+/// A part of the kernel's state.
+pub(crate) trait Part {
+    /// Hands over what has changed since the last call.
+    fn checkpoint(&mut self, delta: &mut Delta);
+
+    /// Lists all that it holds, without consulting its record of changes.
+    fn list(&self, listing: &mut Listing);
+}
+
 /// What has changed since the last checkpoint. Cheap to take on the crank loop; the work is in
 /// [`seal`](Self::seal), which any thread can do while the kernel runs on.
-#[derive(Debug)]
-pub struct Delta;
+pub struct Delta {
+    batch: BatchIndex,
+    sections: Vec<SealSection>,
+}
 
-/// A hash of a set of records that can be updated one record at a time, in any order.
-#[derive(Debug, Clone, Default)]
-pub struct RootSum;
+type SealSection = Box<dyn FnOnce(&mut RootSum, &mut Vec<Record>) + Send>;
 
 impl Delta {
+    pub(crate) fn new(batch: BatchIndex) -> Self {
+        Self { batch, sections: Vec::new() }
+    }
+
     /// The batch after which it was taken.
     pub fn batch(&self) -> BatchIndex {
-        todo!()
+        self.batch
     }
 
     /// Encodes the changes, in the order of their keys, and moves `sum` from the last checkpoint's
     /// records to this one's.
-    pub fn seal(self, _sum: &mut RootSum) -> Vec<Record> {
-        todo!()
+    pub fn seal(self, sum: &mut RootSum) -> Vec<Record> {
+        let mut records = Vec::new();
+        for seal_section in self.sections {
+            seal_section(sum, &mut records);
+        }
+        // A key that was removed and then written again has two changes, and the write stands.
+        records.sort_by(|a, b| (&a.key, a.value.is_none()).cmp(&(&b.key, b.value.is_none())));
+        records.dedup_by(|later, earlier| later.key == earlier.key);
+        records
+    }
+
+    pub(crate) fn push<K: Field, V: Field>(
+        &mut self,
+        section: Section,
+        changes: impl Iterator<Item = Change<K, V>> + Send + 'static,
+    ) {
+        self.sections.push(Box::new(move |sum, records| {
+            for change in changes {
+                let key = record_key(section, &change.key);
+                let before = change.before.as_ref().map(record_value);
+                let after = change.after.as_ref().map(record_value);
+                if before != after {
+                    before.inspect(|value| sum.remove(&key, value));
+                    let value = after.inspect(|value| sum.add(&key, value));
+                    records.push(Record { key, value });
+                }
+            }
+        }));
     }
 }
 
-impl RootSum {
-    /// Counts a record in.
-    pub fn add(&mut self, _key: &[u8], _value: &[u8]) {
-        todo!()
+impl fmt::Debug for Delta {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Delta").field("batch", &self.batch).finish_non_exhaustive()
+    }
+}
+
+/// Every record of a live kernel.
+#[derive(Default)]
+pub(crate) struct Listing(pub BTreeMap<Bytes, Bytes>);
+
+impl Listing {
+    pub fn push(&mut self, section: Section, key: &impl Serialize, value: &impl Serialize) {
+        let earlier = self.0.insert(record_key(section, key), record_value(value));
+        assert!(earlier.is_none(), "two records of {section:?} share a key");
+    }
+}
+
+/// The records of a checkpoint, from which each part of a kernel takes its own.
+#[derive(Default)]
+pub(crate) struct Saved(BTreeMap<Option<u8>, Vec<(Bytes, Bytes)>>);
+
+impl Saved {
+    pub fn new(records: impl IntoIterator<Item = (Bytes, Bytes)>) -> Self {
+        let mut saved = Self::default();
+        for (key, value) in records {
+            saved.0.entry(key.first().copied()).or_default().push((key, value));
+        }
+        saved
     }
 
-    /// The state root.
-    pub fn root(&self) -> Hash {
-        todo!()
+    /// Takes one section's records, in the order of their decoded keys.
+    pub fn take<K: Field + Ord, V: Field>(
+        &mut self,
+        section: Section,
+    ) -> Result<BTreeMap<K, V>, Fault> {
+        let records = self.0.remove(&Some(section as u8)).unwrap_or_default().into_iter();
+        records.map(|(key, value)| Ok((decode_own(&key[1..])?, decode_own(&value)?))).collect()
     }
+
+    /// Checks that no record is left over.
+    pub fn finish(self) -> Result<(), Fault> {
+        match self.0.keys().next() {
+            Some(section) => Err(Fault::Damaged(format!("records of unknown kind {section:?}"))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn record_key(section: Section, key: &impl Serialize) -> Bytes {
+    let mut bytes = vec![section as u8];
+    append(&mut bytes, key);
+    bytes.into()
+}
+
+fn record_value(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::new();
+    append(&mut bytes, value);
+    bytes.into()
 }

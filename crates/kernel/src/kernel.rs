@@ -1,12 +1,21 @@
 //! The kernel.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use crank_abi::Envelope;
 use crank_sandbox::Sandbox;
 
-use crate::{Answer, Batch, BatchIndex, Delta, Hash, KernelId, Outputs, Pressure, Query, Settings};
+use crate::checkpoint::{Listing, Part, Saved};
+use crate::state::State;
+use crate::{
+    Answer, Batch, BatchIndex, Delivery, Delta, Hash, KernelId, Outputs, Pressure, Query, Settings,
+};
 
 /// Hosts vats, and runs one crank at a time.
-pub struct Kernel;
+pub struct Kernel {
+    state: State,
+}
 
 /// Something is wrong with this replica, not with any actor. The kernel must not be used again.
 #[derive(Debug, thiserror::Error)]
@@ -19,11 +28,10 @@ pub enum Fault {
     Sandbox(#[from] crank_sandbox::Fault),
 }
 
-#[allow(missing_docs, unused_variables)]
 impl Kernel {
     /// A kernel before its first batch. As a checkpoint it is the empty set of records.
     pub fn new(id: KernelId, settings: Settings, sandbox: Sandbox) -> Self {
-        todo!()
+        Self::restore(id, settings, sandbox, std::iter::empty()).expect("no records, no damage")
     }
 
     /// A kernel from all the records of a checkpoint, in the order of their keys.
@@ -33,46 +41,84 @@ impl Kernel {
         sandbox: Sandbox,
         records: impl Iterator<Item = (Bytes, Bytes)>,
     ) -> Result<Self, Fault> {
-        todo!()
+        State::restore(id, &settings, sandbox, Saved::new(records)).map(|state| Self { state })
     }
 
     /// Runs the next batch.
     pub fn run(&mut self, batch: &Batch) -> Result<Outputs, Fault> {
-        todo!()
+        self.state.run(batch, None)
+    }
+
+    /// The same as [`run`](Self::run), and tells the observer what each crank did.
+    pub fn run_observed(
+        &mut self,
+        batch: &Batch,
+        mut observer: impl FnMut(Delivery),
+    ) -> Result<Outputs, Fault> {
+        self.state.run(batch, Some(&mut observer))
     }
 
     /// Answers from the state after the last batch.
     pub fn query(&self, query: &Query) -> Result<Answer, Fault> {
-        todo!()
+        let state = &self.state;
+        Ok(match query {
+            Query::View { principal, actor, view, argument } => {
+                state.view(principal, Envelope { to: actor.address(), method: view, argument })?
+            }
+            Query::Request(request) => Answer::Request(state.request_state(*request)?),
+            Query::Apps => Answer::Apps(state.apps.active()),
+            Query::Streams => Answer::Streams(state.mail.streams.positions()),
+            Query::Resend { to, after } => Answer::Resend(state.mail.streams.pack(*to, *after)?),
+            Query::DeadLetters { after } => {
+                Answer::DeadLetters(state.incidents.dead_letters(*after))
+            }
+            Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
+            Query::Parked => Answer::Parked(state.mail.parked()),
+        })
     }
 
     /// What has changed since the last call, or since the kernel was made or restored.
     pub fn checkpoint(&mut self) -> Delta {
-        todo!()
+        let mut delta = Delta::new(self.batch());
+        self.state.checkpoint(&mut delta);
+        delta
+    }
+
+    /// Every record of the state, read from the state itself. This costs as much as the state is
+    /// large: it is for tests and tools, and must equal all checkpoints laid over each other.
+    pub fn records(&self) -> BTreeMap<Bytes, Bytes> {
+        let mut listing = Listing::default();
+        self.state.list(&mut listing);
+        listing.0
     }
 
     /// Checks the next so many stored values against their checksums, going round and round.
     pub fn scrub(&mut self, values: usize) -> Result<(), Fault> {
-        todo!()
+        self.state.scrub(values)
     }
 
-    /// For fault drills: silently alters the next write to an actor's state.
-    pub fn diverge(&mut self) {
-        todo!()
+    /// For fault drills: silently alters the next write to an actor's state, each salt differently.
+    pub fn diverge(&mut self, salt: u64) {
+        self.state.diverge = Some(salt);
     }
 
     /// The last batch that was run.
     pub fn batch(&self) -> BatchIndex {
-        todo!()
+        self.state.head.batch
     }
 
     /// Its chain hash.
     pub fn hash(&self) -> Hash {
-        todo!()
+        self.state.head.hash
     }
 
-    /// What it left to do.
+    /// How many cranks have run since the first batch.
+    pub fn deliveries(&self) -> u64 {
+        self.state.head.deliveries
+    }
+
+    /// What the last batch left to do.
     pub fn pressure(&self) -> Pressure {
-        todo!()
+        self.state.pressure()
     }
 }

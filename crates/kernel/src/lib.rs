@@ -3,21 +3,55 @@
 //! Nothing here does I/O, reads a clock, starts a thread or draws randomness. Two kernels given the
 //! same batches give the same outputs, whether or not either was restored from a checkpoint on the way.
 
+mod actors;
+mod apps;
 mod batch;
+mod chain;
+mod changes;
 mod checkpoint;
+mod commit;
+mod crank;
+mod door;
+mod effects;
+mod encoding;
 mod id;
+mod incident;
 mod kernel;
+mod keys;
+mod mail;
+mod message;
 mod output;
 mod packet;
 mod problem;
 mod query;
+mod queue;
+mod reader;
+mod root;
+mod rotation;
+mod rules;
+mod slots;
+mod state;
+mod stored;
+mod stream;
+mod table;
+mod task;
+mod trace;
+mod unwind;
+mod work;
 
-pub use batch::{Batch, Command, Input, Key, Request, Settings};
-pub use checkpoint::{Delta, Record, RootSum};
+pub use batch::{Batch, Command, Input, Key, Quotas, Request, Settings};
+pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};
 pub use id::{ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, RequestId, Time};
+pub use incident::{Incident, Invocation};
 pub use kernel::{Fault, Kernel};
 pub use output::{Event, Finished, Notice, Outcome, Outputs, Pressure};
 pub use packet::{Packet, StreamPosition};
 pub use problem::{Code, Problem};
-pub use query::{Answer, App, Query, RequestState};
+pub use query::{Answer, App, ParkedVat, Query, RequestState};
+pub use root::RootSum;
+pub use rules::{
+    BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX, PACKET_BYTES_MAX,
+    RULES, TURN_FUEL, VALUE_BYTES_MAX,
+};
+pub use trace::{Content, Delivery, DeliveryId, Source, Write};

@@ -1,10 +1,12 @@
 //! Questions that a kernel answers between batches, without changing.
 
 use bytes::Bytes;
-use crank_abi::{Failure, Manifest};
+use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Finished, Hash, KernelId, Packet, Problem, RequestId, StreamPosition};
+use crate::{
+    ActorId, Finished, Hash, Incident, KernelId, Packet, Problem, RequestId, StreamPosition,
+};
 
 /// A question about the state after the last batch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,18 @@ pub enum Query {
         /// The last number that it has.
         after: u64,
     },
+    /// The next hundred failures that had no caller to hear of them.
+    DeadLetters {
+        /// The number of the last one seen, or 0.
+        after: u64,
+    },
+    /// The next hundred tasks that failed midway.
+    Stalled {
+        /// The number of the last one seen, or 0.
+        after: u64,
+    },
+    /// Which vats are parked?
+    Parked,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -48,6 +62,12 @@ pub enum Answer {
     Streams(Vec<StreamPosition>),
     /// The packets to send again.
     Resend(Vec<Packet>),
+    /// The dead letters, oldest first.
+    DeadLetters(Vec<Incident>),
+    /// The stalled tasks, oldest first.
+    Stalled(Vec<Incident>),
+    /// The parked vats.
+    Parked(Vec<ParkedVat>),
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
 }
@@ -61,6 +81,17 @@ pub enum RequestState {
     Running,
     /// It has ended.
     Finished(Finished),
+}
+
+/// A vat that gets no cranks, because far too much of what it has sent is still waiting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParkedVat {
+    /// The vat.
+    pub vat: VatId,
+    /// The backlog that it has made.
+    pub sent: u64,
+    /// The backlog that waits for it.
+    pub waiting: u64,
 }
 
 /// A deployed app.

@@ -1,0 +1,149 @@
+//! How the kernel knows what has changed since the last checkpoint.
+//!
+//! A value that belongs in a checkpoint lives in a [`Tracked`], which only a [`Changes`] can make,
+//! alter or take apart. `Changes` keeps each changed value as it was and as it is, so a checkpoint
+//! just takes the list, however long. What comes and goes between two checkpoints, as most messages
+//! and tasks do, leaves nothing behind.
+
+use std::mem;
+use std::ops::{Deref, DerefMut};
+
+use slab::Slab;
+
+use crate::checkpoint::{Delta, Field, Listing, Section};
+
+/// One record, at the last checkpoint and now.
+pub(crate) struct Change<K, V> {
+    pub key: K,
+    pub before: Option<V>,
+    pub after: Option<V>,
+}
+
+/// A value whose changes are recorded.
+///
+/// Invariant: if `era` is that of its [`Changes`], then `change` is its entry there.
+pub(crate) struct Tracked<V> {
+    value: V,
+    era: u32,
+    change: u32,
+}
+
+impl<V> Tracked<V> {
+    /// A value just read from a checkpoint.
+    pub fn saved(value: V) -> Self {
+        Self { value, era: 0, change: 0 }
+    }
+}
+
+impl<V> Deref for Tracked<V> {
+    type Target = V;
+
+    fn deref(&self) -> &V {
+        &self.value
+    }
+}
+
+/// The changes to one section's records.
+pub(crate) struct Changes<K, V> {
+    section: Section,
+    /// Counts checkpoints from 1. Moving it on marks every value as saved at once.
+    era: u32,
+    entries: Slab<Change<K, V>>,
+}
+
+impl<K: Field, V: Field> Changes<K, V> {
+    pub fn new(section: Section) -> Self {
+        Self { section, era: 1, entries: Slab::new() }
+    }
+
+    pub fn insert(&mut self, key: K, value: V) -> Tracked<V> {
+        let change = self.record(key, None, Some(value.clone()));
+        Tracked { value, era: self.era, change }
+    }
+
+    /// Returns the value that was there.
+    pub fn replace(&mut self, key: &K, tracked: &mut Tracked<V>, value: V) -> V {
+        let after = Some(value.clone());
+        if tracked.era == self.era {
+            self.entries[tracked.change as usize].after = after;
+        } else {
+            tracked.change = self.record(key.clone(), Some(tracked.value.clone()), after);
+            tracked.era = self.era;
+        }
+        mem::replace(&mut tracked.value, value)
+    }
+
+    pub fn remove(&mut self, key: &K, tracked: Tracked<V>) -> V {
+        let change = tracked.change as usize;
+        if tracked.era != self.era {
+            self.record(key.clone(), Some(tracked.value.clone()), None);
+        } else if self.entries[change].before.is_some() {
+            self.entries[change].after = None;
+        } else {
+            self.entries.remove(change);
+        }
+        tracked.value
+    }
+
+    pub fn checkpoint(&mut self, delta: &mut Delta) {
+        let entries = mem::take(&mut self.entries);
+        if entries.capacity() > 0 {
+            self.era += 1;
+            delta.push(self.section, entries.into_iter().map(|(_, change)| change));
+        }
+    }
+
+    pub fn section(&self) -> Section {
+        self.section
+    }
+
+    fn record(&mut self, key: K, before: Option<V>, after: Option<V>) -> u32 {
+        let change = self.entries.insert(Change { key, before, after });
+        u32::try_from(change).expect("four billion changes do not fit in memory")
+    }
+}
+
+/// A small value that changes all the time, so it is compared at a checkpoint instead of tracked.
+/// While it is the default it has no record.
+pub(crate) struct Register<K, V> {
+    section: Section,
+    key: K,
+    now: V,
+    saved: V,
+}
+
+impl<K: Field, V: Field + Default + PartialEq> Register<K, V> {
+    pub fn new(section: Section, key: K, saved: Option<V>) -> Self {
+        let saved = saved.unwrap_or_default();
+        Self { section, key, now: saved.clone(), saved }
+    }
+
+    pub fn checkpoint(&mut self, delta: &mut Delta) {
+        if self.now != self.saved {
+            let present = |value: V| (value != V::default()).then_some(value);
+            let before = present(mem::replace(&mut self.saved, self.now.clone()));
+            let change = Change { key: self.key.clone(), before, after: present(self.now.clone()) };
+            delta.push(self.section, std::iter::once(change));
+        }
+    }
+
+    pub fn list(&self, listing: &mut Listing) {
+        if self.now != V::default() {
+            listing.push(self.section, &self.key, &self.now);
+        }
+    }
+}
+
+impl<K, V> Deref for Register<K, V> {
+    type Target = V;
+
+    fn deref(&self) -> &V {
+        &self.now
+    }
+}
+
+impl<K, V> DerefMut for Register<K, V> {
+    fn deref_mut(&mut self) -> &mut V {
+        &mut self.now
+    }
+}

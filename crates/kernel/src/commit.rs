@@ -1,0 +1,203 @@
+//! Running a handler, and then keeping all that it did or none of it.
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_abi::{Address, Ask, Cause, Failure, FailureKind};
+use crank_sandbox::Image;
+
+use crate::actors::{Path, Shelf, Written};
+use crate::apps::Program;
+use crate::chain::Link;
+use crate::crank::Crank;
+use crate::door::overloaded;
+use crate::effects::{Effects, Writer};
+use crate::encoding::decode_own;
+use crate::message::{Manner, Verdict};
+use crate::reader::{run_guest, write_entry};
+use crate::stored::Stored;
+use crate::task::{Due, OpenCall, Phase, Task, Wait};
+use crate::{Fault, Hash, Problem, Write};
+
+/// A handler's run, whose effects are still provisional.
+pub(crate) struct Run<'a> {
+    actor: Address<'a>,
+    path: Path,
+    module: Hash,
+    /// Its image if it waits, nothing if it is done.
+    pub end: Result<Option<Image>, Failure>,
+}
+
+impl Crank<'_> {
+    /// Runs a task's next step. [`Self::conclude`] or [`Self::roll_back`] must follow.
+    pub fn run<'a>(
+        &mut self,
+        task: &Task,
+        program: &Program,
+        actor: Address<'a>,
+        cause: Cause<'_>,
+    ) -> Result<Run<'a>, Fault> {
+        let path = Path::of(self.vat, actor);
+        let image = match &task.phase {
+            Phase::Waiting { image, .. } => Some(Image(image.read()?.clone())),
+            _ => None,
+        };
+        let mut entry = mem::take(&mut self.work.entry);
+        write_entry(&mut entry, &self.state.actors, (actor, &path), self.state.head.time, cause)?;
+        let mut effects = mem::take(&mut self.work.effects);
+        let mut writer = Writer { crank: self, effects: &mut effects, task, actor, path: &path };
+        let (fuel, end) = run_guest(&program.module, &entry, image.as_ref(), &mut writer)?;
+        let end = end.and_then(|image| check_end(task, &effects, image));
+        (self.work.entry, self.work.effects) = (entry, effects);
+        self.fuel += fuel;
+        Ok(Run { actor, path, module: program.hash, end })
+    }
+
+    /// Whether the run that has just ended would feed something that is over its limit.
+    pub fn overload(&self) -> Result<Option<Problem>, Fault> {
+        let Effects { messages, answer, .. } = &self.work.effects;
+        let forward = match (!answer.is_empty()).then(|| decode_own(answer)).transpose()? {
+            Some(Ask::Forward(envelope)) => self.state.apps.vat_of(envelope.to),
+            _ => None,
+        };
+        let vats = messages.iter().map(|message| message.lane.to).chain(forward);
+        // The request's own vat had room when it came in, and it is part of that backlog itself.
+        let mut others = vats.filter(|vat| *vat != self.vat);
+        Ok(others.find_map(|vat| self.state.mail.overload(vat)).map(overloaded))
+    }
+
+    pub fn roll_back(&mut self) {
+        self.state.actors.roll_back();
+        self.work.effects.clear();
+    }
+
+    /// Commits a run that ended well, and fails the task of one that did not.
+    pub fn conclude(&mut self, mut task: Task, run: Run<'_>) -> Result<(), Fault> {
+        let image = match run.end {
+            Ok(image) => image,
+            Err(failure) => {
+                self.roll_back();
+                return self.fail(task, failure);
+            }
+        };
+        let mut effects = mem::take(&mut self.work.effects);
+        self.account(&mut task, &mut effects);
+        self.commit_writes(&run.path)?;
+        for (due, message) in effects.alarms.drain(..) {
+            let checksum = message.as_ref().map(|message| message.letter.checksum());
+            self.work.chain.add(Link::Alarm, &(due, checksum));
+            self.state.alarms.set(&due, message);
+        }
+        self.observe(|trace| trace.events.clone_from(&effects.events));
+        self.work.events.append(&mut effects.events);
+
+        let mut messages = effects.messages.drain(..);
+        messages.by_ref().take(effects.sent_before_answer).try_for_each(|sent| self.post(sent))?;
+        if !effects.answer.is_empty() {
+            self.answer(&mut task, run.actor, decode_own(&effects.answer)?, image.is_some())?;
+        }
+        messages.into_iter().try_for_each(|sent| self.post(sent))?;
+
+        if let Some(Image(image)) = image {
+            let image = Stored::new(image);
+            self.work.chain.add(Link::Task, &image.checksum().to_le_bytes());
+            task.phase = Phase::Waiting { module: run.module, image };
+            self.keep(task);
+        } else {
+            task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
+        }
+        effects.clear();
+        self.work.effects = effects;
+        Ok(())
+    }
+
+    /// Puts a task in the table, to wait.
+    pub fn keep(&mut self, task: Task) {
+        self.state.tasks.insert(task.id, Arc::new(task));
+    }
+
+    pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
+        if let Some(due) = alarm {
+            self.state.alarms.remove(&due);
+        }
+    }
+
+    /// Adds this crank's calls and undo calls to its task, and notes what can no longer be undone.
+    fn account(&self, task: &mut Task, effects: &mut Effects) {
+        let changed =
+            self.state.actors.has_written() || effects.sent_one_way || !effects.events.is_empty();
+        let covered = !effects.undos.is_empty();
+        task.effects |= changed;
+        task.beyond_undo |= effects.clear_undo || (changed && !covered);
+        if effects.clear_undo {
+            task.undos.clear();
+        }
+        task.undos.append(&mut effects.undos);
+        task.next_call += effects.calls.len() as u32;
+        task.calls.extend(effects.calls.drain(..).map(|call| OpenCall { covered, ..call }));
+    }
+
+    fn commit_writes(&mut self, actor: &Path) -> Result<(), Fault> {
+        if let Some(salt) = self.state.diverge
+            && self.state.actors.alter_last_write(salt)?
+        {
+            self.state.diverge = None;
+        }
+        for Written { shelf, path, before, after } in self.state.actors.commit() {
+            self.work.chain.add(Link::Write, &(shelf, &path, &after));
+            if let Some(trace) = self.trace.as_mut().filter(|_| shelf != Shelf::Timers) {
+                let copy = |value: Option<Stored>| {
+                    value
+                        .map(|value| value.read().map(|bytes| Bytes::copy_from_slice(bytes)))
+                        .transpose()
+                };
+                let row = path.split(actor).map(|(map, key)| {
+                    (String::from_utf8_lossy(map).into_owned(), Bytes::copy_from_slice(key))
+                });
+                trace.writes.push(Write { row, before: copy(before)?, after: copy(after)? });
+            }
+        }
+        Ok(())
+    }
+
+    /// Spends the reply handle.
+    fn answer(
+        &mut self,
+        task: &mut Task,
+        actor: Address<'_>,
+        answer: Ask<'_>,
+        runs_on: bool,
+    ) -> Result<(), Fault> {
+        // What has not ended yet must be assumed to have effects.
+        let effects =
+            task.effects || runs_on || task.calls.iter().any(|call| call.wait != Wait::Sleep);
+        let handle = task.handle.take();
+        task.answered = true;
+        match answer {
+            Ask::Return(result) => self.reply(handle, Verdict::Returned { result, effects }),
+            Ask::Forward(envelope) => {
+                let manner = handle.map_or(Manner::OneWay, Manner::Call);
+                let message = self.address(actor, envelope, manner, effects);
+                self.post(message)
+            }
+            _ => unreachable!("only a return or a forward is kept as the answer"),
+        }
+    }
+}
+
+/// Refuses the two ends that would leave a caller waiting for ever.
+fn check_end(
+    task: &Task,
+    effects: &Effects,
+    image: Option<Image>,
+) -> Result<Option<Image>, Failure> {
+    let awaited = task.calls.iter().chain(&effects.calls).any(|call| call.wait != Wait::LateReply);
+    let answered = task.answered || !effects.answer.is_empty();
+    let message = match image {
+        Some(_) if !awaited => "the handler waits, but for no call or sleep",
+        None if !answered => "the handler ended without answering",
+        _ => return Ok(image),
+    };
+    Err(Failure::new(FailureKind::Violation, message))
+}

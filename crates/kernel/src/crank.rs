@@ -1,0 +1,311 @@
+//! One delivery, run to its end, all or nothing.
+//!
+//! This file decides what a message means. [`commit`](crate::commit) runs the handler and keeps or
+//! drops what it did, and [`unwind`](crate::unwind) sees a failed task to its end.
+
+use std::sync::Arc;
+
+use crank_abi::{
+    Address, CallId, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, VatId,
+};
+
+use crate::actors::{Path, Shelf};
+use crate::apps::{Program, unknown_type};
+use crate::chain::Link;
+use crate::effects::timer_path;
+use crate::keys::Claim;
+use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
+use crate::reader::{Reader, write_entry};
+use crate::state::State;
+use crate::task::{Phase, Task, TaskId, Wait, open_start};
+use crate::trace::Content;
+use crate::work::Work;
+use crate::{
+    Attempt, Code, Delivery, DeliveryId, Fault, Finished, Hash, KeyDigest, Notice, Outcome,
+    Problem, Source,
+};
+
+/// The crank under way.
+pub(crate) struct Crank<'k> {
+    pub state: &'k mut State,
+    pub work: &'k mut Work,
+    pub id: DeliveryId,
+    pub vat: VatId,
+    pub fuel: u64,
+    /// Kept only while someone observes.
+    pub trace: Option<&'k mut Delivery>,
+}
+
+impl Crank<'_> {
+    pub fn deliver(&mut self, message: &Message) -> Result<(), Fault> {
+        match message.open()?.body {
+            Body::Start(start) => match start.manner {
+                Manner::Request(attempt, claim) => self.admit(message, start, attempt, claim),
+                Manner::Call(handle) => self.start(message, start, Some(handle)),
+                Manner::OneWay => self.start(message, start, None),
+                Manner::Timer(timer) => {
+                    let timer = timer_path(&Path::of(self.vat, start.envelope.to), timer);
+                    if self.state.actors.write(Shelf::Timers, timer, None).is_none() {
+                        return Ok(());
+                    }
+                    // The timer is spent even if its delivery fails.
+                    self.state.actors.commit().for_each(drop);
+                    self.start(message, start, None)
+                }
+            },
+            Body::Reply(Waiter::Client(key), verdict) => {
+                self.finish_request(key, verdict.into());
+                Ok(())
+            }
+            Body::Reply(Waiter::Task(task, call), verdict) => self.take_reply(task, call, verdict),
+            Body::Wake(task, call) => self.wake(task, call),
+        }
+    }
+
+    /// A request's first crank, which can still be taken back and refused with its key unspent.
+    fn admit(
+        &mut self,
+        message: &Message,
+        start: Start<'_>,
+        attempt: Attempt,
+        claim: Claim,
+    ) -> Result<(), Fault> {
+        // Another attempt with this key may have been admitted while this one waited.
+        if !self.state.check_key(attempt, claim, &mut self.work.notices)? {
+            return Ok(());
+        }
+        let Envelope { to, method, .. } = start.envelope;
+        let program = match self.state.resolve_public(start.caller, to, method, MethodKind::Update)
+        {
+            Ok(target) => target.program.clone(),
+            Err(problem) => return self.refuse(attempt, problem),
+        };
+        let handle = Handle { vat: self.vat, waiter: Waiter::Client(claim.digest) };
+        let task = self.new_task(message, start, Some(handle));
+        let run = self.run(&task, &program, to, start.cause())?;
+        let problem = match &run.end {
+            Ok(_) => self.overload()?,
+            Err(Failure { kind: FailureKind::BadArgument, message }) => {
+                Some(Problem::new(Code::BadArgument, message))
+            }
+            Err(_) => None,
+        };
+        if let Some(problem) = problem {
+            return self.refuse(attempt, problem);
+        }
+        self.state.keys.admit(claim, self.id.batch);
+        let request = self.state.request_id(claim.digest, self.id.batch);
+        self.work.notices.push(Notice::Saved(attempt, request));
+        self.observe(|trace| trace.admitted = Some(request));
+        self.conclude(task, run)
+    }
+
+    fn refuse(&mut self, attempt: Attempt, problem: Problem) -> Result<(), Fault> {
+        self.roll_back();
+        self.work.notices.push(Notice::Refused(attempt, problem));
+        Ok(())
+    }
+
+    /// Starts a method for an actor or a timer.
+    fn start(
+        &mut self,
+        message: &Message,
+        start: Start<'_>,
+        handle: Option<Handle>,
+    ) -> Result<(), Fault> {
+        let Envelope { to, method, .. } = start.envelope;
+        let task = self.new_task(message, start, handle);
+        let caller = (!matches!(start.manner, Manner::Timer(_))).then_some(start.caller);
+        let (program, kind) = match self.state.apps.resolve(caller, to, method) {
+            Ok(target) if target.vat == self.vat => (target.program.clone(), target.kind),
+            // The sender did not know the type, so it could not send this to the right vat.
+            Ok(_) => return self.fail(task, unknown_type(to.actor_type)),
+            Err(failure) => return self.fail(task, failure),
+        };
+        match kind {
+            MethodKind::View => self.view(task, &program, start),
+            MethodKind::Update => {
+                let run = self.run(&task, &program, to, start.cause())?;
+                self.conclude(task, run)
+            }
+        }
+    }
+
+    fn view(&mut self, task: Task, program: &Program, start: Start<'_>) -> Result<(), Fault> {
+        let (actors, actor) = (&self.state.actors, start.envelope.to);
+        let path = Path::of(self.vat, actor);
+        let entry = &mut self.work.entry;
+        write_entry(entry, actors, (actor, &path), self.state.head.time, start.cause())?;
+        let logs = self.trace.as_mut().map(|trace| &mut trace.logs);
+        let reader = Reader { state: Some((actors, &path)), logs };
+        let (fuel, result) = reader.run(&program.module, entry)?;
+        self.fuel += fuel;
+        match result {
+            Ok(result) => {
+                let verdict = Verdict::Returned { result: &result, effects: task.effects };
+                self.reply(task.handle, verdict)
+            }
+            Err(failure) => self.fail(task, failure),
+        }
+    }
+
+    fn new_task(&mut self, message: &Message, start: Start<'_>, handle: Option<Handle>) -> Task {
+        self.observe(|trace| trace.handler = Some(start.envelope.into()));
+        let id = TaskId(self.state.head.next_number());
+        Task::new(id, message.clone(), handle, start.after_effects)
+    }
+
+    /// Takes a task out of the table, if it has the given call open and `wanted` accepts that.
+    fn take_task(
+        &mut self,
+        id: TaskId,
+        call: CallId,
+        wanted: impl Fn(Wait) -> bool,
+    ) -> Result<Option<(Task, usize)>, Fault> {
+        let task = self.state.tasks.get(&id).filter(|task| task.start.lane.to == self.vat);
+        let place =
+            task.and_then(|task| task.find_call(call).filter(|&at| wanted(task.calls[at].wait)));
+        let Some(place) = place else { return Ok(None) };
+        let task = Arc::unwrap_or_clone(self.state.tasks.remove(&id).expect("just found"));
+        if let Some(trace) = &mut self.trace {
+            trace.handler = Some(open_start(&task.start)?.envelope.into());
+        }
+        Ok(Some((task, place)))
+    }
+
+    fn take_reply(&mut self, id: TaskId, call: CallId, verdict: Verdict<'_>) -> Result<(), Fault> {
+        let Some((mut task, place)) = self.take_task(id, call, |wait| wait != Wait::Sleep)? else {
+            // The caller has ended without waiting. A stalled callee has made its own record.
+            if let Verdict::Failed(failure) = verdict {
+                let incident = self.incident(None, failure)?;
+                self.state.incidents.add_dead_letter(incident);
+            }
+            return Ok(());
+        };
+        let call = task.calls.remove(place);
+        self.cancel_alarm(call.alarm);
+        task.account_for(call, &verdict);
+        match (&task.phase, call.wait) {
+            (Phase::Draining(_) | Phase::Undoing(_), _) => self.unwind_after(task, verdict),
+            (_, Wait::LateReply) => {
+                self.keep(task);
+                Ok(())
+            }
+            _ => {
+                let reply = match verdict {
+                    Verdict::Returned { result, .. } => Ok(result),
+                    Verdict::Failed(failure) => Err(failure),
+                    Verdict::Stalled(failure) => {
+                        Err(Failure { kind: FailureKind::Stalled, ..failure })
+                    }
+                };
+                self.resume(task, call.id, reply)
+            }
+        }
+    }
+
+    fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
+        // The reply may have come, or the task failed, while this waited in its lane.
+        let Some((mut task, place)) = self.take_task(id, call, |wait| wait != Wait::LateReply)?
+        else {
+            return Ok(());
+        };
+        if task.calls[place].wait == Wait::Sleep {
+            task.calls.remove(place);
+            return self.resume(task, call, Ok(&[]));
+        }
+        (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
+        let message = "no reply came in time; the call may still take effect";
+        self.resume(task, call, Err(Failure::new(FailureKind::Timeout, message)))
+    }
+
+    fn resume(
+        &mut self,
+        task: Task,
+        call: CallId,
+        reply: Result<&[u8], Failure>,
+    ) -> Result<(), Fault> {
+        let Phase::Waiting { module, .. } = task.phase else {
+            return Err(Fault::Damaged("a task that does not wait was resumed".into()));
+        };
+        let program = self.state.apps.program(module)?.clone();
+        let start = task.start.clone();
+        let actor = open_start(&start)?.envelope.to;
+        let run = self.run(&task, &program, actor, Cause::Resume { call, reply })?;
+        self.conclude(task, run)
+    }
+
+    /// Gives a handler's verdict to whoever waits for it.
+    pub fn reply(&mut self, handle: Option<Handle>, verdict: Verdict<'_>) -> Result<(), Fault> {
+        self.observe(|trace| trace.outcome = Some(verdict.clone().into()));
+        match handle {
+            None => Ok(()),
+            Some(Handle { vat, waiter: Waiter::Client(key) }) if vat == self.vat => {
+                self.finish_request(key, verdict.into());
+                Ok(())
+            }
+            Some(Handle { vat, waiter }) => {
+                let message =
+                    self.message(vat, Sender::Vat(self.vat), Body::Reply(waiter, verdict));
+                self.post(message)
+            }
+        }
+    }
+
+    fn finish_request(&mut self, key: KeyDigest, outcome: Outcome) {
+        let batch = self.id.batch;
+        if let Some(admitted) = self.state.keys.end(key, batch, outcome.clone()) {
+            // The hash is filled in when the batch has ended.
+            let (request, hash) = (self.state.request_id(key, admitted), Hash::default());
+            self.work.notices.push(Notice::Finished(Finished { request, batch, hash, outcome }));
+        }
+    }
+
+    /// A message from one of this vat's actors. One for an unknown type comes back to this vat and
+    /// fails there, like any other that cannot be delivered.
+    pub fn address(
+        &mut self,
+        from: Address<'_>,
+        envelope: Envelope<'_>,
+        manner: Manner,
+        after_effects: bool,
+    ) -> Message {
+        let to = self.state.apps.vat_of(envelope.to).unwrap_or(self.vat);
+        let start = Start { caller: Caller::Actor(from), envelope, manner, after_effects };
+        self.message(to, Sender::Vat(self.vat), Body::Start(start))
+    }
+
+    /// A message that this vat is to get at a later time.
+    pub fn alarm(&mut self, body: Body<'_>) -> Message {
+        self.message(self.vat, Sender::Clock, body)
+    }
+
+    fn message(&mut self, to: VatId, from: Sender, body: Body<'_>) -> Message {
+        let letter = Letter { source: Source::Delivery(self.id), body };
+        Message::new(Lane { to, from }, &letter, &mut self.work.scratch)
+    }
+
+    pub fn post(&mut self, message: Message) -> Result<(), Fault> {
+        self.work
+            .chain
+            .add(Link::Message, &(message.lane.to, message.letter.checksum().to_le_bytes()));
+        if let Some(trace) = &mut self.trace {
+            trace.sends.push(Content::of(&message)?);
+        }
+        self.state.mail.post(message);
+        Ok(())
+    }
+
+    pub fn observe(&mut self, note: impl FnOnce(&mut Delivery)) {
+        if let Some(trace) = &mut self.trace {
+            note(trace);
+        }
+    }
+}
+
+impl<'a> Start<'a> {
+    fn cause(self) -> Cause<'a> {
+        let Envelope { method, argument, .. } = self.envelope;
+        Cause::Start { caller: self.caller, method, argument }
+    }
+}

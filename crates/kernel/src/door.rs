@@ -1,0 +1,193 @@
+//! Where clients come in, and the only place where anything is turned away.
+//!
+//! A request is checked twice: here as it arrives, so that what cannot succeed never takes room in a
+//! lane, and again at its first crank, which is what admits it. Its key always comes first, so a
+//! repeat gets its first answer whatever has happened to the backlog or the app since.
+
+use bytes::Bytes;
+use crank_abi::{Address, Caller, Cause, Envelope, FailureKind, MethodKind};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::actors::Path;
+use crate::apps::Target;
+use crate::keys::{Claim, Known};
+use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
+use crate::reader::{Reader, write_entry};
+use crate::state::State;
+use crate::work::Work;
+use crate::{
+    Answer, Attempt, BatchIndex, Code, Fault, Finished, Key, KeyDigest, NAME_BYTES_MAX, Notice,
+    Problem, Request, RequestId, RequestState, Source, VALUE_BYTES_MAX,
+};
+
+impl State {
+    /// Queues a request for its first crank, or answers it at once.
+    pub fn take_request(
+        &mut self,
+        attempt: Attempt,
+        request: &Request,
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        let claim = Claim::of(request);
+        if self.check_key(attempt, claim, &mut work.notices)?
+            && let Err(problem) = self.queue_request(attempt, claim, request, &mut work.scratch)
+        {
+            work.notices.push(Notice::Refused(attempt, problem));
+        }
+        Ok(())
+    }
+
+    fn queue_request(
+        &mut self,
+        attempt: Attempt,
+        claim: Claim,
+        Request { principal, key, actor, method, argument }: &Request,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Problem> {
+        if let Key::Text(key) = key {
+            check_size("an idempotency key", key.len(), NAME_BYTES_MAX)?;
+        }
+        check_sizes(principal, argument)?;
+        let (caller, to) = (Caller::Client(principal), actor.address());
+        let vat = self.resolve_public(caller, to, method, MethodKind::Update)?.vat;
+        if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
+            return Err(overloaded(what));
+        }
+        let (envelope, manner) =
+            (Envelope { to, method, argument }, Manner::Request(attempt, claim));
+        let body = Body::Start(Start { caller, envelope, manner, after_effects: false });
+        let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
+        self.mail.post(Message::new(
+            lane,
+            &Letter { source: Source::Request(attempt), body },
+            scratch,
+        ));
+        Ok(())
+    }
+
+    /// Returns whether a key is unspent and may be used. If not, the attempt has had its notice.
+    pub fn check_key(
+        &self,
+        attempt: Attempt,
+        claim: Claim,
+        notices: &mut Vec<Notice>,
+    ) -> Result<bool, Fault> {
+        let now = self.head.time;
+        let (code, detail) = match (self.keys.find(claim.digest, now)?, claim.made) {
+            (Some(known), _) if known.fingerprint == claim.fingerprint => {
+                let request = self.request_id(claim.digest, known.admitted);
+                notices.push(Notice::Saved(attempt, request));
+                notices.extend(finished(request, known).map(Notice::Finished));
+                return Ok(false);
+            }
+            (Some(_), _) => (
+                Code::KeyConflict,
+                "this key was used with another method or argument; use a new key for a new request",
+            ),
+            (None, Some(made)) if self.keys.is_past_window(made, now) => (
+                Code::KeyExpired,
+                "this UUIDv7 key is older than the window, so it may have been used and forgotten; \
+                 read the actor's state before sending the request again under a new key",
+            ),
+            // It would have to be kept until its own time, however far off that is.
+            (None, Some(made)) if self.keys.is_past_window(now, made) => (
+                Code::KeyExpired,
+                "this UUIDv7 key is dated more than the window ahead; check the client's clock",
+            ),
+            (None, _) => return Ok(true),
+        };
+        notices.push(Notice::Refused(attempt, Problem::new(code, detail)));
+        Ok(false)
+    }
+
+    /// Finds a method or view of this kernel that a client may use.
+    pub fn resolve_public(
+        &self,
+        client: Caller<'_>,
+        actor: Address<'_>,
+        name: &str,
+        kind: MethodKind,
+    ) -> Result<Target<'_>, Problem> {
+        let target = self.apps.resolve(Some(client), actor, name).map_err(|failure| {
+            let code = match failure.kind {
+                FailureKind::UnknownType => Code::UnknownType,
+                FailureKind::UnknownMethod => Code::UnknownMethod,
+                FailureKind::Forbidden => Code::Forbidden,
+                _ => Code::TooLarge,
+            };
+            Problem::new(code, failure.message)
+        })?;
+        if target.kind != kind {
+            let advice = match target.kind {
+                MethodKind::Update => "a method: call it instead of reading it",
+                MethodKind::View => "a view: read it instead of calling it",
+            };
+            let detail = format!("`{}.{name}` is {advice}", actor.actor_type);
+            return Err(Problem::new(Code::UnknownMethod, detail));
+        }
+        match self.mail.slots.owner(target.vat) {
+            owner if owner == self.id => Ok(target),
+            owner => {
+                let detail = format!("{}/{} lives on kernel {owner}", actor.actor_type, actor.id);
+                Err(Problem::new(Code::WrongKernel, detail))
+            }
+        }
+    }
+
+    /// Runs a view for a client.
+    pub fn view(
+        &self,
+        principal: &str,
+        Envelope { to, method, argument }: Envelope<'_>,
+    ) -> Result<Answer, Fault> {
+        let caller = Caller::Client(principal);
+        let target = check_sizes(principal, argument)
+            .and_then(|()| self.resolve_public(caller, to, method, MethodKind::View));
+        let target = match target {
+            Ok(target) => target,
+            Err(problem) => return Ok(Answer::Refused(problem)),
+        };
+        let (mut entry, path) = (Vec::with_capacity(256), Path::of(target.vat, to));
+        let cause = Cause::Start { caller, method, argument };
+        write_entry(&mut entry, &self.actors, (to, &path), self.head.time, cause)?;
+        let reader = Reader { state: Some((&self.actors, &path)), logs: None };
+        let (_, result) = reader.run(&target.program.module, &entry)?;
+        Ok(Answer::View(result.map(Bytes::from)))
+    }
+
+    pub fn request_state(&self, request: RequestId) -> Result<RequestState, Fault> {
+        let known = self.keys.find(request.key, self.head.time)?;
+        Ok(match known.filter(|known| self.request_id(request.key, known.admitted) == request) {
+            Some(known) => {
+                finished(request, known).map_or(RequestState::Running, RequestState::Finished)
+            }
+            None => RequestState::Absent,
+        })
+    }
+
+    pub fn request_id(&self, key: KeyDigest, admitted: BatchIndex) -> RequestId {
+        RequestId { kernel: self.id, batch: admitted, key }
+    }
+}
+
+pub(crate) fn overloaded(what: &str) -> Problem {
+    let detail =
+        format!("a {what} that this request needs has too much waiting; try again shortly");
+    Problem::new(Code::Overloaded, detail)
+}
+
+fn finished(request: RequestId, known: Known) -> Option<Finished> {
+    known.ended.map(|(batch, hash, outcome)| Finished { request, batch, hash, outcome })
+}
+
+fn check_sizes(principal: &str, argument: &[u8]) -> Result<(), Problem> {
+    check_size("a principal", principal.len(), NAME_BYTES_MAX)?;
+    check_size("an argument", argument.len(), VALUE_BYTES_MAX)
+}
+
+fn check_size(what: &str, size: usize, limit: usize) -> Result<(), Problem> {
+    if size > limit {
+        return Err(Problem::new(Code::TooLarge, format!("{what} may have at most {limit} bytes")));
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! Failures that an operator must be able to find: dead letters and stalled tasks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_abi::{Envelope, Failure};
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::table::Table;
+use crate::{ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, Time};
+
+/// How many incidents one answer lists.
+const LISTED_MAX: usize = 100;
+
+/// A method of an actor, with its argument.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invocation {
+    /// The actor.
+    pub actor: ActorId,
+    /// The method.
+    pub method: String,
+    /// Its argument, as CBOR.
+    pub argument: Bytes,
+}
+
+impl From<Envelope<'_>> for Invocation {
+    fn from(Envelope { to, method, argument }: Envelope<'_>) -> Self {
+        let actor = ActorId::new(to.actor_type, to.id);
+        Self { actor, method: method.into(), argument: Bytes::copy_from_slice(argument) }
+    }
+}
+
+/// A failure that nobody was there to hear of, or one that could not be undone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incident {
+    /// Later incidents have higher numbers.
+    pub number: u64,
+    /// The crank that gave up, where a trace can start.
+    pub delivery: DeliveryId,
+    /// When.
+    pub time: Time,
+    /// What failed. Nothing if it was a call whose caller had ended without waiting for it.
+    pub invocation: Option<Invocation>,
+    /// How.
+    pub failure: Failure,
+    /// The undo calls that were made.
+    pub undos: Vec<Invocation>,
+}
+
+pub(crate) struct Incidents {
+    /// They left no effect, so the oldest may be forgotten.
+    dead_letters: Table<u64, Arc<Incident>>,
+    /// Each marks books that do not balance, so none is ever forgotten.
+    stalled: Table<u64, Arc<Incident>>,
+}
+
+impl Incidents {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        Ok(Self {
+            dead_letters: Table::restore(Section::DeadLetters, saved)?,
+            stalled: Table::restore(Section::Stalled, saved)?,
+        })
+    }
+
+    pub fn add_dead_letter(&mut self, incident: Incident) {
+        self.dead_letters.insert(incident.number, Arc::new(incident));
+        if self.dead_letters.len() > DEAD_LETTERS_MAX
+            && let Some(&oldest) = self.dead_letters.first()
+        {
+            self.dead_letters.remove(&oldest);
+        }
+    }
+
+    pub fn add_stalled(&mut self, incident: Incident) {
+        self.stalled.insert(incident.number, Arc::new(incident));
+    }
+
+    pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
+        page(&self.dead_letters, after)
+    }
+
+    pub fn stalled(&self, after: u64) -> Vec<Incident> {
+        page(&self.stalled, after)
+    }
+}
+
+fn page(table: &Table<u64, Arc<Incident>>, after: u64) -> Vec<Incident> {
+    let incidents = table.range(after.saturating_add(1)..).take(LISTED_MAX);
+    incidents.map(|(_, incident)| Incident::clone(incident)).collect()
+}
+
+impl Part for Incidents {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.dead_letters.checkpoint(delta);
+        self.stalled.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        self.dead_letters.list(listing);
+        self.stalled.list(listing);
+    }
+}

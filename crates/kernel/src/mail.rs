@@ -1,0 +1,251 @@
+//! Where messages go, and what happens when there are too many.
+//!
+//! A send never fails and a stream's messages are always taken in. Pressure travels backwards
+//! instead, in three stages:
+//!
+//! 1. A vat over its backlog limit is *busy*. Kernels that send to it are told so, on their stream,
+//!    and keep further messages for it in their outboxes. A flood thus piles up where it is made.
+//! 2. A client's request is refused if its first crank would feed a busy vat or a swamped kernel.
+//! 3. A vat whose own messages pile up far beyond that is *parked*: it gets no cranks until half of
+//!    them have gone.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::mem;
+
+use crank_abi::VatId;
+
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::message::{Message, Sender};
+use crate::queue::Queue;
+use crate::slots::Slots;
+use crate::stream::{Frame, Streams};
+use crate::table::Table;
+use crate::{Fault, KernelId, Packet, ParkedVat, Quotas, TURN_FUEL};
+
+/// In an outbox a turn is this many small messages, or as many KiB.
+const MESSAGES_PER_TURN: u64 = 4;
+/// A vat with more than this waiting in an outbox is being flooded.
+const FLOOD_BACKLOG: u64 = 64;
+
+pub(crate) struct Mail {
+    id: KernelId,
+    pub slots: Slots,
+    quotas: Quotas,
+    run_queue: Queue,
+    outboxes: BTreeMap<KernelId, Queue>,
+    pub streams: Streams,
+    /// Which peers were told that which of our vats is busy.
+    warnings: Table<(VatId, KernelId), ()>,
+    /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
+    unsettled: BTreeMap<VatId, u64>,
+    /// Derived from the run queue.
+    queued_requests: u64,
+    /// Whether the crank under way has sent beyond the runaway limit.
+    runaway: bool,
+}
+
+impl Mail {
+    pub fn restore(
+        id: KernelId,
+        slots: Slots,
+        quotas: Quotas,
+        saved: &mut Saved,
+    ) -> Result<Self, Fault> {
+        let mut outboxes = Queue::restore_all(saved, quotas.vat_backlog)?;
+        let run_queue = outboxes.remove(&id).unwrap_or_else(|| Queue::new(id, quotas.vat_backlog));
+        let (mut unsettled, mut queued_requests) = (BTreeMap::new(), 0);
+        for message in outboxes.values().chain([&run_queue]).flat_map(Queue::messages) {
+            match message.lane.from {
+                Sender::Client(_) => queued_requests += 1,
+                Sender::Vat(vat) if slots.owner(vat) == id => {
+                    *unsettled.entry(vat).or_default() += message.weight();
+                }
+                Sender::Vat(_) | Sender::Clock => {}
+            }
+        }
+        Ok(Self {
+            id,
+            slots,
+            quotas,
+            run_queue,
+            outboxes,
+            streams: Streams::restore(id, slots, saved)?,
+            warnings: Table::restore(Section::Warnings, saved)?,
+            unsettled,
+            queued_requests,
+            runaway: false,
+        })
+    }
+
+    /// Sends a message that was made on this kernel.
+    pub fn post(&mut self, message: Message) {
+        let vat = message.lane.to;
+        let kernel = self.slots.owner(vat);
+        let must_wait = |outbox: &Queue| outbox.backlog(vat) > 0 || outbox.is_suspended(vat);
+        if kernel != self.id
+            && !self.outboxes.get(&kernel).is_some_and(must_wait)
+            && self.streams.has_room(kernel, &self.quotas, 2)
+        {
+            return self.streams.send(kernel, Frame::Message(message));
+        }
+        match message.lane.from {
+            Sender::Client(_) => self.queued_requests += 1,
+            Sender::Clock => {}
+            Sender::Vat(sender) => {
+                let unsettled = self.unsettled.entry(sender).or_default();
+                *unsettled += message.weight();
+                self.runaway |= *unsettled >= self.quotas.runaway_backlog;
+            }
+        }
+        self.queue(kernel).push(message);
+    }
+
+    /// Takes in a packet, however full this kernel is.
+    pub fn receive(&mut self, packet: &Packet) {
+        let peer = packet.from;
+        let Some(frames) = self.streams.receive(packet) else { return };
+        for frame in frames {
+            match frame {
+                Frame::Busy(vat) => self.queue(peer).suspend(vat),
+                Frame::Clear(vat) => self.queue(peer).resume(vat),
+                Frame::Message(message) => {
+                    let vat = message.lane.to;
+                    if self.run_queue.push(message) >= self.quotas.vat_backlog
+                        && self.warnings.insert((vat, peer), ()).is_none()
+                    {
+                        self.streams.send(peer, Frame::Busy(vat));
+                    }
+                }
+            }
+        }
+        // What has waited gets the room that the ack made, before this batch's cranks can take it.
+        self.fill_window(peer);
+    }
+
+    /// The next message to deliver. [`Self::delivered`] must follow.
+    pub fn next(&mut self) -> Option<Message> {
+        self.run_queue.front().cloned()
+    }
+
+    /// Ends the crank that [`Self::next`] began.
+    pub fn delivered(&mut self, fuel: u64) {
+        let (message, backlog) = self.run_queue.pop(fuel);
+        let vat = message.lane.to;
+        self.settle(&message);
+        if mem::take(&mut self.runaway) {
+            self.run_queue.suspend(vat);
+        }
+        if self.warnings.len() > 0 && backlog <= self.quotas.vat_backlog / 2 {
+            let warnings = self.warnings.range((vat, KernelId(0))..=(vat, KernelId(u32::MAX)));
+            for peer in warnings.map(|((_, peer), ())| *peer).collect::<Vec<_>>() {
+                self.warnings.remove(&(vat, peer));
+                self.streams.send(peer, Frame::Clear(vat));
+            }
+        }
+    }
+
+    /// The packets that end a batch.
+    pub fn flush(&mut self) -> Result<Vec<Packet>, Fault> {
+        let waiting = self.outboxes.iter().filter(|(_, outbox)| outbox.vats_in_line() > 0);
+        for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            self.fill_window(peer);
+        }
+        self.streams.flush()
+    }
+
+    /// Why new work for a vat should be turned away, if it should.
+    pub fn overload(&self, vat: VatId) -> Option<&'static str> {
+        let kernel = self.slots.owner(vat);
+        let queue = if kernel == self.id { &self.run_queue } else { self.outboxes.get(&kernel)? };
+        if queue.is_suspended(vat) || queue.backlog(vat) >= self.quotas.vat_backlog {
+            return Some("vat");
+        }
+        let backlog = queue.spread_backlog() + self.streams.unacknowledged_by(kernel);
+        (kernel != self.id && backlog >= self.quotas.kernel_backlog).then_some("kernel")
+    }
+
+    /// Why this kernel should queue no more requests at all, if it should not.
+    pub fn own_overload(&self) -> Option<&'static str> {
+        (self.run_queue.spread_backlog() >= self.quotas.kernel_backlog).then_some("kernel")
+    }
+
+    /// Lets a parked vat run until it next sends beyond the limit.
+    pub fn unpark(&mut self, vat: VatId) {
+        self.run_queue.resume(vat);
+    }
+
+    pub fn parked(&self) -> Vec<ParkedVat> {
+        let describe = |vat| ParkedVat {
+            vat,
+            sent: self.unsettled.get(&vat).copied().unwrap_or(0),
+            waiting: self.run_queue.backlog(vat),
+        };
+        self.run_queue.suspended().map(describe).collect()
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.run_queue.vats_in_line() > 0
+    }
+
+    pub fn queued_requests(&self) -> u64 {
+        self.queued_requests
+    }
+
+    fn queue(&mut self, kernel: KernelId) -> &mut Queue {
+        if kernel == self.id {
+            return &mut self.run_queue;
+        }
+        self.outboxes.entry(kernel).or_insert_with(|| Queue::new(kernel, self.quotas.vat_backlog))
+    }
+
+    /// Numbers waiting messages, lane by lane in turn. A flood on its own gets only half of the
+    /// window, so that other traffic need not wait even for an ack.
+    fn fill_window(&mut self, peer: KernelId) {
+        while let Some(outbox) = self.outboxes.get_mut(&peer) {
+            let flood_alone = outbox.vats_in_line() == 1 && outbox.front_backlog() > FLOOD_BACKLOG;
+            if !self.streams.has_room(peer, &self.quotas, if flood_alone { 2 } else { 1 }) {
+                return;
+            }
+            let Some(weight) = outbox.front().map(Message::weight) else { return };
+            let (message, _) = outbox.pop(weight * TURN_FUEL / MESSAGES_PER_TURN);
+            self.settle(&message);
+            self.streams.send(peer, Frame::Message(message));
+        }
+    }
+
+    /// Accounts for a message that has left its queue.
+    fn settle(&mut self, message: &Message) {
+        match message.lane.from {
+            Sender::Client(_) => self.queued_requests -= 1,
+            Sender::Clock => {}
+            Sender::Vat(sender) => {
+                // A vat of another kernel has no entry.
+                let Entry::Occupied(mut unsettled) = self.unsettled.entry(sender) else { return };
+                *unsettled.get_mut() -= message.weight();
+                if *unsettled.get() <= self.quotas.runaway_backlog / 2 {
+                    self.run_queue.resume(sender);
+                }
+                if *unsettled.get() == 0 {
+                    unsettled.remove();
+                }
+            }
+        }
+    }
+}
+
+impl Part for Mail {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.run_queue.checkpoint(delta);
+        self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
+        self.streams.checkpoint(delta);
+        self.warnings.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        self.run_queue.list(listing);
+        self.outboxes.values().for_each(|outbox| outbox.list(listing));
+        self.streams.list(listing);
+        self.warnings.list(listing);
+    }
+}

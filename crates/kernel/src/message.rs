@@ -1,0 +1,117 @@
+//! What waits in lanes and travels on streams.
+//!
+//! A message is encoded once, by the crank that sends it. From then on queues, packets and
+//! checkpoints share or copy those bytes, and only the crank that delivers it reads them.
+
+use crank_abi::{CallId, Caller, Envelope, Failure, TimerId, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode_own, encode};
+use crate::keys::Claim;
+use crate::stored::Stored;
+use crate::task::TaskId;
+use crate::{Attempt, Fault, KeyDigest, Source};
+
+/// Names the FIFO from one sender to one vat.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lane {
+    pub to: VatId,
+    pub from: Sender,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Sender {
+    /// All clients of one principal, by its hash.
+    Client(u64),
+    Vat(VatId),
+    /// The vat's own timers, sleeps and timeouts.
+    Clock,
+}
+
+/// An encoded [`Letter`], and the lane that it belongs in.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub lane: Lane,
+    pub letter: Stored,
+}
+
+impl Message {
+    pub fn new(lane: Lane, letter: &Letter<'_>, scratch: &mut Vec<u8>) -> Self {
+        Self { lane, letter: Stored::new(encode(scratch, letter)) }
+    }
+
+    pub fn open(&self) -> Result<Letter<'_>, Fault> {
+        decode_own(self.letter.read()?)
+    }
+
+    /// How much backlog it makes: one, and one more for each KiB, so that quotas bound memory.
+    pub fn weight(&self) -> u64 {
+        1 + self.letter.len() as u64 / 1024
+    }
+}
+
+/// What a message says.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Letter<'a> {
+    pub source: Source,
+    #[serde(borrow)]
+    pub body: Body<'a>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body<'a> {
+    /// Run a method.
+    Start(#[serde(borrow)] Start<'a>),
+    /// A method has ended.
+    Reply(Waiter, #[serde(borrow)] Verdict<'a>),
+    /// A task's sleep is over, or its call has timed out.
+    Wake(TaskId, CallId),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Start<'a> {
+    #[serde(borrow)]
+    pub caller: Caller<'a>,
+    #[serde(borrow)]
+    pub envelope: Envelope<'a>,
+    pub manner: Manner,
+    /// It was forwarded by a handler that left effects, so it can no longer fail cleanly.
+    pub after_effects: bool,
+}
+
+/// How a method comes to be run.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Manner {
+    /// A client asks, and is not admitted yet.
+    Request(Attempt, Claim),
+    Call(Handle),
+    OneWay,
+    Timer(TimerId),
+}
+
+/// The right to answer once. Guests never see one, so they can neither forge nor copy it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Handle {
+    pub vat: VatId,
+    pub waiter: Waiter,
+}
+
+/// Who waits for an answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Waiter {
+    Client(KeyDigest),
+    Task(TaskId, CallId),
+}
+
+/// How a method ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Verdict<'a> {
+    Returned {
+        #[serde(with = "serde_bytes")]
+        result: &'a [u8],
+        /// Whether anything changed. A caller that fails after calls without effects fails cleanly.
+        effects: bool,
+    },
+    Failed(Failure),
+    Stalled(Failure),
+}

@@ -1,0 +1,197 @@
+//! The asks that change nothing, and the runs that may make no others: views and manifests.
+
+use crank_abi::{Address, Ask, Cause, Entry, Failure, FailureKind, LogLevel, Scene};
+use crank_sandbox::{End, Host, Module, Stop};
+
+use crate::actors::{Actors, Path, Shelf, Span};
+use crate::encoding::{append, decode, encode};
+use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
+use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+
+/// Why the host ends a run.
+pub(crate) enum Halt {
+    /// The guest's doing.
+    Failure(Failure),
+    /// This replica's.
+    Fault(Fault),
+}
+
+impl From<Fault> for Halt {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+impl Halt {
+    /// The guest broke a rule.
+    pub fn violation(message: impl Into<String>) -> Self {
+        Self::Failure(Failure::new(FailureKind::Violation, message))
+    }
+
+    /// Tells a result from a fault.
+    pub fn into_failure(self) -> Result<Failure, Fault> {
+        match self {
+            Self::Failure(mut failure) => {
+                failure.message.truncate(failure.message.floor_char_boundary(FAILURE_BYTES_MAX));
+                Ok(failure)
+            }
+            Self::Fault(fault) => Err(fault),
+        }
+    }
+}
+
+pub(crate) fn check_size(what: &str, bytes: impl AsRef<[u8]>, limit: usize) -> Result<(), Halt> {
+    match bytes.as_ref().len() {
+        size if size <= limit => Ok(()),
+        size => Err(Halt::violation(format!("{what} has {size} bytes; the limit is {limit}"))),
+    }
+}
+
+pub(crate) fn check_row(map: &str, key: &[u8]) -> Result<(), Halt> {
+    check_size("a map's name", map, NAME_BYTES_MAX)?;
+    check_size("a row's key", key, ROW_KEY_BYTES_MAX)
+}
+
+/// Answers decoded asks.
+pub(crate) trait Answers {
+    /// Returns the fuel that the ask costs beyond its size.
+    fn answer(&mut self, ask: Ask<'_>, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt>;
+}
+
+/// How a guest's run went: its fuel, and its image if it waits.
+pub(crate) type Ran = (u64, Result<Option<crank_sandbox::Image>, Failure>);
+
+/// Runs a guest against the given answers.
+pub(crate) fn run_guest(
+    module: &Module,
+    entry: &[u8],
+    image: Option<&crank_sandbox::Image>,
+    answers: &mut impl Answers,
+) -> Result<Ran, Fault> {
+    let mut host = Decoder { answers, halt: None };
+    let run = module.run(entry, image, CRANK_FUEL, &mut host)?;
+    let end = match (host.halt, run.end) {
+        (Some(halt), _) => Err(halt.into_failure()?),
+        (None, End::Done) => Ok(None),
+        (None, End::Waiting(image)) => Ok(Some(image)),
+        (None, End::Failed(failure)) => Err(failure),
+        (None, End::Stopped) => unreachable!("the host gives a reason whenever it stops a run"),
+    };
+    Ok((run.fuel_used, end))
+}
+
+struct Decoder<'a, A> {
+    answers: &'a mut A,
+    halt: Option<Halt>,
+}
+
+impl<A: Answers> Host for Decoder<'_, A> {
+    fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
+        let fuel = match decode(question) {
+            Some(ask) => self.answers.answer(ask, question, answer),
+            None => Err(Halt::violation("the guest put a malformed question to the host")),
+        };
+        match fuel {
+            Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
+            Err(halt) => {
+                self.halt = Some(halt);
+                Err(Stop)
+            }
+        }
+    }
+}
+
+/// One actor's state, to read.
+pub(crate) struct Reader<'a> {
+    /// Nothing while a module describes itself.
+    pub state: Option<(&'a Actors, &'a Path)>,
+    pub logs: Option<&'a mut Vec<(LogLevel, String)>>,
+}
+
+impl Reader<'_> {
+    /// Answers an ask that has no effect, and refuses any other.
+    pub fn read(&mut self, ask: Ask<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+        match (ask, self.state) {
+            (Ask::Get { map, key }, Some((actors, actor))) => {
+                check_row(map, key)?;
+                let value = actors.get(Shelf::Rows, &actor.row(map, key))?;
+                append(answer, &value.map(serde_bytes::Bytes::new));
+                Ok(0)
+            }
+            (Ask::Range { map, from, until, reverse, limit }, Some((actors, actor))) => {
+                // A byte longer than any key, since that is how a scan goes on after one.
+                check_size("a range's bound", from, ROW_KEY_BYTES_MAX + 1)?;
+                check_size("a range's bound", until.unwrap_or_default(), ROW_KEY_BYTES_MAX + 1)?;
+                check_size("a map's name", map, NAME_BYTES_MAX)?;
+                let rows = actors.range(actor, &Span { map, from, until, reverse, limit })?;
+                append(answer, &rows);
+                Ok(ASK_FUEL * rows.rows.len() as u64)
+            }
+            (Ask::Log { level, text }, _) => {
+                if let Some(logs) = &mut self.logs {
+                    logs.push((level, text.to_owned()));
+                }
+                Ok(0)
+            }
+            (Ask::Fail(failure), _) => Err(Halt::Failure(failure)),
+            (_, Some(_)) => Err(Halt::violation(
+                "a view may only read: to write, send or draw randomness, make it a method",
+            )),
+            (_, None) => Err(Halt::violation("there is no actor while a module describes itself")),
+        }
+    }
+
+    /// Runs a guest that may only read and return.
+    pub fn run(self, module: &Module, entry: &[u8]) -> Result<Viewed, Fault> {
+        let mut view = View { reader: self, result: None };
+        let (fuel, end) = run_guest(module, entry, None, &mut view)?;
+        let result = end.and_then(|image| {
+            let message = "a view must return a result, and cannot wait";
+            let result = view.result.filter(|_| image.is_none());
+            result.ok_or_else(|| Failure::new(FailureKind::Violation, message))
+        });
+        Ok((fuel, result))
+    }
+}
+
+/// A view's fuel and result.
+pub(crate) type Viewed = (u64, Result<Vec<u8>, Failure>);
+
+struct View<'a> {
+    reader: Reader<'a>,
+    result: Option<Vec<u8>>,
+}
+
+impl Answers for View<'_> {
+    fn answer(&mut self, ask: Ask<'_>, _: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt> {
+        let Ask::Return(result) = ask else { return self.reader.read(ask, answer) };
+        check_size("a result", result, VALUE_BYTES_MAX)?;
+        match self.result.replace(result.to_vec()) {
+            Some(_) => Err(answered_twice()),
+            None => Ok(0),
+        }
+    }
+}
+
+pub(crate) fn answered_twice() -> Halt {
+    Halt::violation("the reply handle is already spent: a handler answers once")
+}
+
+/// A module's encoded manifest.
+pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Fault> {
+    let reader = Reader { state: None, logs: None };
+    Ok(reader.run(module, encode(&mut Vec::new(), &Entry::Describe))?.1)
+}
+
+/// Writes what a guest is told as its run starts.
+pub(crate) fn write_entry(
+    entry: &mut Vec<u8>,
+    actors: &Actors,
+    (actor, path): (Address<'_>, &Path),
+    now: Time,
+    cause: Cause<'_>,
+) -> Result<(), Fault> {
+    let scene = Scene { actor, now_ms: now.0, root: actors.get(Shelf::Roots, path)? };
+    encode(entry, &Entry::Deliver { scene, cause });
+    Ok(())
+}

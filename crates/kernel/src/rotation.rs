@@ -1,0 +1,74 @@
+//! Taking turns by fuel.
+//!
+//! Time passes in rounds. In each, every member that is due gets one turn, in the order in which
+//! they lined up, and keeps it until it has spent [`TURN_FUEL`]. A crank cannot be interrupted, so
+//! a member may overspend; it then sits out as many rounds as it overspent. A newcomer lines up for
+//! the next round, which gives the two guarantees: it waits for at most one turn of each other
+//! member, and no crowd of newcomers can keep the current round from ending.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::TURN_FUEL;
+
+/// A member's place in line. The smallest goes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub round: u64,
+    ticket: u64,
+    /// Always less than [`TURN_FUEL`].
+    spent: u64,
+}
+
+impl Turn {
+    /// The place of a newcomer during the given round. Tickets must only ever grow.
+    pub fn after(round: u64, ticket: u64) -> Self {
+        Self { round: round + 1, ticket, spent: 0 }
+    }
+
+    /// The place after spending some fuel. The ticket is used if that ends the turn.
+    pub fn charged(self, fuel: u64, ticket: u64) -> Self {
+        let spent = self.spent + fuel;
+        match spent / TURN_FUEL {
+            0 => Self { spent, ..self },
+            rounds => Self { round: self.round + rounds, ticket, spent: spent % TURN_FUEL },
+        }
+    }
+}
+
+/// Members in line. This is only an index: the saved state is each member's [`Turn`].
+pub(crate) struct Rotation<M>(BinaryHeap<Reverse<(Turn, M)>>);
+
+impl<M: Copy + Ord> Rotation<M> {
+    pub fn new() -> Self {
+        Self(BinaryHeap::new())
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn join(&mut self, member: M, turn: Turn) {
+        self.0.push(Reverse((turn, member)));
+    }
+
+    pub fn leave(&mut self, member: M) {
+        self.0.retain(|Reverse((_, other))| *other != member);
+    }
+
+    /// Whose turn it is.
+    pub fn front(&self) -> Option<(Turn, M)> {
+        self.0.peek().map(|front| front.0)
+    }
+
+    /// Moves the front member to a new place.
+    pub fn move_front(&mut self, turn: Turn) {
+        self.0.peek_mut().expect("a member is at the front").0.0 = turn;
+    }
+
+    pub fn remove_front(&mut self) {
+        self.0.pop();
+    }
+}

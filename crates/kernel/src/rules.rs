@@ -1,0 +1,47 @@
+//! The numbers that decide results. To change one is to make a new [`RULES`] version.
+//!
+//! The kernel's own work is priced in the guest's fuel, at about five units a nanosecond.
+
+/// The version of the scheduler, the fuel costs, the limits and the encodings. It leads every
+/// logged batch and every packet, and is part of every hash and checkpoint.
+pub const RULES: u8 = 1;
+
+/// The most that one crank or view may spend: about 100 ms of work.
+pub const CRANK_FUEL: u64 = 500_000_000;
+/// A good budget for a batch: 1 to 2 ms of work. It is advice; the logged budget is what counts.
+pub const BATCH_FUEL: u64 = 8_000_000;
+/// What a vat or a lane may spend before the next one's turn: a few ordinary deliveries.
+pub const TURN_FUEL: u64 = 100_000;
+
+/// What every crank costs, even one that runs no code, so that every budget runs out.
+pub(crate) const BASE_FUEL: u64 = 4_000;
+/// What an ask costs, and each row that it passes over.
+pub(crate) const ASK_FUEL: u64 = 500;
+/// What an ask that has an effect costs on top.
+pub(crate) const EFFECT_FUEL: u64 = 2_000;
+/// What each byte of an ask or answer costs. This bounds a crank's effects to about 60 MB.
+pub(crate) const BYTE_FUEL: u64 = 8;
+
+/// The largest argument, result, event or stored value.
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// The largest module.
+pub const MODULE_BYTES_MAX: usize = 16 << 20;
+/// The longest name: of an app, type, actor, method, map, topic, principal or idempotency key.
+pub const NAME_BYTES_MAX: usize = 255;
+/// The longest key of a row.
+pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
+/// A failure's message is cut to this length.
+pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
+/// A range scan stops once it has gathered this much.
+pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
+/// How many calls and sleeps a task may have open, and how many undo calls it may register.
+pub(crate) const TASK_CALLS_MAX: usize = 4096;
+/// How many rows and timers one `Destroy` removes: what a crank's fuel can pay for.
+pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
+
+/// How many timers, sleeps and timeouts one batch moves into lanes. The rest wait for the next.
+pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
+/// A packet takes no further message once it is this large.
+pub const PACKET_BYTES_MAX: usize = 256 << 10;
+/// How many dead letters a kernel keeps. The oldest make room; replay can find them again.
+pub const DEAD_LETTERS_MAX: usize = 1000;

@@ -1,0 +1,138 @@
+//! Everything that a kernel remembers from one batch to the next.
+
+use std::sync::Arc;
+
+use crank_sandbox::Sandbox;
+use serde::{Deserialize, Serialize};
+
+use crate::actors::{Actors, Shelf};
+use crate::apps::Apps;
+use crate::changes::Register;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::incident::Incidents;
+use crate::keys::Keys;
+use crate::mail::Mail;
+use crate::message::Message;
+use crate::slots::Slots;
+use crate::table::Table;
+use crate::task::{Due, Task, TaskId};
+use crate::{BatchIndex, Fault, Hash, KernelId, RULES, Settings, Time};
+
+/// Where the kernel stands. It is a record like any other, so the state can never be saved apart
+/// from the index of the batch that it reflects.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Head {
+    /// The rules under which the last batch ran.
+    pub rules: u8,
+    pub batch: BatchIndex,
+    pub hash: Hash,
+    pub time: Time,
+    pub deliveries: u64,
+    /// The epoch of the map of slots.
+    epoch: u64,
+    /// The last number that was given to a task, an alarm or an incident.
+    number: u64,
+}
+
+impl Head {
+    pub fn next_number(&mut self) -> u64 {
+        self.number += 1;
+        self.number
+    }
+}
+
+pub(crate) struct State {
+    pub id: KernelId,
+    pub head: Register<(), Head>,
+    pub apps: Apps,
+    pub actors: Actors,
+    pub tasks: Table<TaskId, Arc<Task>>,
+    /// The messages of timers, sleeps and timeouts, until they fall due.
+    pub alarms: Table<Due, Message>,
+    pub keys: Keys,
+    pub mail: Mail,
+    pub incidents: Incidents,
+    /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
+    pub diverge: Option<u64>,
+    /// Which table the scrub is in. Not saved.
+    scrubbing: u8,
+}
+
+impl State {
+    pub fn restore(
+        id: KernelId,
+        settings: &Settings,
+        sandbox: Sandbox,
+        mut saved: Saved,
+    ) -> Result<Self, Fault> {
+        assert!(id.0 < settings.kernels, "kernel {id} is not among {}", settings.kernels);
+        let head = saved.take::<(), Head>(Section::Head)?.remove(&());
+        let head = Register::new(Section::Head, (), head);
+        if head.rules > RULES {
+            let rules = head.rules;
+            return Err(Fault::Damaged(format!("the checkpoint needs rules {rules}; upgrade")));
+        }
+        let slots = Slots { epoch: head.epoch, kernels: settings.kernels };
+        let state = Self {
+            id,
+            head,
+            apps: Apps::restore(sandbox, &mut saved)?,
+            actors: Actors::restore(&mut saved)?,
+            tasks: Table::restore(Section::Tasks, &mut saved)?,
+            alarms: Table::restore(Section::Alarms, &mut saved)?,
+            keys: Keys::restore(settings.key_window_ms, &mut saved)?,
+            mail: Mail::restore(id, slots, settings.quotas, &mut saved)?,
+            incidents: Incidents::restore(&mut saved)?,
+            diverge: None,
+            scrubbing: 0,
+        };
+        saved.finish().map(|()| state)
+    }
+
+    /// Checks the next so many values of those that lie still for long. Queued messages do not,
+    /// and are checked when they are read.
+    pub fn scrub(&mut self, mut budget: usize) -> Result<(), Fault> {
+        const TABLES: u8 = 7;
+        // One more than the tables, to end in the part of the first that came before the start.
+        for _ in 0..=TABLES {
+            let finished = match self.scrubbing {
+                0 => self.actors.scrub(Shelf::Roots, &mut budget),
+                1 => self.actors.scrub(Shelf::Rows, &mut budget),
+                2 => self.actors.scrub(Shelf::Timers, &mut budget),
+                3 => self.tasks.scrub(&mut budget, |task| task.check()),
+                4 => self.alarms.scrub(&mut budget, |message| message.letter.check()),
+                5 => self.keys.scrub(&mut budget),
+                _ => self.apps.scrub(&mut budget),
+            };
+            if !finished? {
+                break;
+            }
+            self.scrubbing = (self.scrubbing + 1) % TABLES;
+        }
+        Ok(())
+    }
+}
+
+impl Part for State {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.head.checkpoint(delta);
+        self.apps.checkpoint(delta);
+        self.actors.checkpoint(delta);
+        self.tasks.checkpoint(delta);
+        self.alarms.checkpoint(delta);
+        self.keys.checkpoint(delta);
+        self.mail.checkpoint(delta);
+        self.incidents.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        self.head.list(listing);
+        self.apps.list(listing);
+        self.actors.list(listing);
+        self.tasks.list(listing);
+        self.alarms.list(listing);
+        self.keys.list(listing);
+        self.mail.list(listing);
+        self.incidents.list(listing);
+    }
+}

@@ -1,0 +1,107 @@
+//! An ordered map whose entries are checkpoint records.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::{Bound, RangeBounds};
+
+use crate::Fault;
+use crate::changes::{Changes, Tracked};
+use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
+
+/// A B-tree rather than a hash table: it never stops to rehash, its order is the same on every
+/// machine, and no choice of keys makes it slow.
+pub(crate) struct Table<K, V> {
+    entries: BTreeMap<K, Tracked<V>>,
+    changes: Changes<K, V>,
+    /// Where the scrub goes on. It affects no result, so it is not saved.
+    scrubbed: Bound<K>,
+}
+
+impl<K: Field + Ord, V: Field> Table<K, V> {
+    pub fn restore(section: Section, saved: &mut Saved) -> Result<Self, Fault> {
+        Ok(Self::of(section, saved.take(section)?))
+    }
+
+    /// A table of entries that the last checkpoint holds already.
+    pub fn of(section: Section, saved: impl IntoIterator<Item = (K, V)>) -> Self {
+        let entries = saved.into_iter().map(|(key, value)| (key, Tracked::saved(value))).collect();
+        Self { entries, changes: Changes::new(section), scrubbed: Bound::Unbounded }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.entries.get(key).map(|tracked| &**tracked)
+    }
+
+    pub fn contains(&self, key: &K) -> bool {
+        self.entries.contains_key(key)
+    }
+
+    pub fn first(&self) -> Option<&K> {
+        self.entries.first_key_value().map(|(key, _)| key)
+    }
+
+    pub fn range(&self, keys: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = (&K, &V)> {
+        self.entries.range(keys).map(|(key, tracked)| (key, &**tracked))
+    }
+
+    /// Returns the value that was there.
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        match self.entries.entry(key.clone()) {
+            Entry::Occupied(entry) => Some(self.changes.replace(&key, entry.into_mut(), value)),
+            Entry::Vacant(entry) => {
+                entry.insert(self.changes.insert(key, value));
+                None
+            }
+        }
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.entries.remove(key).map(|tracked| self.changes.remove(key, tracked))
+    }
+
+    /// Inserts or, with no value, removes.
+    pub fn set(&mut self, key: &K, value: Option<V>) -> Option<V> {
+        match value {
+            Some(value) => self.insert(key.clone(), value),
+            None => self.remove(key),
+        }
+    }
+
+    /// Checks further values while the budget lasts. Returns whether it came to the end.
+    pub fn scrub(
+        &mut self,
+        budget: &mut usize,
+        check: impl Fn(&V) -> Result<(), Fault>,
+    ) -> Result<bool, Fault> {
+        let mut last = None;
+        for (key, value) in self.entries.range((self.scrubbed.as_ref(), Bound::Unbounded)) {
+            if *budget == 0 {
+                if let Some(last) = last {
+                    self.scrubbed = Bound::Excluded(K::clone(last));
+                }
+                return Ok(false);
+            }
+            check(value)?;
+            *budget -= 1;
+            last = Some(key);
+        }
+        self.scrubbed = Bound::Unbounded;
+        Ok(true)
+    }
+}
+
+impl<K: Field + Ord, V: Field> Part for Table<K, V> {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.changes.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        for (key, value) in self.range(..) {
+            listing.push(self.changes.section(), key, value);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! A handler between its cranks, and what must be known should it fail.
+//!
+//! The kernel cannot tell whether an undo call really undoes anything. What it can tell is whether
+//! the author spoke for an effect: a crank's effects, and those of the calls that it makes, are
+//! *covered* if that same crank registers an undo. A task fails cleanly only if all its effects were
+//! covered and all its undo calls succeed.
+
+use crank_abi::{CallId, Failure};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Body, Handle, Message, Start, Verdict};
+use crate::stored::Stored;
+use crate::{Fault, Hash, Time};
+
+/// Names a task among those of its kernel. It is never used again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TaskId(pub u64);
+
+/// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
+pub(crate) type Due = (Time, u64);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub id: TaskId,
+    /// The message that started it, which names its actor and method.
+    pub start: Message,
+    pub phase: Phase,
+    /// Nothing if the message was one-way, or once it is answered.
+    pub handle: Option<Handle>,
+    pub answered: bool,
+    /// The open calls and sleeps, in the order of their ids.
+    pub calls: Vec<OpenCall>,
+    pub next_call: u32,
+    /// Encoded envelopes, in the order in which they were registered.
+    pub undos: Vec<Stored>,
+    /// Whether it has changed anything, here or through its calls.
+    pub effects: bool,
+    /// Whether a failure now would leave it stalled.
+    pub beyond_undo: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// It has not yet come through a crank.
+    New,
+    /// It waits in this memory, which means something to this module alone.
+    Waiting { module: Hash, image: Stored },
+    /// It has failed, and waits for its open calls: an undo must not overtake what it undoes.
+    Draining(Failure),
+    /// It waits for its undo calls.
+    Undoing(Failure),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct OpenCall {
+    pub id: CallId,
+    pub wait: Wait,
+    pub alarm: Option<Due>,
+    pub covered: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wait {
+    Sleep,
+    Reply,
+    /// The handler was told that the call timed out, but it may still take effect.
+    LateReply,
+}
+
+impl Task {
+    pub fn new(id: TaskId, start: Message, handle: Option<Handle>, after_effects: bool) -> Self {
+        Self {
+            id,
+            start,
+            phase: Phase::New,
+            handle,
+            answered: false,
+            calls: Vec::new(),
+            next_call: 0,
+            undos: Vec::new(),
+            effects: after_effects,
+            beyond_undo: after_effects,
+        }
+    }
+
+    /// The place of an open call in `calls`.
+    pub fn find_call(&self, id: CallId) -> Option<usize> {
+        self.calls.binary_search_by_key(&id, |call| call.id).ok()
+    }
+
+    /// Takes note of what a call that has ended did.
+    pub fn account_for(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
+        let (effects, beyond_undo) = match verdict {
+            Verdict::Returned { effects, .. } => (*effects, *effects && !call.covered),
+            Verdict::Failed(_) => (false, false),
+            Verdict::Stalled(_) => (true, true),
+        };
+        self.effects |= effects;
+        self.beyond_undo |= beyond_undo;
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        if let Phase::Waiting { image, .. } = &self.phase {
+            image.check()?;
+        }
+        self.undos.iter().chain([&self.start.letter]).try_for_each(Stored::check)
+    }
+}
+
+/// What the message that started a task says.
+pub(crate) fn open_start(message: &Message) -> Result<Start<'_>, Fault> {
+    match message.open()?.body {
+        Body::Start(start) => Ok(start),
+        Body::Reply(..) | Body::Wake(..) => Err(Fault::Damaged("a task has no start".into())),
+    }
+}

@@ -1,0 +1,105 @@
+//! Seeing a failed task to its end, so that failure is never half.
+//!
+//! The task first waits for its open calls, timed-out ones too. Then its undo calls go out, last
+//! registered first. Only when they have all answered does its caller hear of the failure: as
+//! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
+//! meanwhile. A handler that fails in its first crank passes through all of this at once.
+
+use std::mem;
+
+use crank_abi::{CallId, Envelope, Failure};
+
+use crate::chain::Link;
+use crate::crank::Crank;
+use crate::encoding::decode_own;
+use crate::message::{Handle, Manner, Verdict, Waiter};
+use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
+use crate::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::{Fault, Incident};
+
+impl Crank<'_> {
+    /// Fails a task whose crank has been rolled back.
+    pub fn fail(&mut self, mut task: Task, failure: Failure) -> Result<(), Fault> {
+        self.work.chain.add(Link::Failure, &failure);
+        self.observe(|trace| trace.failure = Some(failure.clone()));
+        for call in mem::take(&mut task.calls) {
+            self.cancel_alarm(call.alarm);
+            if call.wait != Wait::Sleep {
+                task.calls.push(OpenCall { wait: Wait::LateReply, alarm: None, ..call });
+            }
+        }
+        task.phase = Phase::Draining(failure);
+        self.unwind(task)
+    }
+
+    /// Goes on with a failed task, one of whose calls has ended.
+    pub fn unwind_after(&mut self, mut task: Task, verdict: Verdict<'_>) -> Result<(), Fault> {
+        if let Phase::Undoing(failure) = &mut task.phase
+            && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
+        {
+            task.beyond_undo = true;
+            if failure.message.len() <= FAILURE_BYTES_MAX {
+                failure.message += &format!("; then an undo call failed: {undo}");
+            }
+        }
+        self.unwind(task)
+    }
+
+    fn unwind(&mut self, mut task: Task) -> Result<(), Fault> {
+        if task.calls.is_empty()
+            && let Phase::Draining(failure) = &task.phase
+        {
+            task.phase = Phase::Undoing(failure.clone());
+            self.send_undos(&mut task)?;
+        }
+        match &task.phase {
+            Phase::Undoing(failure) if task.calls.is_empty() => self.report(&task, failure.clone()),
+            _ => {
+                self.keep(task);
+                Ok(())
+            }
+        }
+    }
+
+    fn send_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
+        let actor = open_start(&task.start)?.envelope.to;
+        for undo in task.undos.iter().rev() {
+            let id = CallId(task.next_call);
+            task.next_call += 1;
+            task.calls.push(OpenCall { id, wait: Wait::LateReply, alarm: None, covered: true });
+            let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
+            let envelope = decode_own(undo.read()?)?;
+            let message = self.address(actor, envelope, Manner::Call(handle), false);
+            self.fuel += EFFECT_FUEL;
+            self.post(message)?;
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
+        if task.beyond_undo {
+            let incident = self.incident(Some(task), failure.clone())?;
+            self.state.incidents.add_stalled(incident);
+            return self.reply(task.handle, Verdict::Stalled(failure));
+        }
+        if task.handle.is_none() {
+            let incident = self.incident(Some(task), failure.clone())?;
+            self.state.incidents.add_dead_letter(incident);
+        }
+        self.reply(task.handle, Verdict::Failed(failure))
+    }
+
+    pub fn incident(&mut self, task: Option<&Task>, failure: Failure) -> Result<Incident, Fault> {
+        let start = task.map(|task| open_start(&task.start)).transpose()?;
+        let undos = task.iter().flat_map(|task| &task.undos);
+        let undos = undos.map(|undo| Ok(decode_own::<Envelope<'_>>(undo.read()?)?.into()));
+        Ok(Incident {
+            number: self.state.head.next_number(),
+            delivery: self.id,
+            time: self.state.head.time,
+            invocation: start.map(|start| start.envelope.into()),
+            failure,
+            undos: undos.collect::<Result<_, Fault>>()?,
+        })
+    }
+}
