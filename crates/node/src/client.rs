@@ -1,6 +1,8 @@
 //! What clients ask of a node, and what they get back.
 
-use crank_kernel::{Answer, BatchIndex, Command, Finished, Problem, Query, Request, RequestId};
+use crank_kernel::{
+    Answer, BatchIndex, Command, Finished, Hash, Problem, Query, Request, RequestId,
+};
 use serde::{Deserialize, Serialize};
 
 /// The driver's name for one operation. Each gets exactly one [`Reply`].
@@ -39,8 +41,8 @@ pub enum Freshness {
 /// The end of an operation.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The call is saved.
-    Saved(RequestId),
+    /// The call is saved, as of the batch with this chain hash.
+    Saved(RequestId, BatchIndex, Hash),
     /// The call has ended.
     Finished(Finished),
     /// The read's answer, and the batch that it reflects.

@@ -94,6 +94,13 @@ impl Placement {
     }
 }
 
+impl Limits {
+    /// How many bytes of input a leader lets wait for a batch before it refuses clients.
+    pub(crate) fn queued_bytes(&self) -> usize {
+        (self.batch_bytes * 8).max(1 << 20)
+    }
+}
+
 impl Default for Timing {
     fn default() -> Self {
         Self { heartbeat: Duration::from_millis(100), election: Duration::from_millis(800) }
@@ -107,7 +114,7 @@ impl Default for Limits {
             queued_requests: 10_000,
             batches_in_flight: 4,
             batch_bytes: 1 << 20,
-            batch_fuel: 20_000_000,
+            batch_fuel: crank_kernel::BATCH_FUEL,
             checkpoint_bytes: 8 << 20,
             checkpoint_fuel: 4_000_000_000,
         }

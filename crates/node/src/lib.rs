@@ -7,6 +7,9 @@
 pub mod archive;
 mod client;
 mod config;
+mod consensus;
+mod context;
+mod door;
 mod effect;
 mod event;
 mod id;
@@ -15,6 +18,8 @@ mod message;
 mod node;
 pub mod rejoin;
 mod remark;
+mod replica;
+mod routes;
 mod run;
 mod status;
 

@@ -1,14 +1,193 @@
 //! What nodes say to each other.
 
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Hash, KernelId, Packet, Time};
 use serde::{Deserialize, Serialize};
+
+use crate::archive::Checkpoint;
+use crate::consensus::{RaftMessage, Verb};
+use crate::{Operation, Reply, rejoin};
 
 /// One message about one kernel. Drivers encode and carry it without looking inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Message {}
+pub struct Message {
+    pub(crate) kernel: KernelId,
+    pub(crate) body: Body,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Between confirmed replicas. It counts only if `stamp` is the receiver's too.
+    Group { stamp: rejoin::Stamp, wall: Time, speech: Speech },
+    /// Between replicas, about who has restarted and what its disk must hold.
+    Rejoin(rejoin::Hello),
+    /// Between the replicas' archives.
+    Archive(Bytes),
+
+    /// From any node to a replica.
+    WhoLeads,
+    /// The answer, which only the leader gives.
+    Leading { term: u64 },
+    /// To one who took this replica for the leader of the given term, which is over.
+    NotLeading { term: u64 },
+
+    /// From a door to a replica.
+    Forward(Forward),
+    /// And back. `leading` is the term in which the replica leads, if it does.
+    Return { slip: Slip, response: Response, leading: Option<u64> },
+
+    /// From the leader of another kernel, which leads it in `term`, to the supposed leader of this
+    /// one in `your_term`.
+    Stream { term: u64, your_term: u64, packet: Packet },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Speech {
+    Raft(RaftMessage),
+    Testimony(Testimony),
+    Verdict(Verdict),
+    /// The leader of this term has stopped leading, so nobody need wait for a timeout.
+    Resigned {
+        term: u64,
+    },
+}
+
+/// The chain hashes of consecutive committed batches, as one replica computed them.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Hashes {
+    /// The batch before the first.
+    pub after: BatchIndex,
+    pub hashes: Vec<Hash>,
+}
+
+/// What a follower tells its leader: what it computed, and what it holds.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Its latest hashes, ending with the last batch that it ran.
+    pub hashes: Hashes,
+    /// The last batch that has passed its gate.
+    pub released: BatchIndex,
+    /// Its kept checkpoint.
+    pub kept: Option<Checkpoint>,
+    /// The checkpoints that it has sealed since.
+    pub sealed: Vec<Checkpoint>,
+    /// How far its history is whole.
+    pub history: BatchIndex,
+    pub halted: bool,
+    pub disk_full: bool,
+    /// It could lead at once.
+    pub fit: bool,
+    /// A read waits at its gate, so it wants the verdict now and not with the next heartbeat.
+    pub eager: bool,
+}
+
+/// What a leader tells a follower: what a majority agrees on.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    /// The term in which it leads, unless it is only a caretaker.
+    pub leading: Option<u64>,
+    /// Agreed hashes for batches that the follower has run and not released.
+    pub hashes: Hashes,
+    /// The last batch that has passed the leader's gate.
+    pub released: BatchIndex,
+    /// The agreed root of a checkpoint that the follower has sealed.
+    pub checkpoint: Option<Checkpoint>,
+    /// A majority's history holds every batch up to here, and the leader a checkpoint no older.
+    pub archived: BatchIndex,
+    /// The group's time, if the leader knows it.
+    pub time: Option<Time>,
+    /// The leader wants a testimony, even one with no news.
+    pub roll_call: bool,
+}
+
+/// One try at an operation.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub slip: Slip,
+    /// The term in which the door believes that the receiver leads. Nothing for a read that any
+    /// replica may answer.
+    pub term: Option<u64>,
+    pub operation: Arc<Operation>,
+}
+
+/// Names one try at an operation, among all that its node will ever send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slip {
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: u64,
+    /// The same for every try at the operation.
+    pub operation: u64,
+    /// Higher for every forward that the door sends.
+    pub number: u64,
+}
+
+/// What became of one try.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Reply(Reply),
+    /// The receiver's term is over, and it certainly did not take this try.
+    NotTaken,
+    /// The receiver's term is over, and it cannot say what became of this try.
+    LostTrack,
+}
 
 impl Message {
     /// Whether it belongs on the connection for bulk transfer, where it delays nothing urgent.
     pub fn is_bulk(&self) -> bool {
-        false
+        matches!(self.body, Body::Archive(_))
+    }
+}
+
+impl Hashes {
+    pub fn last(&self) -> BatchIndex {
+        BatchIndex(self.after.0.saturating_add(self.hashes.len() as u64))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (BatchIndex, Hash)> {
+        let indexes = (self.after.0..self.last().0).map(|before| BatchIndex(before + 1));
+        indexes.zip(self.hashes.iter().copied())
+    }
+
+    pub fn get(&self, batch: BatchIndex) -> Option<Hash> {
+        let offset = batch.0.checked_sub(self.after.0)?.checked_sub(1)?;
+        self.hashes.get(usize::try_from(offset).ok()?).copied()
+    }
+}
+
+/// One line, for traces.
+impl fmt::Display for Message {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "k{} ", self.kernel)?;
+        match &self.body {
+            Body::Group { speech: Speech::Raft(RaftMessage { term, verb }), .. } => match verb {
+                Verb::Append { after, entries, commit } => {
+                    let (after, count) = (after.index, entries.len());
+                    write!(out, "t{term} Append {count} after {after}, commit {commit}")
+                }
+                other => write!(out, "t{term} {other:?}"),
+            },
+            Body::Group { speech: Speech::Testimony(said), .. } => {
+                write!(out, "Testimony ran {}, released {}", said.hashes.last(), said.released)
+            }
+            Body::Group { speech: Speech::Verdict(said), .. } => {
+                write!(out, "Verdict for {}, released {}", said.hashes.last(), said.released)
+            }
+            Body::Group { speech, .. } => write!(out, "{speech:?}"),
+            Body::Archive(bytes) => write!(out, "Archive, {} bytes", bytes.len()),
+            Body::Forward(Forward { slip, term, .. }) => {
+                write!(out, "Forward {}#{} for term {term:?}", slip.operation, slip.number)
+            }
+            Body::Stream {
+                packet: Packet { from, ack, first, count, probe, resend, .. }, ..
+            } => {
+                write!(out, "Stream from k{from}: {count} at {first}, ack {ack}")?;
+                write!(out, "{}", [", probe", ""][usize::from(!probe)])?;
+                write!(out, "{}", [", resend", ""][usize::from(!resend)])
+            }
+            other => write!(out, "{other:?}"),
+        }
     }
 }

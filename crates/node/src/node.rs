@@ -1,57 +1,256 @@
-//! The node.
+//! The node: its replicas, its door, and the sorting of events between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Hash, KernelId};
 
-use crate::archive::Recorded;
-use crate::{Config, Effect, Event, Instant, NodeId, Now, ReplicaStatus, SavedLog};
+use crate::archive::{Order, Recorded};
+use crate::context::Context;
+use crate::door::Door;
+use crate::message::Body;
+use crate::replica::Replica;
+use crate::routes::{Ask, Leader};
+use crate::{
+    Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
+    SavedLog,
+};
+
+/// How often archives are ticked and idle kernels scrubbed.
+const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Hosts replicas. A driver loops: `handle` all that has happened, `poll` once, carry out the
 /// effects, and sleep until the next event or the `deadline`.
-pub struct Node {}
+pub struct Node {
+    cx: Context,
+    door: Door,
+    replicas: BTreeMap<KernelId, Replica>,
+    /// The replicas that something has happened to. A poll visits only these, so that its cost does not
+    /// grow with the number of idle ones.
+    stirred: BTreeSet<KernelId>,
+    /// No replica's deadline is earlier.
+    next_wake: Instant,
+    next_tick: Instant,
+    next_tidy: Instant,
+}
 
-#[allow(unused_variables)]
 impl Node {
     /// A node that has just started, with whatever logs its disk held.
-    pub fn new(config: Config, logs: BTreeMap<KernelId, SavedLog>, now: Now) -> Self {
-        todo!()
+    pub fn new(config: Config, mut logs: BTreeMap<KernelId, SavedLog>, now: Now) -> Self {
+        let hosted: Vec<_> = config.placement.hosted_by(config.me).collect();
+        let mut cx = Context::new(config, now);
+        let replicas = hosted
+            .into_iter()
+            .map(|id| (id, Replica::new(&mut cx, id, logs.remove(&id).unwrap_or_default())))
+            .collect();
+        Self {
+            cx,
+            door: Door::default(),
+            replicas,
+            stirred: BTreeSet::new(),
+            next_wake: now.steady,
+            next_tick: now.steady,
+            next_tidy: now.steady + TIDY_INTERVAL,
+        }
     }
 
     /// Takes note of an event.
     pub fn handle(&mut self, now: Now, event: Event) {
-        todo!()
+        self.cx.now = now;
+        match event {
+            Event::Client { ticket, kernel, operation, patience } => {
+                let here = match (&operation, self.replicas.get(&kernel)) {
+                    (Operation::Read(_, Freshness::AtLeast(batch)), Some(replica)) => {
+                        replica.can_read(*batch)
+                    }
+                    _ => false,
+                };
+                self.door.admit(&mut self.cx, (ticket, patience), kernel, operation, here);
+            }
+            Event::Message(from, message) => self.receive(from, message),
+            Event::PeerLost(peer) => {
+                self.with_each(|replica, cx| replica.peer_lost(cx, peer));
+                for kernel in self.cx.routes.lost(peer) {
+                    self.door.lost(&mut self.cx, kernel, peer);
+                }
+            }
+            Event::Written(synced) => {
+                while let Some((id, kernel, _)) =
+                    self.cx.unsynced.pop_front_if(|write| write.0 <= synced)
+                {
+                    self.with(kernel, |replica, _| replica.written(id));
+                }
+            }
+            Event::DiskFull(full) => self.cx.disk_full = full,
+            Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
+            Event::Archive(kernel, report) => {
+                self.with(kernel, |replica, cx| replica.hear_archive(cx, report))
+            }
+            Event::Intervene(kernel, what) => {
+                self.with(kernel, |replica, cx| replica.intervene(cx, what))
+            }
+            Event::Drain => {
+                self.cx.draining = true;
+                self.with_each(|_, _| {});
+            }
+        }
     }
 
     /// Acts on the events so far and on the time, and appends what is to be done.
     pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        todo!()
+        self.cx.now = now;
+        self.keep_time();
+        loop {
+            while let Some(message) = self.cx.loopback.pop_front() {
+                self.receive(self.cx.config.me, message);
+            }
+            while let Some(kernel) = self.stirred.pop_first() {
+                let replica = self.replicas.get_mut(&kernel).expect("only replicas are stirred");
+                replica.poll(&mut self.cx);
+                self.next_wake = self.next_wake.min(replica.deadline());
+            }
+            self.follow_routes();
+            if self.cx.loopback.is_empty() && self.stirred.is_empty() {
+                break;
+            }
+        }
+        effects.append(&mut self.cx.effects);
     }
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
-        todo!()
+        let deadline = self.next_tick.min(self.next_wake);
+        self.cx.routes.deadline().map_or(deadline, |ask| ask.min(deadline))
     }
 
     /// How each replica here is doing.
     pub fn status(&self) -> Vec<ReplicaStatus> {
-        todo!()
+        self.replicas.values().map(Replica::status).collect()
     }
 
     /// The leader of a kernel, as last heard.
     pub fn leader(&self, kernel: KernelId) -> Option<NodeId> {
-        todo!()
+        match self.replicas.get(&kernel) {
+            Some(replica) => replica.leader().map(|(node, _)| node),
+            None => self.cx.routes.leader(kernel).map(|leader| leader.node),
+        }
     }
 
     /// This node's own chain hash for a batch that has passed its gate, if it still has that in
     /// memory. It does for every batch since the checkpoint that it loaded, up to the last 10,000.
     pub fn hash(&self, kernel: KernelId, batch: BatchIndex) -> Option<Hash> {
-        todo!()
+        self.replicas.get(&kernel)?.hash(batch)
     }
 
     /// The batches that have passed the gate here since the newest kept checkpoint. With the history
     /// that the archive holds by then, they make up all there is so far.
     pub fn tail(&self, kernel: KernelId) -> Vec<Recorded> {
-        todo!()
+        self.replicas.get(&kernel).map(Replica::tail).unwrap_or_default()
+    }
+
+    fn keep_time(&mut self) {
+        let now = self.cx.now.steady;
+        if now >= self.next_tick {
+            self.next_tick = self.cx.next_tick();
+            self.with_each(Replica::tick);
+            self.door.tick(&mut self.cx);
+        }
+        if now >= self.next_tidy {
+            self.next_tidy = now + TIDY_INTERVAL;
+            self.with_each(Replica::tidy);
+        }
+        if now >= self.next_wake {
+            self.next_wake = self.next_tick;
+            for (&kernel, replica) in &self.replicas {
+                if replica.deadline() <= now {
+                    self.stirred.insert(kernel);
+                } else {
+                    self.next_wake = self.next_wake.min(replica.deadline());
+                }
+            }
+        }
+    }
+
+    /// Tells those who wait for a leader that one was found, and looks for those that are missing.
+    fn follow_routes(&mut self) {
+        for kernel in self.cx.routes.take_found() {
+            self.door.review(&mut self.cx, kernel);
+            self.with_each(|replica, cx| replica.peer_found(cx, kernel));
+        }
+        for (kernel, ask) in self.cx.routes.poll(self.cx.now.steady) {
+            let asked = match ask {
+                Ask::Leader(node) => vec![node],
+                Ask::Group => self.cx.config.placement.group(kernel).to_vec(),
+            };
+            asked.into_iter().for_each(|node| self.cx.send(node, kernel, Body::WhoLeads));
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, Message { kernel, body }: Message) {
+        match body {
+            Body::Group { stamp, wall, speech } => {
+                self.with(kernel, |replica, cx| replica.hear_peer(cx, from, (stamp, wall), speech));
+            }
+            Body::Rejoin(hello) => {
+                self.with(kernel, |replica, cx| replica.hear_hello(cx, from, &hello))
+            }
+            Body::Archive(bytes) => {
+                self.with(kernel, |replica, cx| replica.order(cx, Order::Peer(from, bytes)))
+            }
+            Body::Forward(forward) => {
+                self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
+            }
+            Body::Return { slip, response, leading } => {
+                self.heard_leader(kernel, from, leading);
+                self.door.returned(&mut self.cx, kernel, slip, response);
+            }
+            Body::WhoLeads => {
+                if let Some(term) = self.replicas.get(&kernel).and_then(Replica::leading) {
+                    self.cx.send(from, kernel, Body::Leading { term });
+                }
+            }
+            Body::Leading { term } => self.heard_leader(kernel, from, Some(term)),
+            Body::NotLeading { term } => {
+                if self.cx.config.placement.group(kernel).contains(&from) {
+                    self.cx.routes.ended(kernel, term);
+                    self.cx.routes.want(kernel, self.cx.now.steady);
+                }
+            }
+            Body::Stream { term, your_term, packet } => {
+                if packet.to != kernel
+                    || !self.cx.config.placement.group(packet.from).contains(&from)
+                {
+                    return;
+                }
+                self.heard_leader(packet.from, from, Some(term));
+                self.with(kernel, |replica, cx| match replica.leading() {
+                    Some(_) => replica.take_packet(cx, packet),
+                    None => cx.send(from, kernel, Body::NotLeading { term: your_term }),
+                });
+            }
+        }
+    }
+
+    fn heard_leader(&mut self, kernel: KernelId, node: NodeId, term: Option<u64>) {
+        if let Some(term) = term
+            && self.cx.config.placement.group(kernel).contains(&node)
+        {
+            self.cx.routes.heard(kernel, Leader { node, term }, self.cx.now.steady);
+        }
+    }
+
+    /// Does something to the replica of a kernel, if there is one here.
+    fn with(&mut self, kernel: KernelId, act: impl FnOnce(&mut Replica, &mut Context)) {
+        if let Some(replica) = self.replicas.get_mut(&kernel) {
+            act(replica, &mut self.cx);
+            self.stirred.insert(kernel);
+        }
+    }
+
+    fn with_each(&mut self, act: impl Fn(&mut Replica, &mut Context)) {
+        for (&kernel, replica) in &mut self.replicas {
+            act(replica, &mut self.cx);
+            self.stirred.insert(kernel);
+        }
     }
 }

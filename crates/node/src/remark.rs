@@ -1,24 +1,99 @@
 //! Things worth knowing about: the server logs and counts them, and the simulator uses them as probes.
 
+use crank_kernel::{BatchIndex, KernelId};
+use strum::{IntoStaticStr, VariantNames};
+use tracing::Level;
+
+use crate::NodeId;
+
 /// Something that happened to one kernel on this node. `Display` is its log line.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's log line says what it means")]
 pub enum Remark {
-    /// This replica now leads.
+    #[error("has heard from enough peers to take part")]
+    Joined,
+    #[error("stays shut: {0}")]
+    Shut(String),
+    #[error("its log is damaged, and will be rebuilt from its peers")]
+    LogDamaged,
+    #[error("withheld a vote from node {0}, whose log may lack entries that this replica forgot")]
+    VoteWithheld(NodeId),
+    #[error("ignored a message from node {0} that no correct peer would send")]
+    Implausible(NodeId),
+
     #[error("leads in term {0}")]
     Elected(u64),
+    #[error("leads in term {0} without a kernel, only to pass its log on")]
+    Caretaker(u64),
+    #[error("no longer leads in term {0}")]
+    SteppedDown(u64),
+    #[error("has not heard from a majority, and resigns")]
+    LostMajority,
+    #[error("its leader, node {0}, has gone")]
+    LeaderLost(NodeId),
+    #[error("hands leadership to node {0}")]
+    HandingOver(NodeId),
+    #[error("its successor did not take over")]
+    HandoverFailed,
+
+    #[error("loaded the checkpoint of batch {0}")]
+    Loaded(BatchIndex),
+    #[error("kept the checkpoint of batch {0}")]
+    CheckpointKept(BatchIndex),
+    #[error("needs a peer's checkpoint, for the log now starts after batch {0}")]
+    LeftBehind(BatchIndex),
+    #[error("must load its kernel again: {0}")]
+    ArchiveBroken(String),
+    #[error("halted: {0}")]
+    Halted(String),
+    #[error("halted before the restart, and stays so until it is repaired: {0}")]
+    StillHalted(String),
+    #[error("is being rebuilt")]
+    Repairing,
+
+    #[error("the stream to kernel {0} has had no ack for a while")]
+    StreamStalled(KernelId),
+    #[error("sends kernel {0} what it missed")]
+    StreamResent(KernelId),
+    #[error("had no room for a packet from kernel {0}")]
+    PacketDropped(KernelId),
+
+    #[error("refused an operation, because the node has too many")]
+    DoorFull,
+    #[error("refused an operation, because the kernel has too many")]
+    Overloaded,
+    #[error("refused an operation, because the kernel cannot make progress")]
+    InputRefused,
+    #[error("sent a call again that may already be saved")]
+    ForwardedAgain,
+    #[error("dropped a forward that was repeated or overtaken")]
+    ForwardRepeated,
+    #[error("could not tell a client whether its call was saved")]
+    OutcomeUnknown,
 }
 
 impl Remark {
     /// A stable `snake_case` name for each kind.
-    pub const NAMES: &[&str] = &["elected"];
+    pub const NAMES: &[&str] = Self::VARIANTS;
 
     /// This remark's kind: one of [`NAMES`](Self::NAMES).
     pub fn name(&self) -> &'static str {
-        "elected"
+        self.into()
     }
 
-    /// How loudly to log it.
-    pub fn level(&self) -> tracing::Level {
-        tracing::Level::INFO
+    /// How loudly to log it. What can happen once a request is only counted.
+    pub fn level(&self) -> Level {
+        use Remark::*;
+        match self {
+            Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
+            LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | HandoverFailed
+            | ArchiveBroken(_) => Level::WARN,
+            Elected(_) | SteppedDown(_) | LeftBehind(_) | Repairing => Level::INFO,
+            Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
+            | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,
+            PacketDropped(_) | DoorFull | Overloaded | InputRefused | ForwardedAgain
+            | ForwardRepeated | OutcomeUnknown => Level::TRACE,
+        }
     }
 }

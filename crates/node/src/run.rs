@@ -1,17 +1,81 @@
 //! Work for a kernel, done away from the node's own thread.
 
+use std::fmt;
+
+use bytes::Bytes;
+use crank_kernel::{Answer, Batch, Delta, Fault, Kernel, KernelId, Outputs, Query};
+
 /// A kernel together with its next batches and queries. Owning the kernel is what guarantees one
 /// crank at a time, whichever thread it lands on.
-#[derive(Debug)]
-pub struct Run {}
+pub struct Run {
+    pub(crate) id: KernelId,
+    pub(crate) kernel: Box<Kernel>,
+    pub(crate) batches: Vec<Bytes>,
+    /// Asked after the batches.
+    pub(crate) queries: Vec<Query>,
+    /// How many stored values to check while we are at it.
+    pub(crate) scrub: usize,
+    /// The salt of a divergence drill.
+    pub(crate) diverge: Option<u64>,
+}
 
 /// The kernel coming back, with what it produced.
-#[derive(Debug)]
-pub struct Ran {}
+pub struct Ran {
+    pub(crate) id: KernelId,
+    pub(crate) result: Result<Produce, Fault>,
+}
+
+pub(crate) struct Produce {
+    pub kernel: Box<Kernel>,
+    pub batches: Vec<RanBatch>,
+    pub answers: Vec<Answer>,
+}
+
+pub(crate) struct RanBatch {
+    pub outputs: Outputs,
+    pub bytes: u64,
+    /// If the batch asked for a checkpoint.
+    pub delta: Option<Delta>,
+}
 
 impl Run {
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.
     pub fn perform(self) -> Ran {
-        Ran {}
+        Ran { id: self.id, result: self.produce() }
+    }
+
+    fn produce(self) -> Result<Produce, Fault> {
+        let mut kernel = self.kernel;
+        if let Some(salt) = self.diverge {
+            kernel.diverge(salt);
+        }
+        let mut batches = Vec::with_capacity(self.batches.len());
+        for bytes in &self.batches {
+            let batch = Batch::decode(bytes)?;
+            let outputs = kernel.run(&batch)?;
+            let delta = batch.checkpoint.then(|| kernel.checkpoint());
+            batches.push(RanBatch { outputs, bytes: bytes.len() as u64, delta });
+        }
+        let answers = self.queries.iter().map(|query| kernel.query(query));
+        let answers = answers.collect::<Result<_, _>>()?;
+        kernel.scrub(self.scrub)?;
+        Ok(Produce { kernel, batches, answers })
+    }
+}
+
+impl fmt::Debug for Run {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (batches, queries, after) =
+            (self.batches.len(), self.queries.len(), self.kernel.batch());
+        write!(out, "Run(k{}: {batches} batches after {after}, {queries} queries)", self.id)
+    }
+}
+
+impl fmt::Debug for Ran {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.result {
+            Ok(produce) => write!(out, "Ran(k{}: through {})", self.id, produce.kernel.batch()),
+            Err(fault) => write!(out, "Ran(k{}: {fault})", self.id),
+        }
     }
 }

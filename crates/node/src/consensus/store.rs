@@ -1,0 +1,128 @@
+//! A kernel's log in memory, in the shape that raft-rs reads.
+
+use std::collections::VecDeque;
+
+use crank_kernel::BatchIndex;
+use raft::eraftpb::{self, ConfState, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use super::wire;
+use crate::{Entry, NodeId, Position};
+
+/// The entries that are on disk, or on their way there.
+///
+/// Invariant: `entries` is contiguous and starts at `base.index + 1`.
+pub struct Store {
+    /// The last entry that was cut. It and all before it are committed, and in a majority's history.
+    base: Position,
+    entries: VecDeque<Entry>,
+    /// What raft-rs starts from. It is not kept up to date.
+    initial: RaftState,
+}
+
+impl Store {
+    /// A log that continues from `base` with as many of `entries` as do.
+    pub fn new(base: Position, entries: Vec<Entry>, hard: HardState, group: &[NodeId]) -> Self {
+        let voters = ConfState::from((group.iter().map(|node| node.0), []));
+        let entries = entries
+            .into_iter()
+            .filter(|entry| entry.position.index > base.index)
+            .zip(base.index.0 + 1..)
+            .map_while(|(entry, index)| (entry.position.index.0 == index).then_some(entry))
+            .collect();
+        let mut store = Self { base, entries, initial: RaftState::new(hard, voters) };
+        let (base, last) = (base.index.0, store.last().index.0);
+        store.initial.hard_state.commit = store.initial.hard_state.commit.clamp(base, last);
+        store
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base, |entry| entry.position)
+    }
+
+    pub fn voters(&self) -> &ConfState {
+        &self.initial.conf_state
+    }
+
+    /// The entries after the given one, which must not have been cut past.
+    pub fn after(&self, index: BatchIndex) -> impl Iterator<Item = &Entry> {
+        let skip = (index.0 - self.base.index.0) as usize;
+        self.entries.range(skip.min(self.entries.len())..)
+    }
+
+    /// Replaces the entries from the first of these on.
+    pub fn append(&mut self, entries: &[Entry]) {
+        let Some(first) = entries.first() else { return };
+        let kept = (first.position.index.0 - self.base.index.0 - 1) as usize;
+        assert!(kept <= self.entries.len(), "a gap in the log");
+        self.entries.truncate(kept);
+        self.entries.extend(entries.iter().cloned());
+    }
+
+    /// Drops the entries up to and including this one.
+    pub fn cut(&mut self, through: BatchIndex) {
+        let count = (through.0 - self.base.index.0) as usize;
+        self.base = self.entries.drain(..count).next_back().map_or(self.base, |last| last.position);
+    }
+
+    /// Drops every entry, and goes on from a later base.
+    pub fn skip_to(&mut self, base: Position) {
+        self.entries.clear();
+        self.base = base;
+    }
+}
+
+impl raft::Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index.0 {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
+        let mut bytes = 0;
+        let wanted = self.after(BatchIndex(low - 1)).take((high - low) as usize).enumerate();
+        let fitting = wanted.take_while(|(count, entry)| {
+            bytes += entry.batch.len() as u64 + wire::ENTRY_OVERHEAD_BYTES;
+            *count == 0 || bytes <= max_bytes
+        });
+        Ok(fitting.map(|(_, entry)| wire::to_raft_entry(entry.clone())).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.base.index.0) {
+            None => Err(StorageError::Compacted.into()),
+            Some(0) => Ok(self.base.term),
+            Some(offset) => match self.entries.get(offset as usize - 1) {
+                Some(entry) => Ok(entry.position.term),
+                None => Err(StorageError::Unavailable.into()),
+            },
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index.0)
+    }
+
+    /// A snapshot carries no state. It only tells a follower where the log now starts; the follower's
+    /// archive then fetches a checkpoint from whichever peer has one.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(wire::snapshot(self.base, self.voters()))
+    }
+}

@@ -1,0 +1,86 @@
+//! What all parts of a node share: its settings, the time, and the way out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+use rand_pcg::Pcg64Mcg;
+
+use crate::message::Body;
+use crate::routes::Routes;
+use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Write, WriteId};
+
+pub struct Context {
+    pub config: Config,
+    pub now: Now,
+    pub random: Pcg64Mcg,
+    pub routes: Routes,
+    pub disk_full: bool,
+    pub draining: bool,
+    pub effects: Vec<Effect>,
+    /// Messages from this node to itself, which take the same path as any other but for the wire.
+    pub loopback: VecDeque<Message>,
+    /// Writes that are not yet durable, oldest first, with whose they are and when they were made.
+    pub unsynced: VecDeque<(WriteId, KernelId, Instant)>,
+    next_write: WriteId,
+}
+
+impl Context {
+    pub fn new(config: Config, now: Now) -> Self {
+        Self {
+            random: rand_core::SeedableRng::seed_from_u64(config.boot),
+            routes: Routes::new(&config),
+            config,
+            now,
+            disk_full: false,
+            draining: false,
+            effects: Vec::new(),
+            loopback: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            next_write: WriteId(1),
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, kernel: KernelId, body: Body) {
+        let message = Message { kernel, body };
+        if to == self.config.me {
+            self.loopback.push_back(message);
+        } else {
+            self.effects.push(Effect::Send(to, message));
+        }
+    }
+
+    pub fn remark(&mut self, kernel: KernelId, remark: Remark) {
+        self.effects.push(Effect::Remark(kernel, remark));
+    }
+
+    /// The id that the next write must have.
+    pub fn next_write(&self) -> WriteId {
+        self.next_write
+    }
+
+    pub fn write(&mut self, write: Write) {
+        assert_eq!(write.id, self.next_write);
+        self.next_write.0 += 1;
+        self.unsynced.push_back((write.id, write.kernel, self.now.steady));
+        self.effects.push(Effect::Write(write));
+    }
+
+    /// Whether this node is a good place to lead from.
+    pub fn is_fit(&self) -> bool {
+        let stalled =
+            |(.., since): &(_, _, Instant)| self.since(*since) > self.config.timing.election;
+        !self.disk_full && !self.draining && !self.unsynced.front().is_some_and(stalled)
+    }
+
+    /// The next multiple of the heartbeat. All replicas keep this beat, so that their heartbeats to a
+    /// node share a packet and an idle node seldom wakes.
+    pub fn next_tick(&self) -> Instant {
+        let (now, beat) = (self.now.steady.0.as_nanos(), self.config.timing.heartbeat.as_nanos());
+        self.now.steady + Duration::from_nanos((beat - now % beat) as u64)
+    }
+
+    pub fn since(&self, earlier: Instant) -> Duration {
+        self.now.steady - earlier
+    }
+}

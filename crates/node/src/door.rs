@@ -1,0 +1,221 @@
+//! Where clients' operations come in, and wait for their answer.
+//!
+//! The door sends each operation to its kernel's leader, here or on another node, and sends it again
+//! when the leader changes or stays silent. That is safe because every call has a key. What the door
+//! must get right is the word `refused`: it says so only if *every* try is known to have come to nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_kernel::{Code, KernelId, Problem};
+
+use crate::context::Context;
+use crate::message::{Body, Forward, Response, Slip};
+use crate::{Effect, Instant, NodeId, Operation, Remark, Reply, Ticket};
+
+/// The longest pause between tries, in election timeouts. Leaders forget a try some time after this.
+pub const LONGEST_RETRY: u32 = 4;
+
+#[derive(Default)]
+pub struct Door {
+    /// By kernel, then in order of arrival.
+    pending: BTreeMap<KernelId, BTreeMap<u64, Pending>>,
+    count: usize,
+    last_number: u64,
+}
+
+struct Pending {
+    ticket: Ticket,
+    operation: Arc<Operation>,
+    deadline: Instant,
+    /// The latest try, while it is unanswered.
+    sent: Option<Sent>,
+    /// An earlier try went unanswered, so it may yet take effect.
+    maybe_saved: bool,
+    tries: u32,
+}
+
+struct Sent {
+    number: u64,
+    to: NodeId,
+    term: Option<u64>,
+    retry_at: Instant,
+}
+
+impl Door {
+    /// Takes an operation in. With `here`, it is a read that this node's own replica can answer.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        (ticket, patience): (Ticket, Duration),
+        kernel: KernelId,
+        operation: Operation,
+        here: bool,
+    ) {
+        let refusal = if cx.config.placement.group(kernel).is_empty() {
+            Some(Problem::new(Code::WrongKernel, format!("there is no kernel {kernel}")))
+        } else if self.count >= cx.config.limits.operations {
+            cx.remark(kernel, Remark::DoorFull);
+            Some(Problem::new(Code::Overloaded, "this node is full; retry after a pause"))
+        } else {
+            None
+        };
+        if let Some(problem) = refusal {
+            return cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
+        }
+
+        self.last_number += 1;
+        let id = self.last_number;
+        let mut pending = Pending {
+            ticket,
+            operation: Arc::new(operation),
+            deadline: cx.now.steady + patience,
+            sent: None,
+            maybe_saved: false,
+            tries: 0,
+        };
+        if here {
+            pending.send(cx, kernel, id, &mut self.last_number, (cx.config.me, None));
+        } else if !pending.pursue(cx, kernel, id, &mut self.last_number) {
+            return;
+        }
+        self.count += 1;
+        self.pending.entry(kernel).or_default().insert(id, pending);
+    }
+
+    /// A replica says what became of a try.
+    pub fn returned(&mut self, cx: &mut Context, kernel: KernelId, slip: Slip, response: Response) {
+        let queue = self.pending.get_mut(&kernel).filter(|_| slip.boot == cx.config.boot);
+        let Some(queue) = queue else { return };
+        let Some(pending) = queue.get_mut(&slip.operation) else { return };
+        let latest = pending.sent.as_ref().is_some_and(|sent| sent.number == slip.number);
+
+        let waits = match response {
+            Response::Reply(Reply::Refused(_)) | Response::NotTaken | Response::LostTrack
+                if !latest =>
+            {
+                true
+            }
+            // The earlier try may still answer, or a later one get through.
+            Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
+                matches!(problem.code, Code::Overloaded | Code::Unavailable)
+                    || pending.give_up(cx, kernel, problem)
+            }
+            Response::Reply(reply) => pending.end(cx, reply),
+            Response::NotTaken | Response::LostTrack => {
+                if let Some(term) = pending.sent.as_ref().and_then(|sent| sent.term) {
+                    cx.routes.ended(kernel, term);
+                }
+                match response {
+                    Response::NotTaken => pending.sent = None,
+                    _ => pending.abandon_try(),
+                }
+                pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
+            }
+        };
+        if !waits {
+            queue.remove(&slip.operation);
+            self.count -= 1;
+        }
+    }
+
+    /// What was sent to a node, or its answers, may have gone down with the connection.
+    pub fn lost(&mut self, cx: &mut Context, kernel: KernelId, node: NodeId) {
+        for pending in self.pending.get_mut(&kernel).into_iter().flat_map(BTreeMap::values_mut) {
+            if pending.sent.as_ref().is_some_and(|sent| sent.to == node) {
+                pending.abandon_try();
+            }
+        }
+        self.review(cx, kernel);
+    }
+
+    /// Sends again, or gives up on, whatever needs it among one kernel's operations.
+    pub fn review(&mut self, cx: &mut Context, kernel: KernelId) {
+        let Some(queue) = self.pending.get_mut(&kernel) else { return };
+        self.count -= queue.len();
+        queue.retain(|&id, pending| pending.pursue(cx, kernel, id, &mut self.last_number));
+        self.count += queue.len();
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.pending.retain(|_, queue| !queue.is_empty());
+        for kernel in self.pending.keys().copied().collect::<Vec<_>>() {
+            self.review(cx, kernel);
+        }
+    }
+}
+
+/// Methods that return a `bool` say whether the operation is still pending.
+impl Pending {
+    fn pursue(&mut self, cx: &mut Context, kernel: KernelId, id: u64, numbers: &mut u64) -> bool {
+        let now = cx.now.steady;
+        if now >= self.deadline {
+            self.abandon_try();
+            let detail = format!("kernel {kernel} did not answer in time; retry with the same key");
+            return self.give_up(cx, kernel, Problem::new(Code::Timeout, detail));
+        }
+        cx.routes.want(kernel, now);
+        match cx.routes.live_leader(kernel, now) {
+            Some(leader) => {
+                let awaited = |sent: &Sent| {
+                    now < sent.retry_at && sent.term.is_none_or(|term| term == leader.term)
+                };
+                if !self.sent.as_ref().is_some_and(awaited) {
+                    self.abandon_try();
+                    self.send(cx, kernel, id, numbers, (leader.node, Some(leader.term)));
+                }
+                true
+            }
+            None if cx.routes.is_hopeless(kernel, now) && !self.may_take_effect() => {
+                let detail = format!("kernel {kernel} has no leader; retry when a majority is up");
+                self.give_up(cx, kernel, Problem::new(Code::Unavailable, detail))
+            }
+            None => true,
+        }
+    }
+
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        kernel: KernelId,
+        id: u64,
+        numbers: &mut u64,
+        (to, term): (NodeId, Option<u64>),
+    ) {
+        if self.maybe_saved {
+            cx.remark(kernel, Remark::ForwardedAgain);
+        }
+        *numbers += 1;
+        self.tries += 1;
+        let retry_at = cx.now.steady + cx.config.timing.election * self.tries.min(LONGEST_RETRY);
+        self.sent = Some(Sent { number: *numbers, to, term, retry_at });
+        let slip = Slip { boot: cx.config.boot, operation: id, number: *numbers };
+        let operation = Arc::clone(&self.operation);
+        cx.send(to, kernel, Body::Forward(Forward { slip, term, operation }));
+    }
+
+    fn may_take_effect(&self) -> bool {
+        let reads = matches!(*self.operation, Operation::Read(..));
+        self.maybe_saved || (self.sent.is_some() && !reads)
+    }
+
+    fn abandon_try(&mut self) {
+        self.maybe_saved = self.may_take_effect();
+        self.sent = None;
+    }
+
+    fn give_up(&self, cx: &mut Context, kernel: KernelId, problem: Problem) -> bool {
+        if self.maybe_saved {
+            cx.remark(kernel, Remark::OutcomeUnknown);
+            self.end(cx, Reply::Unknown(problem))
+        } else {
+            self.end(cx, Reply::Refused(problem))
+        }
+    }
+
+    fn end(&self, cx: &mut Context, reply: Reply) -> bool {
+        cx.effects.push(Effect::Reply(self.ticket, reply));
+        false
+    }
+}

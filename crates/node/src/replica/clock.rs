@@ -1,0 +1,91 @@
+//! The group's time: the median of its replicas' clocks.
+//!
+//! One wrong clock must not move batch time, or it would fire every timer and expire every key. With
+//! all three replicas up, the median ignores it. With two up, one of them is right and there is no
+//! telling which, so the time goes on as it was going, kept between the two.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::Time;
+
+use crate::{Instant, NodeId, Now};
+
+#[derive(Default)]
+pub struct Clock {
+    /// What each peer's clock last said, and when.
+    readings: BTreeMap<NodeId, (Time, Instant)>,
+    /// The group's time when it was last known.
+    known: Option<(Time, Instant)>,
+}
+
+impl Clock {
+    pub fn hear(&mut self, peer: NodeId, wall: Time, now: Instant) {
+        self.readings.insert(peer, (wall, now));
+    }
+
+    /// Takes the leader's word for the group's time, to go on from should this replica come to lead.
+    pub fn follow(&mut self, time: Time, now: Instant) {
+        self.known = Some((time, now));
+    }
+
+    /// The group's time, if a majority's clocks, ours among them, were read within `fresh`.
+    pub fn read(&mut self, now: Now, majority: usize, fresh: Duration) -> Option<Time> {
+        let advanced = |(time, at): (Time, Instant)| {
+            Time(time.0.saturating_add((now.steady - at).as_millis() as u64))
+        };
+        let recent = self.readings.values().filter(|(_, at)| now.steady - *at <= fresh);
+        let mut times: Vec<_> = recent.copied().map(advanced).chain([now.wall]).collect();
+        times.sort();
+        // A majority of clocks has reached `low`, and a majority has not passed `high`.
+        let high = *times.get(majority - 1)?;
+        let low = times[times.len() - majority].min(high);
+        let time = self.known.map_or(low, advanced).clamp(low, high);
+        if self.known.map(advanced) != Some(time) {
+            self.known = Some((time, now.steady));
+        }
+        Some(time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: u64 = 3_600_000;
+    const NOON: u64 = 12 * HOUR;
+
+    fn at(ms: u64) -> Instant {
+        Instant(Duration::from_millis(ms))
+    }
+
+    fn read(clock: &mut Clock, ms: u64, wall: u64) -> Option<u64> {
+        let now = Now { steady: at(ms), wall: Time(wall) };
+        clock.read(now, 2, Duration::from_secs(1)).map(|time| time.0)
+    }
+
+    #[test]
+    fn one_clock_alone_tells_no_time() {
+        assert_eq!(read(&mut Clock::default(), 0, NOON), None);
+    }
+
+    #[test]
+    fn a_wrong_clock_is_outvoted() {
+        for wrong in [NOON - HOUR, NOON + HOUR] {
+            let mut clock = Clock::default();
+            clock.hear(NodeId(2), Time(NOON), at(0));
+            clock.hear(NodeId(3), Time(NOON), at(0));
+            assert_eq!(read(&mut clock, 10, wrong), Some(NOON + 10));
+        }
+    }
+
+    #[test]
+    fn with_one_replica_down_and_one_clock_wrong_time_keeps_its_pace() {
+        for wrong in [NOON - HOUR, NOON + HOUR] {
+            let mut clock = Clock::default();
+            clock.follow(Time(NOON), at(0));
+            clock.hear(NodeId(2), Time(wrong), at(5_000));
+            assert_eq!(read(&mut clock, 5_000, NOON + 5_000), Some(NOON + 5_000));
+        }
+    }
+}

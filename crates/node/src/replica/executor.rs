@@ -1,0 +1,147 @@
+//! Keeps a replica's kernel busy: lends it out with work, and takes it back.
+
+use bytes::Bytes;
+use crank_kernel::{Answer, BatchIndex, Fault, Kernel, KernelId, Pressure, Query};
+
+use super::intake::Origin;
+use crate::run::{Produce, RanBatch};
+use crate::{Ran, Run};
+
+/// Stored values checked with each run, and with each second of a kernel that is idle. Either costs
+/// well under a percent of a core.
+const SCRUB_EACH_RUN: usize = 4;
+const SCRUB_EACH_SECOND: usize = 256;
+
+/// Who wants a query's answer.
+pub enum Asker {
+    Client(Origin),
+    /// The streams of the leadership in this term.
+    Streams {
+        term: u64,
+    },
+}
+
+enum Seat {
+    /// There is no kernel: it is being loaded, or the replica has halted.
+    Empty,
+    Idle(Box<Kernel>),
+    /// The kernel is out on a run, for these askers.
+    Lent(Vec<Asker>),
+    /// The same, but it is no longer wanted.
+    Disowned,
+}
+
+pub struct Executor {
+    seat: Seat,
+    /// What the last batch that came back left to do.
+    pressure: Pressure,
+    /// Each waits for the kernel to reach a batch.
+    queries: Vec<(BatchIndex, Query, Asker)>,
+    scrub: usize,
+    diverge: Option<u64>,
+}
+
+/// What came back from a run.
+pub struct Results {
+    pub batches: Vec<RanBatch>,
+    /// They reflect the last batch that was run.
+    pub answers: Vec<(Asker, Answer)>,
+}
+
+impl Executor {
+    pub fn new() -> Self {
+        let pressure = Pressure::default();
+        Self { seat: Seat::Empty, pressure, queries: Vec::new(), scrub: 0, diverge: None }
+    }
+
+    pub fn has_kernel(&self) -> bool {
+        matches!(self.seat, Seat::Idle(_) | Seat::Lent(_))
+    }
+
+    /// Whether a kernel may be seated: none is here, and none will come back.
+    pub fn is_empty(&self) -> bool {
+        matches!(self.seat, Seat::Empty)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.seat, Seat::Idle(_))
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        self.pressure
+    }
+
+    pub fn seat(&mut self, kernel: Box<Kernel>) {
+        assert!(self.is_empty());
+        self.pressure = kernel.pressure();
+        self.seat = Seat::Idle(kernel);
+    }
+
+    /// Drops the kernel, and returns whoever waited for an answer from it.
+    pub fn unseat(&mut self) -> Vec<Asker> {
+        let mut askers = self.drop_queries();
+        self.diverge = None;
+        self.seat = match std::mem::replace(&mut self.seat, Seat::Empty) {
+            Seat::Empty | Seat::Idle(_) => Seat::Empty,
+            Seat::Disowned => Seat::Disowned,
+            Seat::Lent(lent) => {
+                askers.extend(lent);
+                Seat::Disowned
+            }
+        };
+        askers
+    }
+
+    /// Drops the queries that have not gone out, and returns who asked them.
+    pub fn drop_queries(&mut self) -> Vec<Asker> {
+        self.queries.drain(..).map(|(.., asker)| asker).collect()
+    }
+
+    /// Queues a query, to be asked once the kernel has run the given batch.
+    pub fn ask(&mut self, at_least: BatchIndex, query: Query, asker: Asker) {
+        self.queries.push((at_least, query, asker));
+    }
+
+    pub fn queries(&self) -> usize {
+        self.queries.len()
+    }
+
+    pub fn scrub_some(&mut self) {
+        self.scrub = SCRUB_EACH_SECOND;
+    }
+
+    pub fn diverge(&mut self, salt: u64) {
+        self.diverge = Some(salt);
+    }
+
+    /// Lends the idle kernel out to run these batches and the queries that they make ready, unless
+    /// that is nothing at all.
+    pub fn lend(&mut self, id: KernelId, batches: Vec<Bytes>) -> Option<Run> {
+        let Seat::Idle(kernel) = &self.seat else { return None };
+        let reached = BatchIndex(kernel.batch().0 + batches.len() as u64);
+        let ready = self.queries.extract_if(.., |(at_least, ..)| *at_least <= reached);
+        let (queries, askers): (Vec<_>, _) = ready.map(|(_, query, asker)| (query, asker)).unzip();
+        if batches.is_empty() && queries.is_empty() && self.scrub == 0 {
+            return None;
+        }
+        let Seat::Idle(kernel) = std::mem::replace(&mut self.seat, Seat::Lent(askers)) else {
+            unreachable!("it was idle a moment ago")
+        };
+        let scrub = std::mem::take(&mut self.scrub).max(SCRUB_EACH_RUN);
+        Some(Run { id, kernel, batches, queries, scrub, diverge: self.diverge.take() })
+    }
+
+    /// Takes the kernel back. Gives nothing if it was disowned meanwhile. After a fault there is no
+    /// kernel, and no answer for those who asked.
+    pub fn take_back(&mut self, ran: Ran) -> Result<Option<Results>, (Fault, Vec<Asker>)> {
+        let Seat::Lent(askers) = std::mem::replace(&mut self.seat, Seat::Empty) else {
+            return Ok(None);
+        };
+        let Produce { kernel, batches, answers } = match ran.result {
+            Ok(produce) => produce,
+            Err(fault) => return Err((fault, askers)),
+        };
+        self.seat(kernel);
+        Ok(Some(Results { batches, answers: askers.into_iter().zip(answers).collect() }))
+    }
+}

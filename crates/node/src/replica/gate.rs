@@ -1,0 +1,133 @@
+//! The gate: nothing that a kernel computes leaves until a majority has computed the same.
+//!
+//! Only committed batches are run, so a batch that a majority agrees on is also saved on a majority.
+//! The leader finds the agreement by counting testimonies; followers take it from the leader's verdict.
+
+use std::collections::VecDeque;
+
+use crank_kernel::{Answer, BatchIndex, Delta, Hash, Outputs};
+
+use super::executor::Asker;
+use crate::message::Hashes;
+
+/// How many released batches' hashes stay in memory, beyond those that are still in the log.
+const HASHES_KEPT: u64 = 10_000;
+
+/// Something that waits at the gate.
+pub enum Held {
+    Outputs(Outputs),
+    Answer(Asker, Answer),
+    Checkpoint(Delta),
+}
+
+/// Holds what each batch produced until that batch is released.
+///
+/// Invariants: `chain[0]` is the hash of batch `first`, and `first <= released <= ran()`. `held` is
+/// in the order of its batches.
+pub struct Gate {
+    first: BatchIndex,
+    chain: VecDeque<Hash>,
+    released: BatchIndex,
+    held: VecDeque<(BatchIndex, Held)>,
+    answers_held: usize,
+}
+
+/// How another replica's hashes compare with ours, where both have one.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Comparison {
+    /// The last batch on which they agree. Each hash covers all before it, so they agree up to there.
+    pub same_through: Option<BatchIndex>,
+    /// The first on which they do not.
+    pub differs_at: Option<BatchIndex>,
+}
+
+impl Gate {
+    /// A gate for a kernel that was loaded at this batch, which a majority has agreed on.
+    pub fn new(batch: BatchIndex, hash: Hash) -> Self {
+        let (chain, held) = (VecDeque::from([hash]), VecDeque::new());
+        Self { first: batch, chain, released: batch, held, answers_held: 0 }
+    }
+
+    /// The last batch that has come back from the kernel.
+    pub fn ran(&self) -> BatchIndex {
+        BatchIndex(self.first.0 + self.chain.len() as u64 - 1)
+    }
+
+    pub fn released(&self) -> BatchIndex {
+        self.released
+    }
+
+    pub fn answers_held(&self) -> usize {
+        self.answers_held
+    }
+
+    /// Our hash of a batch, released or not.
+    pub fn hash(&self, batch: BatchIndex) -> Option<Hash> {
+        self.chain.get(usize::try_from(batch.0.checked_sub(self.first.0)?).ok()?).copied()
+    }
+
+    /// Our hashes after one batch and up to another, as far as we have them.
+    pub fn hashes(&self, after: BatchIndex, through: BatchIndex) -> Hashes {
+        let after = after.max(BatchIndex(self.first.0.saturating_sub(1)));
+        let hashes = (after.0..through.0).map_while(|before| self.hash(BatchIndex(before + 1)));
+        Hashes { after, hashes: hashes.collect() }
+    }
+
+    pub fn compare(&self, theirs: &Hashes) -> Comparison {
+        let mut comparison = Comparison::default();
+        for (batch, hash) in theirs.iter() {
+            match self.hash(batch) {
+                Some(ours) if ours == hash => comparison.same_through = Some(batch),
+                Some(_) => return Comparison { differs_at: Some(batch), ..comparison },
+                None => {}
+            }
+        }
+        comparison
+    }
+
+    /// Holds the next batch's outputs.
+    pub fn hold_batch(&mut self, outputs: Outputs, checkpoint: Option<Delta>) {
+        let batch = outputs.batch;
+        assert_eq!(batch, self.ran().next());
+        self.chain.push_back(outputs.hash);
+        self.held.push_back((batch, Held::Outputs(outputs)));
+        self.held.extend(checkpoint.map(|delta| (batch, Held::Checkpoint(delta))));
+    }
+
+    /// Holds an answer that reflects the last batch.
+    pub fn hold_answer(&mut self, asker: Asker, answer: Answer) {
+        self.answers_held += 1;
+        self.held.push_back((self.ran(), Held::Answer(asker, answer)));
+    }
+
+    /// A majority agrees with us up to this batch.
+    pub fn release(&mut self, through: BatchIndex) {
+        assert!(through <= self.ran());
+        self.released = self.released.max(through);
+    }
+
+    /// The next thing that may leave, and the batch that it belongs to.
+    pub fn pass(&mut self) -> Option<(BatchIndex, Held)> {
+        let (batch, held) = self.held.pop_front_if(|(batch, _)| *batch <= self.released)?;
+        self.answers_held -= usize::from(matches!(held, Held::Answer(..)));
+        Some((batch, held))
+    }
+
+    /// Drops all that is held, and returns whoever waited for an answer. The hashes stay.
+    pub fn abandon(&mut self) -> impl Iterator<Item = Asker> {
+        self.answers_held = 0;
+        self.held.drain(..).filter_map(|(_, held)| match held {
+            Held::Answer(asker, _) => Some(asker),
+            Held::Outputs(_) | Held::Checkpoint(_) => None,
+        })
+    }
+
+    /// Forgets old hashes, but none from this batch on.
+    pub fn forget_before(&mut self, needed: BatchIndex) {
+        let first = needed.min(BatchIndex(self.released.0.saturating_sub(HASHES_KEPT)));
+        if first > self.first {
+            self.chain.drain(..(first.0 - self.first.0) as usize);
+            self.first = first;
+        }
+    }
+}

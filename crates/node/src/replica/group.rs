@@ -1,0 +1,197 @@
+//! A replica among its peers: what it lets Raft hear, when it campaigns, and what it saves and sends.
+
+use super::Replica;
+use crate::consensus::{Ballot, RaftMessage, Verb};
+use crate::context::Context;
+use crate::message::{Body, Speech};
+use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
+use crate::{NodeId, Remark, Write};
+
+/// Election timeouts without a leader before a replica that has no kernel will stand. If its log is
+/// the longest, nobody else can be elected, so it leads just long enough to pass that log on.
+const CARETAKER_PATIENCE: u32 = 5;
+
+impl Replica {
+    pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
+        self.rejoin.handle(from, hello, self.log_summary());
+        self.obey_rejoin(cx);
+    }
+
+    pub fn hear_peer(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        (stamp, wall): (Stamp, crank_kernel::Time),
+        speech: Speech,
+    ) {
+        if !self.rejoin.accepts(from, stamp) {
+            return self.obey_rejoin(cx);
+        }
+        self.clock.hear(from, wall, cx.now.steady);
+        match speech {
+            Speech::Raft(message) => self.hear_raft(cx, from, message),
+            Speech::Verdict(verdict) => self.hear_verdict(cx, from, verdict),
+            Speech::Testimony(testimony) => {
+                if let Some(lead) = &mut self.lead {
+                    lead.jury.hear(from, testimony, &self.gate, cx.now.steady);
+                }
+            }
+            Speech::Resigned { term } => {
+                cx.routes.ended(self.id, term);
+                if term == self.consensus.term() {
+                    self.peer_lost(cx, from);
+                }
+            }
+        }
+    }
+
+    pub fn peer_lost(&mut self, cx: &mut Context, peer: NodeId) {
+        if self.consensus.leader() == Some(peer) && !self.consensus.leads() {
+            cx.remark(self.id, Remark::LeaderLost(peer));
+            self.consensus.forget_leader();
+            self.office.vacant(cx);
+        }
+    }
+
+    fn hear_raft(&mut self, cx: &mut Context, from: NodeId, message: RaftMessage) {
+        if !self.consensus.is_plausible(&message) {
+            return cx.remark(self.id, Remark::Implausible(from));
+        }
+        match message.verb {
+            Verb::TakeOver if !self.executor.has_kernel() || !self.may_campaign(cx) => return,
+            Verb::AskVote { last, .. } if !self.rejoin.may_vote_for(last) => {
+                return cx.remark(self.id, Remark::VoteWithheld(from));
+            }
+            // Our timeout started a little later than the candidate's, and need not quite run out.
+            Verb::AskVote { ballot: Ballot::Trial | Ballot::Real, .. }
+                if !self.consensus.leads()
+                    && self.office.silence(cx) > cx.config.timing.election * 3 / 4 =>
+            {
+                self.consensus.forget_leader();
+            }
+            _ => {}
+        }
+
+        let (from_leader, before) = (message.is_from_leader(), self.consensus.memory());
+        let leader = self.consensus.leader();
+        self.consensus.step(from, message);
+        let after = self.consensus.memory();
+        if self.lead.as_ref().is_some_and(|lead| lead.term != after.term || !self.consensus.leads())
+        {
+            self.leave_office(cx);
+        }
+        if self.consensus.leads() && self.lead.is_none() {
+            self.take_office(cx);
+        } else if from_leader && self.consensus.leader() == Some(from) {
+            self.office.heard(cx, from);
+            self.owes_testimony |= leader != Some(from) || before.term != after.term;
+        } else if after.vote.is_some() && (after.term, after.vote) != (before.term, before.vote) {
+            // A vote was cast, for a peer or for ourselves: give that election time to end.
+            let timing = cx.config.timing;
+            self.office.wait(
+                cx,
+                if self.consensus.is_candidate() { timing.election / 2 } else { timing.election },
+            );
+        }
+    }
+
+    fn may_campaign(&self, cx: &Context) -> bool {
+        self.rejoin.may_campaign(self.consensus.last()) && !cx.draining
+    }
+
+    pub(super) fn campaign_if_due(&mut self, cx: &mut Context) {
+        if self.lead.is_some() || cx.now.steady < self.office.campaign_at() {
+            return;
+        }
+        let timing = cx.config.timing;
+        let patience = match self.executor.has_kernel() {
+            false => timing.election * CARETAKER_PATIENCE,
+            true if cx.is_fit() => std::time::Duration::ZERO,
+            true => timing.election * 2,
+        };
+        if self.consensus.leader().is_some() {
+            self.consensus.forget_leader();
+        }
+        if self.may_campaign(cx)
+            && self.consensus.is_synced()
+            && self.office.silence(cx) >= patience
+        {
+            self.consensus.campaign();
+            self.office.campaigned(cx);
+            if self.consensus.leads() {
+                self.take_office(cx);
+            }
+        } else {
+            let soon = self.rejoin.has_joined()
+                && self.executor.has_kernel()
+                && !self.consensus.is_synced();
+            self.office.wait(cx, timing.heartbeat / if soon { 20 } else { 1 });
+        }
+    }
+
+    pub(super) fn log_summary(&self) -> rejoin::Log {
+        let consensus = &self.consensus;
+        rejoin::Log {
+            term: consensus.term(),
+            last: consensus.last(),
+            committed: consensus.last_committed(),
+        }
+    }
+
+    pub(super) fn obey_rejoin(&mut self, cx: &mut Context) {
+        while let Some(directive) = self.rejoin.poll_directive() {
+            match directive {
+                Directive::Forget(peer) => {
+                    self.consensus.distrust(peer);
+                    if let Some(lead) = &mut self.lead {
+                        lead.jury.dismiss(peer);
+                        lead.next_beat = cx.now.steady;
+                    }
+                }
+                Directive::Join { term } => {
+                    cx.remark(self.id, Remark::Joined);
+                    self.consensus.abstain_through(term);
+                    self.office.vacant(cx);
+                }
+                Directive::MarkWhole => (self.label.disk, self.label_changed) = (Disk::Whole, true),
+            }
+        }
+        while let Some((to, hello)) = self.rejoin.poll_hello(self.log_summary()) {
+            cx.send(to, self.id, Body::Rejoin(hello));
+        }
+    }
+
+    /// Writes what must be written and sends what may be sent. Returns who was sent something.
+    pub(super) fn flush(&mut self, cx: &mut Context) -> Vec<NodeId> {
+        let id = cx.next_write();
+        let changes = self.consensus.advance(id);
+        if changes.is_some() || self.label_changed {
+            let changes = changes.unwrap_or_default();
+            self.label.raft = self.consensus.memory();
+            self.label_changed = false;
+            let (kernel, label) = (self.id, self.label.encode());
+            cx.write(Write {
+                id,
+                kernel,
+                clear: changes.clear,
+                cut: changes.cut,
+                entries: changes.entries,
+                label,
+            });
+        }
+        let mut spoken_to = Vec::new();
+        for (to, message) in self.consensus.take_outgoing() {
+            spoken_to.push(to);
+            self.say(cx, to, Speech::Raft(message));
+        }
+        spoken_to
+    }
+
+    pub(super) fn say(&self, cx: &mut Context, to: NodeId, speech: Speech) {
+        cx.send(
+            to,
+            self.id,
+            Body::Group { stamp: self.rejoin.stamp(to), wall: cx.now.wall, speech },
+        );
+    }
+}

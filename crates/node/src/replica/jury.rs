@@ -1,0 +1,159 @@
+//! The leader's count of what its followers computed.
+//!
+//! The leader has one vote like any other. If the others agree among themselves and not with it, it is
+//! the leader that has diverged.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crank_kernel::BatchIndex;
+
+use super::gate::Gate;
+use crate::archive::Checkpoint;
+use crate::message::{Hashes, Testimony};
+use crate::{Instant, NodeId};
+
+/// How many agreed checkpoints are remembered, for followers that are that many behind.
+const CHECKPOINTS_REMEMBERED: usize = 16;
+
+/// The most hashes in one verdict.
+const VERDICT_HASHES: usize = 1024;
+
+pub struct Jury {
+    majority: usize,
+    jurors: BTreeMap<NodeId, Juror>,
+    /// Oldest first.
+    agreed: VecDeque<Checkpoint>,
+}
+
+/// What the leader knows of one follower.
+#[derive(Default)]
+pub struct Juror {
+    /// The latest that it said.
+    pub said: Testimony,
+    /// When, if ever.
+    pub heard: Option<Instant>,
+    /// It has computed the leader's hashes up to here.
+    agrees_through: BatchIndex,
+    /// The verdicts sent to it so far reach up to here.
+    told_through: BatchIndex,
+}
+
+/// What the count of hashes comes to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// A majority, the leader among it, agrees up to this batch.
+    Agreed(BatchIndex),
+    /// A majority agrees on another hash than the leader's, from this batch on.
+    Outvoted(BatchIndex),
+}
+
+impl Jury {
+    pub fn new(followers: &[NodeId]) -> Self {
+        let jurors = followers.iter().map(|&node| (node, Juror::default())).collect();
+        Self { majority: super::majority(followers), jurors, agreed: VecDeque::new() }
+    }
+
+    pub fn jurors(&self) -> impl Iterator<Item = (NodeId, &Juror)> {
+        self.jurors.iter().map(|(&node, juror)| (node, juror))
+    }
+
+    pub fn juror(&self, node: NodeId) -> &Juror {
+        &self.jurors[&node]
+    }
+
+    pub fn hear(&mut self, from: NodeId, said: Testimony, gate: &Gate, now: Instant) {
+        let Some(juror) = self.jurors.get_mut(&from) else { return };
+        juror.compare(gate);
+        (juror.said, juror.heard) = (said, Some(now));
+    }
+
+    /// Forgets what a follower said before it restarted.
+    pub fn dismiss(&mut self, node: NodeId) {
+        self.jurors
+            .entry(node)
+            .and_modify(|juror| *juror = Juror { heard: juror.heard, ..Juror::default() });
+    }
+
+    pub fn count(&mut self, gate: &Gate) -> Finding {
+        let dissents: Vec<_> =
+            self.jurors.values_mut().filter_map(|juror| juror.compare(gate)).collect();
+        if dissents.len() >= self.majority {
+            // The first that enough of them contest. They must also agree with each other.
+            let mut contested = dissents;
+            contested.sort();
+            for (batch, hash) in self.jurors.values().flat_map(|juror| juror.said.hashes.iter()) {
+                let alike = |juror: &&Juror| juror.said.hashes.get(batch) == Some(hash);
+                let against_us = gate.hash(batch).is_some_and(|ours| ours != hash);
+                if against_us && self.jurors.values().filter(alike).count() >= self.majority {
+                    return Finding::Outvoted(contested[self.majority - 1].min(batch));
+                }
+            }
+        }
+        Finding::Agreed(self.reached_by_majority(gate.ran(), |juror| juror.agrees_through))
+    }
+
+    /// How far a majority's histories are whole.
+    pub fn history(&self, ours: BatchIndex) -> BatchIndex {
+        self.reached_by_majority(ours, |juror| juror.said.history)
+    }
+
+    /// Finds the checkpoints whose root a majority has computed. One that anyone has kept was among
+    /// them under an earlier count.
+    pub fn count_checkpoints(&mut self, kept: Option<Checkpoint>, sealed: &[Checkpoint]) {
+        let said = || self.jurors.values().map(|juror| &juror.said);
+        let all_sealed = || said().flat_map(|said| &said.sealed).chain(sealed);
+        let has_majority = |checkpoint: &&Checkpoint| {
+            all_sealed().filter(|other| other == checkpoint).count() >= self.majority
+        };
+        let all_kept = said().filter_map(|said| said.kept).chain(kept);
+        for checkpoint in all_sealed().filter(has_majority).copied().chain(all_kept) {
+            if let Err(place) = self.agreed.binary_search_by_key(&checkpoint.batch, |it| it.batch) {
+                self.agreed.insert(place, checkpoint);
+            }
+        }
+        let surplus = self.agreed.len().saturating_sub(CHECKPOINTS_REMEMBERED);
+        self.agreed.drain(..surplus);
+    }
+
+    /// The newest agreed checkpoint that is at the batch of one of these.
+    pub fn agreed_among(&self, sealed: &[Checkpoint]) -> Option<Checkpoint> {
+        let was_sealed = |agreed: &&Checkpoint| sealed.iter().any(|it| it.batch == agreed.batch);
+        self.agreed.iter().rev().find(was_sealed).copied()
+    }
+
+    /// The released hashes that a follower can check its own against.
+    pub fn hashes_for(&mut self, node: NodeId, gate: &Gate) -> Hashes {
+        let juror = self.jurors.get_mut(&node).expect("a follower");
+        juror.told_through = juror.said.hashes.last().min(gate.released());
+        let mut hashes = gate.hashes(juror.said.released, juror.told_through);
+        hashes.hashes.truncate(VERDICT_HASHES);
+        hashes
+    }
+
+    fn reached_by_majority(
+        &self,
+        ours: BatchIndex,
+        theirs: impl Fn(&Juror) -> BatchIndex,
+    ) -> BatchIndex {
+        let mut reached: Vec<_> = self.jurors.values().map(theirs).chain([ours]).collect();
+        reached.sort_by(|a, b| b.cmp(a));
+        reached[self.majority - 1]
+    }
+}
+
+impl Juror {
+    /// Whether it has run released batches that no verdict has covered.
+    pub fn awaits_verdict(&self, gate: &Gate) -> bool {
+        self.said.hashes.last().min(gate.released()) > self.told_through
+    }
+
+    /// Notes how far this follower agrees, and returns where it first does not.
+    fn compare(&mut self, gate: &Gate) -> Option<BatchIndex> {
+        if self.agrees_through >= self.said.hashes.last().min(gate.ran()) {
+            return None;
+        }
+        let comparison = gate.compare(&self.said.hashes);
+        self.agrees_through = self.agrees_through.max(comparison.same_through.unwrap_or_default());
+        comparison.differs_at
+    }
+}

@@ -1,0 +1,132 @@
+//! A replica's account of its checkpoints and history, and so of how much of its log may go.
+//!
+//! The work is the archive's. This only knows what was ordered and what has been reported.
+
+use crank_kernel::BatchIndex;
+
+use crate::Limits;
+use crate::archive::Checkpoint;
+
+/// The most checkpoints that may wait for the archive before the kernel is made to wait too.
+const SEALS_IN_FLIGHT: usize = 2;
+
+/// The most sealed checkpoints that are put to the vote. Older ones will never be kept.
+const SEALS_ON_OFFER: usize = 8;
+
+/// What each batch counts for beyond its bytes, so that small ones bring on a checkpoint too.
+const BATCH_OVERHEAD_BYTES: u64 = 128;
+
+/// Invariant: `previous <= kept <= keeping`, and every one of `sealed` is after `kept` and no later
+/// than `handed`.
+#[derive(Default)]
+pub struct Keeper {
+    /// The newest checkpoint that a restart would load, unless there is no kernel.
+    kept: Option<Checkpoint>,
+    /// The one that was kept before it.
+    previous: BatchIndex,
+    /// The newest that the archive was told to keep.
+    keeping: BatchIndex,
+    /// Those that have a root and are not yet kept, oldest first.
+    sealed: Vec<Checkpoint>,
+    /// The newest that was handed to the archive.
+    handed: BatchIndex,
+    /// How many the kernel has taken that have no root yet.
+    unsealed: usize,
+    /// The work done since the kernel last took one.
+    bytes: u64,
+    fuel: u64,
+    /// Our history is whole up to here.
+    pub history: BatchIndex,
+}
+
+/// What a majority's root means for ours.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Agreement {
+    /// Nothing new.
+    Known,
+    /// Ours is the same: tell the archive to keep it.
+    Keep,
+    /// Ours is another.
+    Outvoted,
+}
+
+impl Keeper {
+    /// Starts again from a checkpoint that was loaded, or from none.
+    pub fn reset(&mut self, kept: Option<Checkpoint>) {
+        let batch = kept.map_or_else(BatchIndex::default, |kept| kept.batch);
+        *self =
+            Self { kept, keeping: batch, handed: batch, history: self.history, ..Self::default() };
+    }
+
+    pub fn kept(&self) -> Option<Checkpoint> {
+        self.kept
+    }
+
+    pub fn kept_batch(&self) -> BatchIndex {
+        self.kept.map_or_else(BatchIndex::default, |kept| kept.batch)
+    }
+
+    pub fn sealed(&self) -> &[Checkpoint] {
+        &self.sealed
+    }
+
+    /// Notes a batch that was run.
+    pub fn ran(&mut self, bytes: u64, fuel: u64, checkpoint: bool) {
+        self.bytes += bytes + BATCH_OVERHEAD_BYTES;
+        self.fuel = self.fuel.saturating_add(fuel);
+        if checkpoint {
+            (self.bytes, self.fuel) = (0, 0);
+            self.unsealed += 1;
+        }
+    }
+
+    /// Whether the next batch should ask for a checkpoint.
+    pub fn is_due(&self, limits: &Limits) -> bool {
+        self.unsealed == 0
+            && (self.bytes >= limits.checkpoint_bytes || self.fuel >= limits.checkpoint_fuel)
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.unsealed > SEALS_IN_FLIGHT
+    }
+
+    /// Notes that a checkpoint goes to the archive, and returns the batch of the one before.
+    pub fn hand_over(&mut self, batch: BatchIndex) -> BatchIndex {
+        std::mem::replace(&mut self.handed, batch)
+    }
+
+    pub fn on_sealed(&mut self, checkpoint: Checkpoint) {
+        self.unsealed -= 1;
+        self.sealed.push(checkpoint);
+        let oldest_unagreed = self.sealed.partition_point(|it| it.batch <= self.keeping);
+        if self.sealed.len() - oldest_unagreed > SEALS_ON_OFFER {
+            self.sealed.remove(oldest_unagreed);
+        }
+    }
+
+    pub fn on_agreed(&mut self, agreed: Checkpoint) -> Agreement {
+        match self.sealed.iter().find(|ours| ours.batch == agreed.batch) {
+            Some(ours) if ours.root != agreed.root => Agreement::Outvoted,
+            Some(_) if agreed.batch > self.keeping => {
+                self.sealed.retain(|it| it.batch >= agreed.batch || it.batch == self.keeping);
+                self.keeping = agreed.batch;
+                Agreement::Keep
+            }
+            _ => Agreement::Known,
+        }
+    }
+
+    pub fn on_kept(&mut self, batch: BatchIndex) {
+        if let Some(&checkpoint) = self.sealed.iter().find(|sealed| sealed.batch == batch) {
+            self.previous = self.kept_batch();
+            self.kept = Some(checkpoint);
+            self.sealed.retain(|sealed| sealed.batch > batch);
+        }
+    }
+
+    /// How far the log may be cut, given how far a majority has archived. One checkpoint's worth stays
+    /// beyond need, so that a follower that is a little behind is sent entries and not a checkpoint.
+    pub fn expendable(&self, archived: BatchIndex) -> BatchIndex {
+        self.previous.min(archived)
+    }
+}

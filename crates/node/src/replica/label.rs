@@ -1,0 +1,29 @@
+//! What a replica saves beside its entries.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::upkeep::Halt;
+use crate::consensus::Memory;
+use crate::rejoin::Disk;
+
+/// Comes first in every label. The log's own checksums cover the rest.
+const FORMAT_VERSION: u8 = 1;
+
+/// Goes with every write, so it is never out of step with the entries.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Label {
+    pub raft: Memory,
+    pub disk: Disk,
+    pub halt: Option<Halt>,
+}
+
+impl Label {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("a label always encodes").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+    }
+}

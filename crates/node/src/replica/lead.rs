@@ -1,0 +1,298 @@
+//! What a replica does while it leads: cuts batches, counts hashes, and lets outputs go.
+
+use std::time::Duration;
+
+use crank_kernel::{Batch, BatchIndex, Input, KernelId, Outputs, Packet, Query, Time};
+use rand_core::Rng;
+
+use super::Replica;
+use super::executor::Asker;
+use super::intake::Intake;
+use super::jury::{Finding, Juror, Jury};
+use super::reads::Reads;
+use super::serve::Register;
+use super::streams::Streams;
+use crate::context::Context;
+use crate::door::LONGEST_RETRY;
+use crate::message::{Response, Speech, Verdict};
+use crate::routes::Leader;
+use crate::{Instant, NodeId, Remark, Reply};
+
+/// Batches without inputs that may wait to be run while the kernel has work left over. Two keep it
+/// busy; more would only stand in the way of new requests.
+const BATCHES_AHEAD: u64 = 2;
+
+/// All that lasts for one term of leadership.
+pub struct Lead {
+    pub term: u64,
+    /// The term's first batch. Once it is committed, so is everything from earlier terms.
+    pub first: BatchIndex,
+    pub elected: Instant,
+    pub intake: Intake,
+    pub reads: Reads,
+    pub jury: Jury,
+    pub streams: Streams,
+    pub succession: super::succession::Succession,
+    /// When to send heartbeats and call the roll.
+    pub next_beat: Instant,
+    /// When the gate last released a batch, or had none to release.
+    progressed: Instant,
+    /// The last batch that was told to take a checkpoint.
+    checkpoint: BatchIndex,
+    /// When the kernel's next timer falls due.
+    wake: Option<Instant>,
+}
+
+impl Lead {
+    pub fn deadline(&self) -> Instant {
+        [self.wake, self.streams.deadline()].into_iter().flatten().fold(self.next_beat, Ord::min)
+    }
+
+    /// How many followers that were heard from lately pass a test.
+    pub fn count(&self, cx: &Context, test: impl Fn(&Juror) -> bool) -> usize {
+        let lately = |juror: &Juror| {
+            cx.since(juror.heard.unwrap_or(self.elected)) < cx.config.timing.election
+        };
+        self.jury.jurors().filter(|(_, juror)| lately(juror) && test(juror)).count()
+    }
+}
+
+impl Replica {
+    /// The term in which this replica leads. A caretaker, which has no kernel, does not count.
+    pub fn leading(&self) -> Option<u64> {
+        self.lead.as_ref().filter(|_| self.executor.has_kernel()).map(|lead| lead.term)
+    }
+
+    pub(super) fn take_office(&mut self, cx: &mut Context) {
+        let (term, first, now) =
+            (self.consensus.term(), self.consensus.last().index, cx.now.steady);
+        self.register = Register::new(term);
+        self.lead = Some(Lead {
+            term,
+            first,
+            elected: now,
+            intake: Intake::default(),
+            reads: Reads::default(),
+            jury: Jury::new(&self.peers),
+            streams: Streams::new(self.id, term),
+            succession: Default::default(),
+            next_beat: now,
+            progressed: now,
+            checkpoint: BatchIndex::default(),
+            wake: None,
+        });
+        if self.executor.has_kernel() {
+            self.executor.ask(first, Query::Streams, Asker::Streams { term });
+            cx.remark(self.id, Remark::Elected(term));
+        } else {
+            cx.remark(self.id, Remark::Caretaker(term));
+        }
+    }
+
+    pub(super) fn leave_office(&mut self, cx: &mut Context) {
+        let Some(mut lead) = self.lead.take() else { return };
+        cx.remark(self.id, Remark::SteppedDown(lead.term));
+        cx.routes.ended(self.id, lead.term);
+        self.office.heard(cx, cx.config.me);
+        for origin in lead.intake.drop_queued().chain(lead.reads.into_origins()) {
+            self.respond(cx, origin, Response::NotTaken);
+        }
+        for origin in lead.intake.into_batched() {
+            self.respond(cx, origin, Response::LostTrack);
+        }
+        let askers = self.executor.drop_queries();
+        self.disappoint(cx, askers);
+    }
+
+    /// Stops leading, and says so.
+    pub(super) fn resign(&mut self, cx: &mut Context) {
+        let Some(term) = self.lead.as_ref().map(|lead| lead.term) else { return };
+        self.flush(cx);
+        self.consensus.stand_down();
+        self.leave_office(cx);
+        for &peer in &self.peers {
+            self.say(cx, peer, Speech::Resigned { term });
+        }
+    }
+
+    /// Why this leader can take no new operation, if it cannot.
+    pub(super) fn obstacle(&self, cx: &Context, writes: bool) -> Option<&'static str> {
+        let lead = self.lead.as_ref()?;
+        let with_us = |test: fn(&Juror) -> bool| lead.count(cx, test) + 1 >= self.majority();
+        if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
+            Some("no majority of its replicas is running")
+        } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
+            Some("no majority of its replicas has agreed on its last batch")
+        } else if writes && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
+            Some("its disks are full")
+        } else {
+            None
+        }
+    }
+
+    pub fn take_packet(&mut self, cx: &mut Context, packet: Packet) {
+        let blocked = self.obstacle(cx, true).is_some();
+        let Some(lead) = &mut self.lead else { return };
+        // Clients are refused at half of this. The sender still has what is dropped, and will ask.
+        if blocked || lead.intake.queued_bytes() >= 2 * cx.config.limits.queued_bytes() {
+            return cx.remark(self.id, Remark::PacketDropped(packet.from));
+        }
+        if let Some(missed) = lead.streams.hear(cx, &packet) {
+            self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
+        }
+        lead.intake.push(Input::Packet(packet), None);
+    }
+
+    pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
+        if let Some(lead) = &mut self.lead {
+            lead.streams.peer_found(cx, peer);
+        }
+    }
+
+    /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
+    pub(super) fn count_votes(&mut self, cx: &mut Context) {
+        let Some(lead) = self.lead.as_mut().filter(|_| self.executor.has_kernel()) else { return };
+        let agreed = match lead.jury.count(&self.gate) {
+            Finding::Agreed(batch) => batch,
+            Finding::Outvoted(batch) => return self.outvoted(cx, batch),
+        };
+        if agreed > self.gate.released() || self.gate.released() >= self.consensus.last().index {
+            lead.progressed = cx.now.steady;
+        }
+        self.gate.release(agreed.min(self.gate.ran()));
+    }
+
+    pub(super) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
+        let Some(lead) = self.lead.as_mut().filter(|lead| outputs.batch >= lead.first) else {
+            return;
+        };
+        // Packets first: another kernel's work waits on them.
+        for packet in outputs.packets {
+            lead.streams.send(cx, packet);
+        }
+        let mut replies = Vec::new();
+        for notice in outputs.notices {
+            let receipt = (outputs.batch, outputs.hash);
+            lead.intake.notify(notice, receipt, |origin, reply| replies.push((origin, reply)));
+        }
+        for (origin, reply) in replies {
+            self.respond(cx, origin, Response::Reply(reply));
+        }
+    }
+
+    /// Cuts a batch whenever there is something to do and room in the pipeline. There is no interval:
+    /// under load the pipeline is full, so inputs gather and batches grow.
+    pub(super) fn cut_batches(&mut self, cx: &mut Context) {
+        let time = self.group_time(cx);
+        let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
+        let Some(lead) = &mut self.lead else { return };
+        lead.wake = None;
+        let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
+            return;
+        };
+
+        let limits = cx.config.limits;
+        let pressure = self.executor.pressure();
+        loop {
+            let last = self.consensus.last().index;
+            let unrun = last.0.saturating_sub(self.gate.ran().0);
+            let due = pressure.next_due.is_some_and(|due| due <= time) && unrun == 0;
+            let wanted =
+                !lead.intake.is_empty() || due || (pressure.runnable && unrun < BATCHES_AHEAD);
+            if !wanted || last.0.saturating_sub(self.gate.released().0) >= limits.batches_in_flight
+            {
+                break;
+            }
+            let checkpoint =
+                self.keeper.is_due(&limits) && self.gate.ran() >= lead.checkpoint.max(lead.first);
+            if checkpoint {
+                lead.checkpoint = last.next();
+            }
+            let inputs = lead.intake.take(last.next(), limits.batch_bytes);
+            let seed = cx.random.next_u64();
+            let batch = Batch { time, fuel: limits.batch_fuel, seed, checkpoint, inputs };
+            assert_eq!(self.consensus.propose(batch.encode()), last.next());
+        }
+        lead.wake = pressure.next_due.filter(|&due| due > time).map(|Time(due)| {
+            cx.now.steady + Duration::from_millis(due - time.0).min(cx.config.timing.heartbeat)
+        });
+    }
+
+    pub(super) fn confirm_reads(&mut self) {
+        if let Some(lead) = &mut self.lead
+            && self.consensus.committed() >= lead.first
+            && let Some(round) = lead.reads.start_round()
+        {
+            self.consensus.confirm_leadership(round);
+        }
+    }
+
+    /// Does what is periodic, if it is time. Returns whether it was.
+    pub(super) fn beat(&mut self, cx: &mut Context) -> bool {
+        let (now, timing, majority) = (cx.now.steady, cx.config.timing, self.majority());
+        let Some(lead) = self.lead.as_mut().filter(|lead| lead.next_beat <= now) else {
+            return false;
+        };
+        if lead.count(cx, |_| true) + 1 < majority {
+            cx.remark(self.id, Remark::LostMajority);
+            self.resign(cx);
+            return false;
+        }
+        lead.next_beat = cx.next_tick();
+        self.consensus.beat();
+        lead.streams.tick(cx);
+        lead.intake
+            .forget_before(Instant(now.0.saturating_sub(timing.election * LONGEST_RETRY * 2)));
+        if let Some(term) = self.leading() {
+            cx.routes.heard(self.id, Leader { node: cx.config.me, term }, now);
+        }
+        if let Some(why) = self.obstacle(cx, true) {
+            let queued: Vec<_> =
+                self.lead.iter_mut().flat_map(|lead| lead.intake.drop_queued()).collect();
+            for origin in queued {
+                self.respond(cx, origin, Response::Reply(Reply::Refused(self.unavailable(why))));
+            }
+        }
+        self.agree_on_archive(cx);
+        true
+    }
+
+    /// Finds which checkpoints and how much history a majority stands behind.
+    pub(super) fn agree_on_archive(&mut self, cx: &mut Context) {
+        let Some(lead) = &mut self.lead else { return };
+        lead.jury.count_checkpoints(self.keeper.kept(), self.keeper.sealed());
+        self.archived = lead.jury.history(self.keeper.history).min(self.keeper.kept_batch());
+        if let Some(agreed) = lead.jury.agreed_among(self.keeper.sealed()) {
+            self.checkpoint_agreed(cx, agreed);
+        }
+    }
+
+    /// Sends verdicts: to all on a roll call, and otherwise where one is news and is either wanted at
+    /// once or can ride with Raft's messages.
+    pub(super) fn pronounce(&mut self, cx: &mut Context, roll_call: bool, spoken_to: &[NodeId]) {
+        for index in 0..self.peers.len() {
+            let peer = self.peers[index];
+            let Some(lead) = &mut self.lead else { return };
+            let juror = lead.jury.juror(peer);
+            let welcome = juror.said.eager || spoken_to.contains(&peer);
+            if !(roll_call || (welcome && juror.awaits_verdict(&self.gate))) {
+                continue;
+            }
+            let verdict = Verdict {
+                checkpoint: lead.jury.agreed_among(&juror.said.sealed),
+                hashes: lead.jury.hashes_for(peer, &self.gate),
+                leading: self.leading(),
+                released: self.gate.released(),
+                archived: self.archived,
+                time: self.group_time(cx),
+                roll_call,
+            };
+            self.say(cx, peer, Speech::Verdict(verdict));
+        }
+    }
+
+    fn group_time(&mut self, cx: &Context) -> Option<Time> {
+        self.lead.as_ref()?;
+        self.clock.read(cx.now, self.majority(), cx.config.timing.election)
+    }
+}

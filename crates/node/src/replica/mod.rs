@@ -1,0 +1,307 @@
+//! One copy of one kernel.
+//!
+//! ```text
+//! intake ─▶ batch ─▶ consensus ─▶ executor ─▶ gate ─▶ replies, streams, checkpoints
+//!                    (committed)   (hashed)   (agreed)
+//! ```
+//!
+//! The parts hold state and know nothing of each other: `intake`, `reads`, `executor`, `gate`, `jury`,
+//! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
+//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession` and `upkeep`
+//! (towards its archive). Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
+
+mod clock;
+mod executor;
+mod follow;
+mod gate;
+mod group;
+mod intake;
+mod jury;
+mod keeper;
+mod label;
+mod lead;
+mod office;
+mod reads;
+mod serve;
+mod streams;
+mod succession;
+mod upkeep;
+
+use crank_kernel::{Answer, BatchIndex, Hash, KernelId};
+use rand_core::Rng;
+
+use self::clock::Clock;
+use self::executor::{Asker, Executor};
+use self::gate::{Gate, Held};
+use self::keeper::Keeper;
+use self::label::Label;
+use self::lead::Lead;
+use self::office::Office;
+use self::serve::Register;
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::message::Response;
+use crate::rejoin::{Boot, Disk, Rejoin, Standing};
+use crate::{
+    Effect, Instant, Intervention, NodeId, Ran, Remark, ReplicaState, ReplicaStatus, Reply,
+    SavedLog, WriteId,
+};
+
+/// The most batches in one run. The first one's outputs wait for the last, so it is few, unless the
+/// replica is so far behind that nobody waits for it.
+const BATCHES_A_RUN: usize = 2;
+const BATCHES_A_RUN_WHEN_BEHIND: usize = 32;
+
+pub struct Replica {
+    id: KernelId,
+    /// The rest of the group.
+    peers: Vec<NodeId>,
+    label: Label,
+    label_changed: bool,
+
+    rejoin: Rejoin,
+    consensus: Consensus,
+    office: Office,
+    clock: Clock,
+    executor: Executor,
+    /// The archive has been told to load a kernel, and has not yet.
+    loading: bool,
+    gate: Gate,
+    keeper: Keeper,
+    /// How far a majority has archived, by the leader's count.
+    archived: BatchIndex,
+
+    /// There is one exactly while Raft says that this replica leads.
+    lead: Option<Lead>,
+    register: Register,
+    /// How far the leader's gate was when it last said.
+    leader_released: Option<BatchIndex>,
+    owes_testimony: bool,
+    /// Whether the operator has been told that the kernel is shut.
+    reported_shut: bool,
+}
+
+/// How many make a majority, in a group of these and one more.
+fn majority(peers: &[NodeId]) -> usize {
+    peers.len().div_ceil(2) + 1
+}
+
+impl Replica {
+    pub fn new(cx: &mut Context, id: KernelId, saved: SavedLog) -> Self {
+        let (me, group) = (cx.config.me, cx.config.placement.group(id).to_vec());
+        let peers: Vec<_> = group.iter().copied().filter(|&node| node != me).collect();
+
+        let decoded = saved.label.as_deref().map(Label::decode);
+        let damaged = saved.damaged || matches!(decoded, Some(None));
+        let mut label = decoded.flatten().unwrap_or_default();
+        if damaged {
+            label.disk = Disk::Damaged;
+            cx.remark(id, Remark::LogDamaged);
+        }
+        let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
+        if let Some(halt) = &label.halt {
+            cx.remark(id, Remark::StillHalted(halt.reason.clone()));
+        }
+        Self {
+            id,
+            rejoin: Rejoin::new(me, &peers, Boot(cx.config.boot), label.disk),
+            consensus: Consensus::new(me, &group, label.raft, saved.entries),
+            office: Office::new(cx, &group),
+            peers,
+            label,
+            label_changed: damaged,
+            clock: Clock::default(),
+            executor: Executor::new(),
+            loading: false,
+            gate: Gate::new(batch, hash),
+            keeper: Keeper::default(),
+            archived: BatchIndex::default(),
+            lead: None,
+            register: Register::default(),
+            leader_released: None,
+            owes_testimony: false,
+            reported_shut: false,
+        }
+    }
+
+    /// Acts on all that has happened since the last call.
+    pub fn poll(&mut self, cx: &mut Context) {
+        // First what is furthest along, for that is what clients wait for, and it makes room.
+        self.count_votes(cx);
+        self.pass_gate(cx);
+
+        self.campaign_if_due(cx);
+        let roll_call = self.beat(cx);
+        self.arrange_succession(cx);
+        self.cut_batches(cx);
+        self.confirm_reads();
+        self.cut_log();
+        let spoken_to = self.flush(cx);
+
+        self.keep_kernel_loaded(cx);
+        self.lend_kernel(cx);
+        self.pronounce(cx, roll_call, &spoken_to);
+        self.testify(cx);
+        if let Some(lead) = &mut self.lead {
+            lead.streams.poll(cx);
+        }
+    }
+
+    /// When to poll if nothing happens before, ticks aside.
+    pub fn deadline(&self) -> Instant {
+        self.lead.as_ref().map_or(self.office.campaign_at(), Lead::deadline)
+    }
+
+    /// Called once a heartbeat.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.rejoin.tick(self.log_summary());
+        self.obey_rejoin(cx);
+        let standing = self.rejoin.standing();
+        let shut = matches!(standing, Standing::Shut(_));
+        if !std::mem::replace(&mut self.reported_shut, shut) && shut {
+            cx.remark(self.id, Remark::Shut(standing.to_string()));
+        }
+    }
+
+    /// Called about once a second.
+    pub fn tidy(&mut self, cx: &mut Context) {
+        self.order(cx, crate::archive::Order::Tick);
+        self.executor.scrub_some();
+    }
+
+    pub fn written(&mut self, write: WriteId) {
+        self.consensus.written(write);
+    }
+
+    pub fn ran(&mut self, cx: &mut Context, ran: Ran) {
+        match self.executor.take_back(ran) {
+            Ok(None) => {}
+            Ok(Some(results)) => {
+                self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
+                for batch in results.batches {
+                    self.keeper.ran(batch.bytes, batch.outputs.fuel_used, batch.delta.is_some());
+                    self.gate.hold_batch(batch.outputs, batch.delta);
+                }
+                for (asker, answer) in results.answers {
+                    self.gate.hold_answer(asker, answer);
+                }
+            }
+            Err((fault, askers)) => {
+                self.halt(cx, fault.to_string(), None);
+                self.disappoint(cx, askers);
+            }
+        }
+    }
+
+    pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
+        match intervention {
+            Intervention::Repair => self.repair(cx),
+            Intervention::Vouch => self.rejoin.vouch(),
+            Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
+        }
+        self.obey_rejoin(cx);
+    }
+
+    /// The leader that Raft knows of, and its term.
+    pub fn leader(&self) -> Option<(NodeId, u64)> {
+        let is_real = if self.lead.is_some() {
+            self.leading().is_some()
+        } else {
+            self.leader_released.is_some()
+        };
+        self.consensus.leader().filter(|_| is_real).map(|node| (node, self.consensus.term()))
+    }
+
+    /// The hash of a released batch.
+    pub fn hash(&self, batch: BatchIndex) -> Option<Hash> {
+        self.gate.hash(batch).filter(|_| (BatchIndex(1)..=self.gate.released()).contains(&batch))
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let (state, reason) = match &self.label.halt {
+            Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
+            None if self.is_serving() => (ReplicaState::Serving, None),
+            None => (ReplicaState::CatchingUp, Some(self.why_not_serving())),
+        };
+        let (batch, hash) = self.released();
+        ReplicaStatus {
+            kernel: self.id,
+            state,
+            reason,
+            diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
+            leader: self.leader().map(|(node, _)| node),
+            term: self.consensus.term(),
+            batch,
+            hash,
+            committed: self.consensus.committed(),
+            checkpoint: self.keeper.kept_batch(),
+            history: self.keeper.history,
+        }
+    }
+
+    fn why_not_serving(&self) -> String {
+        if !self.rejoin.is_caught_up() {
+            self.rejoin.standing().to_string()
+        } else if !self.executor.has_kernel() {
+            format!("loading a checkpoint of batch {} or later", self.consensus.base())
+        } else if self.leader().is_none() {
+            "waiting for a leader".to_owned()
+        } else {
+            "running the batches that it missed".to_owned()
+        }
+    }
+
+    fn released(&self) -> (BatchIndex, Hash) {
+        let batch = self.gate.released();
+        (batch, self.gate.hash(batch).expect("the released batch's hash is kept"))
+    }
+
+    fn majority(&self) -> usize {
+        majority(&self.peers)
+    }
+
+    /// Sends everything that the gate has released on its way. This is the only place where anything
+    /// that a kernel computed leaves the replica.
+    fn pass_gate(&mut self, cx: &mut Context) {
+        while let Some((batch, held)) = self.gate.pass() {
+            match held {
+                Held::Outputs(outputs) => self.publish(cx, outputs),
+                Held::Checkpoint(delta) => self.seal(cx, delta),
+                Held::Answer(Asker::Client(origin), answer) => {
+                    self.respond(cx, origin, Response::Reply(Reply::Read(answer, batch)));
+                }
+                Held::Answer(Asker::Streams { term }, answer) => {
+                    let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) else {
+                        continue;
+                    };
+                    match answer {
+                        Answer::Streams(positions) => lead.streams.take_over(cx, positions),
+                        Answer::Resend(packets) => {
+                            packets.into_iter().for_each(|packet| lead.streams.send(cx, packet))
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn lend_kernel(&mut self, cx: &mut Context) {
+        for (round, batch) in self.consensus.take_confirmed() {
+            for (query, origin) in self.lead.iter_mut().flat_map(|lead| lead.reads.confirm(round)) {
+                self.executor.ask(batch, query, Asker::Client(origin));
+            }
+        }
+        if !self.executor.is_idle() {
+            return;
+        }
+        let most = match self.keeper.is_backed_up() {
+            true => 0,
+            false if self.is_behind() => BATCHES_A_RUN_WHEN_BEHIND,
+            false => BATCHES_A_RUN,
+        };
+        let batches = self.consensus.committed_after(self.gate.ran()).take(most);
+        let run = self.executor.lend(self.id, batches.map(|entry| entry.batch.clone()).collect());
+        cx.effects.extend(run.map(Effect::Run));
+    }
+}

@@ -1,0 +1,71 @@
+//! When a replica stands for election.
+//!
+//! Raft's answer is "after a random timeout". That is the fallback here. A replica that *knows* its
+//! leader has gone, because it resigned or its connection closed, stands at once; the pre-vote makes a
+//! false alarm harmless. Replicas take turns in the order of the group, so that votes seldom split.
+
+use std::time::Duration;
+
+use rand_core::Rng;
+
+use crate::context::Context;
+use crate::{Instant, NodeId};
+
+pub struct Office {
+    me: NodeId,
+    group: Vec<NodeId>,
+    /// The last leader heard from, and when. Before any, when the replica started.
+    last_leader: Option<NodeId>,
+    heard: Instant,
+    campaign_at: Instant,
+    /// Campaigns since then.
+    campaigns: u32,
+}
+
+impl Office {
+    pub fn new(cx: &Context, group: &[NodeId]) -> Self {
+        let now = cx.now.steady;
+        let (me, group) = (cx.config.me, group.to_vec());
+        Self { me, group, last_leader: None, heard: now, campaign_at: now, campaigns: 0 }
+    }
+
+    pub fn campaign_at(&self) -> Instant {
+        self.campaign_at
+    }
+
+    /// How long it has been since there was a leader.
+    pub fn silence(&self, cx: &Context) -> Duration {
+        cx.since(self.heard)
+    }
+
+    /// A leader has spoken, or this replica still leads.
+    pub fn heard(&mut self, cx: &mut Context, leader: NodeId) {
+        (self.last_leader, self.heard, self.campaigns) = (Some(leader), cx.now.steady, 0);
+        self.wait(cx, cx.config.timing.election);
+    }
+
+    /// There is known to be no leader.
+    pub fn vacant(&mut self, cx: &mut Context) {
+        self.wait(cx, Duration::ZERO);
+    }
+
+    /// Someone else is being elected, or this replica cannot stand just now.
+    pub fn wait(&mut self, cx: &mut Context, pause: Duration) {
+        let contenders = self.group.iter().filter(|&&node| Some(node) != self.last_leader);
+        let turn = contenders.take_while(|&&node| node != self.me).count() as u32;
+        let slot = cx.config.timing.heartbeat / 3;
+        let jitter = slot / 4 * (cx.random.next_u32() % 256) / 256;
+        self.campaign_at = cx.now.steady + pause + slot * turn + jitter;
+    }
+
+    /// This replica has stood. Each failure buys the next campaign more time, for slow disks and
+    /// distant peers.
+    pub fn campaigned(&mut self, cx: &mut Context) {
+        let timing = cx.config.timing;
+        let pause = timing.heartbeat / 2 * (1 << self.campaigns.min(8));
+        self.campaigns = self.campaigns.saturating_add(1);
+        let pause = pause.min(timing.election);
+        let spread = pause / 2 * (cx.random.next_u32() % 256) / 256;
+        self.wait(cx, pause + spread);
+    }
+}

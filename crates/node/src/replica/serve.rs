@@ -1,0 +1,144 @@
+//! A replica and the doors: which operations it takes, and how it answers them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crank_kernel::{BatchIndex, Code, Input, Problem};
+
+use super::Replica;
+use super::executor::Asker;
+use super::intake::{Origin, Waiter};
+use crate::context::Context;
+use crate::message::{Body, Forward, Response};
+use crate::{Freshness, NodeId, Operation, Remark, Reply, Until};
+
+/// The forwards seen in the last term in which this replica led.
+///
+/// A forward is taken only in the term that it names, and only once. Were a copy of it taken after
+/// the original was refused, `refused` would have been a lie.
+#[derive(Default)]
+pub struct Register {
+    term: u64,
+    /// The highest number from each boot of each door. One that is overtaken is treated as lost.
+    highest: BTreeMap<(NodeId, u64), u64>,
+}
+
+impl Register {
+    pub fn new(term: u64) -> Self {
+        Self { term, highest: BTreeMap::new() }
+    }
+
+    fn is_new(&mut self, Origin { node, slip }: Origin) -> bool {
+        let highest = self.highest.entry((node, slip.boot)).or_default();
+        let is_new = slip.number > *highest;
+        *highest = slip.number.max(*highest);
+        is_new
+    }
+}
+
+impl Replica {
+    /// Whether this replica can answer a read of that freshness without anyone's help.
+    pub fn can_read(&self, at_least: BatchIndex) -> bool {
+        let verdicts_come = self.consensus.leader().is_some();
+        self.is_serving()
+            && self.gate.released() >= at_least
+            && (verdicts_come || self.gate.released() >= self.consensus.committed())
+    }
+
+    pub fn take_forward(&mut self, cx: &mut Context, from: NodeId, forward: Forward) {
+        let origin = Origin { node: from, slip: forward.slip };
+        let operation = Arc::unwrap_or_clone(forward.operation);
+        let response = match (forward.term, operation) {
+            (None, Operation::Read(query, Freshness::AtLeast(batch)))
+                if self.can_read(batch) && !self.has_too_many_reads(cx) =>
+            {
+                return self.executor.ask(batch, query, Asker::Client(origin));
+            }
+            (Some(term), _) if term == self.register.term && !self.register.is_new(origin) => {
+                return cx.remark(self.id, Remark::ForwardRepeated);
+            }
+            (Some(term), _) if term == self.register.term && self.lead.is_none() => {
+                Response::NotTaken
+            }
+            (Some(term), operation) if term == self.register.term => {
+                let Err(problem) = self.admit(cx, origin, operation) else { return };
+                Response::Reply(Reply::Refused(problem))
+            }
+            _ => Response::LostTrack,
+        };
+        self.respond(cx, origin, response);
+    }
+
+    pub(super) fn respond(&self, cx: &mut Context, origin: Origin, response: Response) {
+        let body = Body::Return { slip: origin.slip, response, leading: self.leading() };
+        cx.send(origin.node, self.id, body);
+    }
+
+    /// Tells clients that their queries will not be answered here.
+    pub(super) fn disappoint(&self, cx: &mut Context, askers: Vec<Asker>) {
+        for asker in askers {
+            if let Asker::Client(origin) = asker {
+                self.respond(cx, origin, Response::LostTrack);
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        cx: &mut Context,
+        origin: Origin,
+        operation: Operation,
+    ) -> Result<(), Problem> {
+        let writes = !matches!(operation, Operation::Read(..));
+        if let Some(why) = self.obstacle(cx, writes) {
+            cx.remark(self.id, Remark::InputRefused);
+            return Err(self.unavailable(why));
+        }
+        if if writes { self.has_too_much_input(cx) } else { self.has_too_many_reads(cx) } {
+            cx.remark(self.id, Remark::Overloaded);
+            let detail = format!("kernel {} has too much waiting; retry after a pause", self.id);
+            return Err(Problem::new(Code::Overloaded, detail));
+        }
+
+        let last = self.consensus.last().index;
+        let lead = self.lead.as_mut().expect("only a leader admits");
+        let waiter = |until| Some(Waiter { origin, until, since: cx.now.steady });
+        match operation {
+            Operation::Call(request, until) => {
+                lead.intake.push(Input::Request(request), waiter(until))
+            }
+            Operation::Command(command) => {
+                lead.intake.push(Input::Command(command), waiter(Until::Saved))
+            }
+            Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),
+            Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {
+                self.executor.ask(batch, query, Asker::Client(origin));
+            }
+            Operation::Read(_, Freshness::AtLeast(batch)) => {
+                return Err(self.unavailable(&format!("it has not reached batch {batch}")));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn unavailable(&self, why: &str) -> Problem {
+        Problem::new(
+            Code::Unavailable,
+            format!("kernel {} is unavailable: {why}; retry later", self.id),
+        )
+    }
+
+    fn has_too_much_input(&self, cx: &Context) -> bool {
+        let limits = &cx.config.limits;
+        self.lead.as_ref().is_some_and(|lead| {
+            lead.intake.undecided() >= limits.queued_requests
+                || lead.intake.queued_bytes() >= limits.queued_bytes()
+        })
+    }
+
+    fn has_too_many_reads(&self, cx: &Context) -> bool {
+        let confirming = self.lead.as_ref().map_or(0, |lead| lead.reads.len());
+        let waiting = confirming + self.executor.queries() + self.gate.answers_held();
+        waiting >= cx.config.limits.queued_requests
+    }
+}

@@ -1,0 +1,181 @@
+//! Carries a leader's packets to other kernels, through loss and changes of leader.
+//!
+//! The streams themselves are kernel state, and exactly-once is the kernel's doing. This only decides
+//! when to speak: it sends each packet once, holds bare acks back in the hope of a ride, and asks where
+//! the receiver stands when acks stop coming or either side has a new leader. All that it knows has
+//! passed the gate.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crank_kernel::{KernelId, Packet, Query, StreamPosition};
+
+use crate::context::Context;
+use crate::message::Body;
+use crate::{Instant, Remark};
+
+/// A bare ack for this many messages does not wait, for the sender's window may depend on it.
+const URGENT_ACK: u64 = 256;
+
+pub struct Streams {
+    me: KernelId,
+    term: u64,
+    streams: BTreeMap<KernelId, Stream>,
+    /// When the bare acks that wait are sent anyway.
+    acks_due: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Stream {
+    sent: u64,
+    /// As heard, so it may be ahead of the kernel.
+    acked: u64,
+    received: u64,
+    /// The ack that the peer was last sent, and whether it is owed another.
+    told: u64,
+    owes_ack: bool,
+    /// When to probe, if `acked` is still short of `sent` then.
+    probe_at: Instant,
+    probes: u32,
+    /// From where messages were last sent again, and when. Every packet that was under way when one
+    /// was lost asks for the same, and is not to be answered.
+    resent: Option<(u64, Instant)>,
+}
+
+impl Streams {
+    pub fn new(me: KernelId, term: u64) -> Self {
+        Self { me, term, streams: BTreeMap::new(), acks_due: None }
+    }
+
+    /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
+    pub fn take_over(&mut self, cx: &mut Context, positions: Vec<StreamPosition>) {
+        for StreamPosition { peer, sent, acked, received } in positions {
+            let stream = self.streams.entry(peer).or_default();
+            stream.sent = stream.sent.max(sent);
+            stream.acked = stream.acked.max(acked);
+            stream.received = stream.received.max(received);
+            self.probe(cx, peer);
+        }
+    }
+
+    pub fn send(&mut self, cx: &mut Context, packet: Packet) {
+        let stream = self.streams.entry(packet.to).or_default();
+        if stream.acked >= stream.sent {
+            stream.await_progress(cx);
+        }
+        stream.sent = stream.sent.max(packet.first + u64::from(packet.count) - 1);
+        stream.received = stream.received.max(packet.ack);
+        let bare = packet.count == 0 && !packet.resend;
+        if bare && stream.received - stream.told < URGENT_ACK {
+            stream.owes_ack = true;
+            self.acks_due.get_or_insert(cx.now.steady + cx.config.timing.heartbeat / 10);
+        } else {
+            self.transmit(cx, packet);
+        }
+    }
+
+    /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.
+    pub fn hear(&mut self, cx: &mut Context, packet: &Packet) -> Option<Query> {
+        let stream = self.streams.entry(packet.from).or_default();
+        if packet.ack > stream.acked {
+            stream.acked = packet.ack;
+            stream.await_progress(cx);
+        }
+        let answered =
+            |(after, at)| packet.ack == after && cx.since(at) < cx.config.timing.heartbeat;
+        if !packet.resend || packet.ack < stream.acked || stream.resent.is_some_and(answered) {
+            return None;
+        }
+        stream.resent = Some((packet.ack, cx.now.steady));
+        cx.remark(self.me, Remark::StreamResent(packet.from));
+        Some(Query::Resend { to: packet.from, after: packet.ack })
+    }
+
+    /// A peer has a new leader, which may have missed anything.
+    pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
+        if let Some(stream) = self.streams.get_mut(&peer) {
+            (stream.resent, stream.probes) = (None, 0);
+            if stream.acked < stream.sent || stream.owes_ack {
+                self.probe(cx, peer);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.acks_due
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        if self.acks_due.take_if(|due| *due <= cx.now.steady).is_some() {
+            for peer in self.peers(|stream| stream.owes_ack) {
+                self.transmit(cx, self.bare_packet(peer));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.now.steady;
+        for peer in self.peers(|stream| stream.acked < stream.sent && stream.probe_at <= now) {
+            cx.routes.want(peer, now);
+            cx.remark(self.me, Remark::StreamStalled(peer));
+            self.probe(cx, peer);
+        }
+    }
+
+    fn peers(&self, chosen: impl Fn(&Stream) -> bool) -> Vec<KernelId> {
+        self.streams.iter().filter(|(_, stream)| chosen(stream)).map(|(&peer, _)| peer).collect()
+    }
+
+    fn probe(&mut self, cx: &mut Context, peer: KernelId) {
+        let stream = self.streams.entry(peer).or_default();
+        stream.probes = stream.probes.saturating_add(1);
+        stream.probe_at = cx.now.steady + patience(cx, stream.probes);
+        let probe = stream.acked < stream.sent;
+        self.transmit(cx, Packet { probe, ..self.bare_packet(peer) });
+    }
+
+    fn bare_packet(&self, to: KernelId) -> Packet {
+        let Stream { sent, received, .. } = self.streams[&to];
+        let (first, messages) = (sent + 1, Bytes::new());
+        Packet {
+            from: self.me,
+            to,
+            ack: received,
+            first,
+            count: 0,
+            messages,
+            probe: false,
+            resend: false,
+        }
+    }
+
+    fn transmit(&mut self, cx: &mut Context, packet: Packet) {
+        let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
+        match cx.routes.leader(peer) {
+            Some(leader) => {
+                stream.told = stream.told.max(packet.ack);
+                stream.owes_ack &= stream.told < stream.received;
+                let body = Body::Stream { term: self.term, your_term: leader.term, packet };
+                cx.send(leader.node, peer, body);
+            }
+            // The kernel has the messages, and `peer_found` will take it from here.
+            None => {
+                stream.owes_ack = true;
+                cx.routes.want(peer, cx.now.steady);
+            }
+        }
+    }
+}
+
+impl Stream {
+    fn await_progress(&mut self, cx: &Context) {
+        (self.probes, self.probe_at) = (0, cx.now.steady + patience(cx, 0));
+    }
+}
+
+/// How long to wait for an ack after so many probes have gone unanswered.
+fn patience(cx: &Context, probes: u32) -> Duration {
+    let timing = cx.config.timing;
+    timing.heartbeat.saturating_mul(probes.saturating_add(2)).min(timing.election)
+}

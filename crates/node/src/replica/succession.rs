@@ -1,0 +1,80 @@
+//! Handing leadership over: to get it off a node that is unfit, and to keep leaders spread evenly.
+
+use super::Replica;
+use super::jury::Juror;
+use crate::context::Context;
+use crate::{Instant, NodeId, Remark};
+
+/// A successor may be this many batches behind the leader's kernel, and no more.
+const NEAR_ENOUGH: u64 = 16;
+
+#[derive(Default)]
+pub struct Succession {
+    handover: Option<Handover>,
+    /// Since when the group's preferred leader has been ready.
+    preferred_ready: Option<Instant>,
+    /// After a handover that failed.
+    not_before: Instant,
+}
+
+struct Handover {
+    successor: NodeId,
+    began: Instant,
+    /// Raft has been told. Until then, the batches in flight are given a moment to be answered.
+    announced: bool,
+}
+
+impl Succession {
+    /// While it is, no batch is cut.
+    pub fn is_under_way(&self) -> bool {
+        self.handover.is_some()
+    }
+}
+
+impl Replica {
+    pub(super) fn arrange_succession(&mut self, cx: &mut Context) {
+        let (now, timing) = (cx.now.steady, cx.config.timing);
+        let Some(lead) = &mut self.lead else { return };
+        let succession = &mut lead.succession;
+
+        if succession.handover.is_none() && now >= succession.not_before {
+            let has_kernel = self.executor.has_kernel();
+            let is_ready = |(_, juror): &(NodeId, &Juror)| {
+                let is_near =
+                    juror.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= self.gate.ran().0;
+                juror.said.fit
+                    && (is_near || !has_kernel)
+                    && juror.heard.is_some_and(|heard| now - heard < timing.heartbeat * 2)
+            };
+            let mut ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
+            let successor = if has_kernel && cx.is_fit() {
+                // A node that has only just come back may be about to go again.
+                let preferred = cx.config.placement.group(self.id)[0];
+                let is_ready = ready.any(|node| node == preferred);
+                succession.preferred_ready =
+                    is_ready.then(|| succession.preferred_ready.unwrap_or(now));
+                let settled = |since: &Instant| now - *since > timing.election * 2;
+                succession.preferred_ready.filter(settled).map(|_| preferred)
+            } else {
+                // Each kernel picks another, so that one node does not inherit them all.
+                let ready: Vec<_> = ready.collect();
+                (self.id.0 as usize).checked_rem(ready.len()).map(|pick| ready[pick])
+            };
+            succession.handover =
+                successor.map(|successor| Handover { successor, began: now, announced: false });
+        }
+
+        let Some(handover) = &mut succession.handover else { return };
+        let drained = self.gate.released() >= self.consensus.last().index;
+        if now - handover.began > timing.election {
+            self.consensus.cancel_handover();
+            *succession =
+                Succession { not_before: now + timing.election * 4, ..Succession::default() };
+            cx.remark(self.id, Remark::HandoverFailed);
+        } else if !handover.announced && (drained || now - handover.began >= timing.heartbeat) {
+            handover.announced = true;
+            self.consensus.hand_over(handover.successor);
+            cx.remark(self.id, Remark::HandingOver(handover.successor));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Where a replica's kernel comes from and how it ends: loading, checkpoints, halting and repair.
+
+use crank_kernel::{BatchIndex, Delta, Hash};
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use super::gate::Gate;
+use super::keeper::Agreement;
+use crate::archive::{Checkpoint, Order, Recorded, Report};
+use crate::context::Context;
+use crate::message::Body;
+use crate::{Effect, Remark};
+
+/// Why a replica has stopped running its kernel. It is saved, and only repair removes it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    pub reason: String,
+    pub diverged_at: Option<BatchIndex>,
+    /// The last batch that passed its gate.
+    pub released: (BatchIndex, Hash),
+}
+
+impl Replica {
+    pub fn order(&self, cx: &mut Context, order: Order) {
+        cx.effects.push(Effect::Archive(self.id, order));
+    }
+
+    pub fn hear_archive(&mut self, cx: &mut Context, report: Report) {
+        let has_kernel = self.executor.has_kernel();
+        match report {
+            Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
+            Report::History(through) => self.keeper.history = through,
+            Report::Loaded { kernel, checkpoint } => {
+                self.loading = false;
+                if checkpoint.batch >= self.consensus.base() && self.label.halt.is_none() {
+                    self.resign(cx);
+                    cx.remark(self.id, Remark::Loaded(checkpoint.batch));
+                    self.gate = Gate::new(kernel.batch(), kernel.hash());
+                    self.keeper.reset(Some(checkpoint));
+                    self.executor.seat(kernel);
+                }
+            }
+            // The rest speak of a kernel that has been dropped since.
+            _ if !has_kernel => {}
+            Report::Sealed(checkpoint) => self.keeper.on_sealed(checkpoint),
+            Report::Kept(batch) => {
+                self.keeper.on_kept(batch);
+                cx.remark(self.id, Remark::CheckpointKept(batch));
+            }
+            Report::Broken(reason) => {
+                cx.remark(self.id, Remark::ArchiveBroken(reason));
+                self.drop_kernel(cx);
+            }
+        }
+        self.agree_on_archive(cx);
+    }
+
+    /// Sees to it that there is a kernel, or one on its way, that the log can carry on from.
+    pub(super) fn keep_kernel_loaded(&mut self, cx: &mut Context) {
+        let base = self.consensus.base();
+        if self.executor.has_kernel() && self.keeper.kept_batch() < base {
+            cx.remark(self.id, Remark::LeftBehind(base));
+            self.drop_kernel(cx);
+        }
+        if self.executor.is_empty() && !self.loading && self.label.halt.is_none() {
+            self.loading = true;
+            self.order(cx, Order::Load { at_least: base });
+        }
+    }
+
+    /// Hands a released checkpoint to the archive, with the batches that led to it.
+    pub(super) fn seal(&mut self, cx: &mut Context, delta: Delta) {
+        let previous = self.keeper.hand_over(delta.batch());
+        let batches = self.recorded(previous, delta.batch());
+        self.order(cx, Order::Seal { delta, batches });
+    }
+
+    pub(super) fn checkpoint_agreed(&mut self, cx: &mut Context, agreed: Checkpoint) {
+        match self.keeper.on_agreed(agreed) {
+            Agreement::Known => {}
+            Agreement::Keep => self.order(cx, Order::Keep(agreed.batch)),
+            Agreement::Outvoted => {
+                let reason =
+                    format!("its state root at batch {} differs from the majority's", agreed.batch);
+                self.halt(cx, reason, Some(agreed.batch));
+            }
+        }
+    }
+
+    pub(super) fn cut_log(&mut self) {
+        // A halted replica takes no checkpoints, and will need a peer's when it is repaired.
+        let halted = self.label.halt.is_some();
+        self.consensus.cut(if halted {
+            self.archived
+        } else {
+            self.keeper.expendable(self.archived)
+        });
+        self.gate.forget_before(self.consensus.base());
+    }
+
+    /// The released batches since the kept checkpoint.
+    pub fn tail(&self) -> Vec<Recorded> {
+        match self.executor.has_kernel() {
+            true => self.recorded(self.keeper.kept_batch(), self.gate.released()),
+            false => Vec::new(),
+        }
+    }
+
+    fn recorded(&self, after: BatchIndex, through: BatchIndex) -> Vec<Recorded> {
+        let entries = self.consensus.entries(after, through);
+        let recorded = entries.map(|entry| Recorded {
+            index: entry.position.index,
+            batch: entry.batch.clone(),
+            hash: self.gate.hash(entry.position.index).expect("hashes outlast their entries"),
+        });
+        recorded.collect()
+    }
+
+    pub(super) fn outvoted(&mut self, cx: &mut Context, batch: BatchIndex) {
+        self.halt(
+            cx,
+            format!("its hash of batch {batch} differs from the majority's"),
+            Some(batch),
+        );
+    }
+
+    pub(super) fn halt(
+        &mut self,
+        cx: &mut Context,
+        reason: String,
+        diverged_at: Option<BatchIndex>,
+    ) {
+        cx.remark(self.id, Remark::Halted(reason.clone()));
+        self.label.halt = Some(Halt { reason, diverged_at, released: self.released() });
+        self.label_changed = true;
+        self.drop_kernel(cx);
+    }
+
+    /// Lets a halted replica start again, from a checkpoint that a majority vouched for.
+    pub(super) fn repair(&mut self, cx: &mut Context) {
+        if self.label.halt.take().is_some() {
+            self.label_changed = true;
+            cx.remark(self.id, Remark::Repairing);
+        }
+    }
+
+    /// Drops the kernel and all that it computed and has not released.
+    fn drop_kernel(&mut self, cx: &mut Context) {
+        let mut askers = self.executor.unseat();
+        askers.extend(self.gate.abandon());
+        self.keeper.reset(None);
+        self.resign(cx);
+        self.disappoint(cx, askers);
+        self.owes_testimony = true;
+    }
+}

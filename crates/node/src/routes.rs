@@ -1,0 +1,170 @@
+//! Who leads each kernel, as far as this node knows.
+//!
+//! Nothing is broadcast. A node learns of leaders from the traffic that it has with them, and asks a
+//! kernel's replicas only while it has something for that kernel and has not heard from its leader.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+
+use crate::{Config, Instant, NodeId, Timing};
+
+/// A leader, and the term in which it leads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Leader {
+    pub node: NodeId,
+    pub term: u64,
+}
+
+/// Whom to ask who leads.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Ask {
+    Leader(NodeId),
+    Group,
+}
+
+#[derive(Clone, Default)]
+struct Route {
+    /// With when it last spoke as the leader.
+    leader: Option<(Leader, Instant)>,
+    /// Earlier terms are known to be over.
+    least_term: u64,
+    /// When this node last had a use for the route.
+    wanted: Instant,
+    /// Since when it has had one, and has not heard from a leader.
+    unanswered_since: Option<Instant>,
+    next_ask: Instant,
+}
+
+pub struct Routes {
+    timing: Timing,
+    routes: Vec<Route>,
+    wanted: BTreeSet<KernelId>,
+    /// Kernels whose leader has changed, or can be reached again.
+    found: Vec<KernelId>,
+    next_ask: Option<Instant>,
+}
+
+impl Routes {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            timing: config.timing,
+            routes: vec![Route::default(); config.placement.kernels().len()],
+            wanted: BTreeSet::new(),
+            found: Vec::new(),
+            next_ask: None,
+        }
+    }
+
+    /// The last leader heard of, however long ago.
+    pub fn leader(&self, kernel: KernelId) -> Option<Leader> {
+        self.routes.get(kernel.0 as usize)?.leader.map(|(leader, _)| leader)
+    }
+
+    /// The leader, if it has spoken lately. What is sent to a silent leader can never be called
+    /// `refused`, so a door sends only to these.
+    pub fn live_leader(&self, kernel: KernelId, now: Instant) -> Option<Leader> {
+        let (leader, heard) = self.routes[kernel.0 as usize].leader?;
+        (now - heard < self.timing.election / 2).then_some(leader)
+    }
+
+    /// Whether the search for a leader has taken longer than an election should.
+    pub fn is_hopeless(&self, kernel: KernelId, now: Instant) -> bool {
+        let since = self.routes[kernel.0 as usize].unanswered_since;
+        since.is_some_and(|since| now - since > self.timing.election * 2)
+    }
+
+    /// Keeps a route fresh, or searches for it, for the next while.
+    pub fn want(&mut self, kernel: KernelId, now: Instant) {
+        let live = self.live_leader(kernel, now).is_some();
+        let route = &mut self.routes[kernel.0 as usize];
+        route.wanted = now;
+        self.wanted.insert(kernel);
+        let due = route.next_ask.max(now);
+        if !live {
+            route.unanswered_since.get_or_insert(now);
+        }
+        self.next_ask = Some(self.next_ask.map_or(due, |next| next.min(due)));
+    }
+
+    /// A leader has spoken as such.
+    pub fn heard(&mut self, kernel: KernelId, leader: Leader, now: Instant) {
+        // Terms go back if a whole group is restored from older disks, so even a later one is
+        // not believed for ever.
+        let hopeless = self.is_hopeless(kernel, now);
+        let changed = self.live_leader(kernel, now) != Some(leader);
+        let route = &mut self.routes[kernel.0 as usize];
+        if leader.term < route.least_term && !hopeless {
+            return;
+        }
+        let awaited = route.unanswered_since.take().is_some();
+        let known = route.leader.replace((leader, now)).map(|(known, _)| known);
+        route.least_term = leader.term;
+        route.next_ask = now + self.timing.heartbeat * 2;
+        if known != Some(leader) || (changed && awaited) {
+            self.found.push(kernel);
+        }
+    }
+
+    /// A leader says that its term is over.
+    pub fn ended(&mut self, kernel: KernelId, term: u64) {
+        let route = &mut self.routes[kernel.0 as usize];
+        if route.leader.take_if(|(leader, _)| leader.term <= term).is_some() {
+            route.least_term = term.saturating_add(1);
+            route.next_ask = Instant::default();
+        }
+    }
+
+    /// Forgets that a node leads anything, and returns what it did lead.
+    pub fn lost(&mut self, node: NodeId) -> Vec<KernelId> {
+        let routes = self.routes.iter_mut().zip((0..).map(KernelId));
+        let led = routes.filter_map(|(route, kernel)| {
+            route.leader.take_if(|(leader, _)| leader.node == node)?;
+            route.next_ask = Instant::default();
+            Some(kernel)
+        });
+        led.collect()
+    }
+
+    pub fn take_found(&mut self) -> Vec<KernelId> {
+        std::mem::take(&mut self.found)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_ask
+    }
+
+    /// The questions that are due.
+    pub fn poll(&mut self, now: Instant) -> Vec<(KernelId, Ask)> {
+        let mut asks = Vec::new();
+        if self.next_ask.take_if(|due| *due <= now).is_none() {
+            return asks;
+        }
+        for kernel in std::mem::take(&mut self.wanted) {
+            let live = self.live_leader(kernel, now);
+            let pause = self.pause_between_asks(kernel, now);
+            let route = &mut self.routes[kernel.0 as usize];
+            if now - route.wanted > self.timing.election * 2 {
+                route.unanswered_since = None;
+                continue;
+            }
+            if route.next_ask <= now {
+                route.next_ask = now + pause;
+                if live.is_none() {
+                    route.unanswered_since.get_or_insert(now);
+                }
+                asks.push((kernel, live.map_or(Ask::Group, |leader| Ask::Leader(leader.node))));
+            }
+            self.wanted.insert(kernel);
+            self.next_ask = Some(self.next_ask.map_or(route.next_ask, |at| at.min(route.next_ask)));
+        }
+        asks
+    }
+
+    /// Short while an election may be about to end, since clients wait for it.
+    fn pause_between_asks(&self, kernel: KernelId, now: Instant) -> Duration {
+        let searching = self.live_leader(kernel, now).is_none() && !self.is_hopeless(kernel, now);
+        self.timing.heartbeat / if searching { 4 } else { 1 }
+    }
+}
