@@ -1,0 +1,63 @@
+//! Which segments are here, and where the gaps are.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::BatchIndex;
+
+use crate::segment::Span;
+
+/// The segments that are not known to be damaged.
+#[derive(Default)]
+pub(super) struct History {
+    by_last: BTreeMap<BatchIndex, Span>,
+    /// There is no gap up to here. It is remembered because it is asked for after every order.
+    complete_until: BatchIndex,
+}
+
+impl History {
+    pub fn insert(&mut self, span: Span) {
+        let longest = self.by_last.entry(span.last).or_insert(span);
+        *longest = span.min(*longest);
+        self.extend();
+    }
+
+    pub fn remove(&mut self, span: Span) {
+        self.by_last.remove(&span.last);
+        self.complete_until = BatchIndex(0);
+        self.extend();
+    }
+
+    pub fn complete_until(&self) -> BatchIndex {
+        self.complete_until
+    }
+
+    /// The first segment that ends at or after a batch.
+    pub fn at_or_after(&self, batch: BatchIndex) -> Option<Span> {
+        self.by_last.range(batch..).next().map(|(_, &span)| span)
+    }
+
+    pub fn holding(&self, batch: BatchIndex) -> Option<Span> {
+        self.at_or_after(batch).filter(|span| span.contains(batch))
+    }
+
+    /// The first batch, from this one on, that is not here.
+    pub fn first_missing(&self, from: BatchIndex) -> BatchIndex {
+        let mut batch = from.max(self.complete_until.next());
+        while let Some(span) = self.holding(batch) {
+            batch = span.last.next();
+        }
+        batch
+    }
+
+    fn extend(&mut self) {
+        self.complete_until = BatchIndex(self.first_missing(BatchIndex(1)).0 - 1);
+    }
+}
+
+impl FromIterator<Span> for History {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Self {
+        let mut history = Self::default();
+        spans.into_iter().for_each(|span| history.insert(span));
+        history
+    }
+}

@@ -1,0 +1,189 @@
+//! From `Seal` to `Kept`.
+//!
+//! Sealing touches no disk, so a replica whose disk is full or slow still gives its vote on the root.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Delta, RootSum};
+use crank_node::archive::{Checkpoint, Recorded, Report};
+
+use super::{Archive, ArchiveError, Phase, Remark, Result};
+use crate::StoreError;
+use crate::checkpoint::{CheckpointError, Layer, MANIFEST, Manifest, PIECES, PieceId, merge};
+use crate::segment::Segment;
+
+/// After a merge ran out of room, none is tried for this long. Each try takes the last bytes from the log.
+const MERGE_PAUSE_TICKS: u64 = 30;
+
+/// The state of an archive whose kernel is loaded.
+pub(super) struct Keeping {
+    /// Of the last checkpoint that was sealed or loaded.
+    sum: RootSum,
+    /// Oldest first. Each builds on the one before it, and the first on the kept checkpoint.
+    sealed: VecDeque<Sealed>,
+    merge_from_tick: u64,
+}
+
+struct Sealed {
+    checkpoint: Checkpoint,
+    agreed: bool,
+    layer: Layer,
+    /// The files of its pieces that are not yet written.
+    files: Vec<Bytes>,
+    /// Empty once their segment is written.
+    batches: Vec<Recorded>,
+}
+
+impl Keeping {
+    pub fn new(sum: RootSum) -> Self {
+        Self { sum, sealed: VecDeque::new(), merge_from_tick: 0 }
+    }
+
+    fn bytes(&self) -> usize {
+        let bytes = |sealed: &Sealed| {
+            let batches = sealed.batches.iter().map(|recorded| &recorded.batch);
+            batches.chain(&sealed.files).map(Bytes::len).sum::<usize>()
+        };
+        self.sealed.iter().map(bytes).sum()
+    }
+}
+
+impl Archive {
+    pub(super) fn seal(&mut self, delta: Delta, batches: Vec<Recorded>) {
+        let Phase::Keeping(keeping) = &mut self.phase else { return };
+        if keeping.bytes() > self.config.tuning.sealed_bytes {
+            return self.give_up("too many checkpoints wait for a majority, or for room".into());
+        }
+        let batch = delta.batch();
+        let (layer, files) =
+            Layer::draft(delta.seal(&mut keeping.sum), self.config.tuning.piece_bytes);
+        let checkpoint = Checkpoint { batch, root: keeping.sum.root() };
+        keeping.sealed.push_back(Sealed { checkpoint, agreed: false, layer, files, batches });
+        self.report(Report::Sealed(checkpoint));
+    }
+
+    pub(super) fn keep(&mut self, batch: BatchIndex) -> Result {
+        let Phase::Keeping(keeping) = &mut self.phase else { return Ok(()) };
+        match keeping.sealed.iter_mut().find(|sealed| sealed.checkpoint.batch == batch) {
+            Some(sealed) => sealed.agreed = true,
+            None if batch == self.kept.checkpoint.batch => self.report(Report::Kept(batch)),
+            None => {}
+        }
+        self.save()
+    }
+
+    /// Keeps the newest checkpoint that was agreed on, if there is one and there is room.
+    pub(super) fn save(&mut self) -> Result {
+        let Phase::Keeping(keeping) = &mut self.phase else { return Ok(()) };
+        let Some(newest) = keeping.sealed.iter().rposition(|sealed| sealed.agreed) else {
+            return Ok(());
+        };
+        let mut sealed = std::mem::take(&mut keeping.sealed);
+        if self.write(&mut sealed.make_contiguous()[..=newest])? {
+            for kept in sealed.drain(..=newest).filter(|sealed| sealed.agreed) {
+                self.report(Report::Kept(kept.checkpoint.batch));
+            }
+        }
+        if let Phase::Keeping(keeping) = &mut self.phase {
+            keeping.sealed = sealed;
+        }
+        self.collect_garbage()
+    }
+
+    /// Says whether there was room. If not, a later call goes on where this one stopped.
+    fn write(&mut self, run: &mut [Sealed]) -> Result<bool> {
+        for sealed in &mut *run {
+            while let Some(file) = sealed.files.last() {
+                if !self.put(&PieceId::of(file).name(), file.clone())? {
+                    return Ok(false);
+                }
+                sealed.files.pop();
+            }
+            let root = sealed.agreed.then_some(sealed.checkpoint.root);
+            if let Some(segment) = Segment::new(self.config.kernel, &sealed.batches, root) {
+                if !self.put(&segment.span().name(), segment.encode())? {
+                    return Ok(false);
+                }
+                self.history.insert(segment.span());
+                sealed.batches = Vec::new();
+            }
+        }
+        let mut manifest = self.kept.clone();
+        for sealed in &*run {
+            manifest.checkpoint = sealed.checkpoint;
+            manifest.layers.push(sealed.layer.clone());
+            self.merge(&mut manifest.layers)?;
+        }
+        self.install(manifest)
+    }
+
+    /// Makes a checkpoint whose pieces are all written the kept one, if there is room.
+    pub(super) fn install(&mut self, manifest: Manifest) -> Result<bool> {
+        let room = self.put(MANIFEST, manifest.encode())?;
+        if room {
+            self.damaged.retain(|&damaged| manifest.pieces().any(|id| id == damaged));
+            self.kept = manifest;
+        }
+        Ok(room)
+    }
+
+    /// Does the merges that are due. One that cannot be done now can wait: it only costs room.
+    fn merge(&mut self, layers: &mut Vec<Layer>) -> Result {
+        while let Phase::Keeping(keeping) = &mut self.phase
+            && keeping.merge_from_tick <= self.ticks
+        {
+            // Nothing is merged across a damaged layer, but those above it still are.
+            let is_damaged =
+                |layer: &Layer| layer.pieces.iter().any(|id| self.damaged.contains(id));
+            let floor = layers.iter().rposition(is_damaged).map_or(0, |damaged| damaged + 1);
+            let Some(start) = merge::due(&layers[floor..]).map(|start| floor + start) else {
+                break;
+            };
+            match merge::merge(layers, start, self.config.tuning.piece_bytes, &*self.store) {
+                Ok(merged) => {
+                    self.remark(if start == 0 { Remark::MergedAll } else { Remark::MergedNewest });
+                    layers.truncate(start);
+                    layers.push(merged);
+                }
+                Err(CheckpointError::Piece(id)) => self.found_damaged(id),
+                Err(CheckpointError::Store(StoreError::Full) | CheckpointError::Unsound(_)) => {
+                    keeping.merge_from_tick = self.ticks + MERGE_PAUSE_TICKS;
+                    self.remark(Remark::MergePutOff);
+                }
+                Err(CheckpointError::Store(error)) => return Err(error.into()),
+                Err(CheckpointError::Machine(fault)) => return Err(ArchiveError::Machine(fault)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the pieces that no checkpoint and no peer needs.
+    pub(super) fn collect_garbage(&mut self) -> Result {
+        let mut needed: BTreeSet<PieceId> = self.kept.pieces().collect();
+        needed.extend(self.leases.values().flat_map(|lease| &lease.pieces));
+        match &self.phase {
+            Phase::Keeping(keeping) => {
+                needed.extend(keeping.sealed.iter().flat_map(|sealed| &sealed.layer.pieces));
+            }
+            Phase::Loading(loading) if let Some(offered) = loading.offered() => {
+                needed.extend(offered.pieces());
+            }
+            // What looks like garbage may be half of a transfer that is about to be resumed.
+            Phase::Loading(_) | Phase::Idle => return Ok(()),
+        }
+        for name in self.store.list(PIECES)? {
+            if PieceId::parse(&name).is_some_and(|id| !needed.contains(&id)) {
+                self.store.delete(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops building on the kept checkpoint until the next `Load`.
+    pub(super) fn give_up(&mut self, reason: String) {
+        self.phase = Phase::Idle;
+        self.remark(Remark::Broken(reason.clone()));
+        self.report(Report::Broken(reason));
+    }
+}

@@ -1,0 +1,277 @@
+//! From `Load` to `Loaded`. There are three sources, cheapest first:
+//!
+//! 1. The kept checkpoint here, if it is intact and new enough.
+//! 2. A peer's. Each piece is written as it arrives and those already here are not fetched, so a transfer
+//!    loses nothing to a restart, or to a donor that dies or moves on.
+//! 3. The history here, replayed from the first batch. It is slow, but needs no one.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::{BatchIndex, Kernel, Record, RootSum};
+use crank_node::NodeId;
+use crank_node::archive::{Checkpoint, Report};
+
+use super::download::{Download, Step};
+use super::keeping::Keeping;
+use super::message::{Chunk, File, Message};
+use super::{Archive, ArchiveError, Phase, Remark, Result};
+use crate::checkpoint::{CheckpointError, Layer, Manifest, PieceId};
+
+/// A donor whose checkpoint could not be had is ignored for this long, to give the others a turn.
+const SHUN_TICKS: u64 = 3;
+
+/// How long the peers get before the history is replayed, and between tries at that.
+const REPLAY_EVERY_TICKS: u64 = 10;
+
+pub(super) struct Loading {
+    at_least: BatchIndex,
+    transfer: Option<Transfer>,
+    /// Until which tick.
+    shunned: BTreeMap<NodeId, u64>,
+    replay_at_tick: u64,
+}
+
+struct Transfer {
+    manifest: Manifest,
+    /// Who made the offer.
+    donor: NodeId,
+    /// Who last supplied a piece.
+    supplier: NodeId,
+    /// The last is being fetched.
+    missing: Vec<PieceId>,
+    /// None while the disk is full.
+    download: Option<Download>,
+}
+
+impl Loading {
+    pub fn offered(&self) -> Option<&Manifest> {
+        self.transfer.as_ref().map(|transfer| &transfer.manifest)
+    }
+}
+
+impl Archive {
+    pub(super) fn load(&mut self, at_least: BatchIndex) -> Result {
+        if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
+            match self.restore(&self.kept)? {
+                Ok((kernel, sum)) => return self.loaded(kernel, sum),
+                Err(reason) => self.remark(Remark::Unloadable(reason.to_string())),
+            }
+        }
+        if at_least == BatchIndex(0) {
+            // The manifest on disk stays until the next is kept. A restart would come this way again.
+            self.kept = Manifest::genesis(self.config.kernel);
+            return self.loaded(self.newborn(), RootSum::default());
+        }
+        let patience = if self.config.peers.is_empty() { 0 } else { REPLAY_EVERY_TICKS };
+        self.phase = Phase::Loading(Loading {
+            at_least,
+            transfer: None,
+            shunned: BTreeMap::new(),
+            replay_at_tick: self.ticks + patience,
+        });
+        self.tick_loading()
+    }
+
+    pub(super) fn tick_loading(&mut self) -> Result {
+        let Phase::Loading(loading) = &mut self.phase else { return Ok(()) };
+        match &mut loading.transfer {
+            Some(Transfer { download: Some(download), .. }) => {
+                let step = download.tick(&mut self.handled);
+                self.step_transfer(step)
+            }
+            Some(_) => self.continue_transfer(),
+            None => {
+                let at_least = loading.at_least;
+                for &peer in &self.config.peers {
+                    self.handled.send(peer, &Message::AskCheckpoint { at_least });
+                }
+                if self.ticks < loading.replay_at_tick {
+                    return Ok(());
+                }
+                loading.replay_at_tick = self.ticks + REPLAY_EVERY_TICKS;
+                self.replay_history(at_least)
+            }
+        }
+    }
+
+    /// Takes up the first offer that will do.
+    pub(super) fn consider(&mut self, donor: NodeId, manifest: Manifest) -> Result {
+        let Phase::Loading(loading) = &mut self.phase else { return Ok(()) };
+        if loading.transfer.is_some()
+            || loading.shunned.get(&donor).is_some_and(|&until| self.ticks < until)
+            || manifest.kernel != self.config.kernel
+            || manifest.checkpoint.batch < loading.at_least
+        {
+            return Ok(());
+        }
+        let mut missing = Vec::new();
+        for id in manifest.pieces() {
+            if !self.store.get(&id.name())?.is_some_and(|file| id.names(&file)) {
+                missing.push(id);
+            }
+        }
+        let (batch, reused) =
+            (manifest.checkpoint.batch, manifest.pieces().count() - missing.len());
+        loading.transfer =
+            Some(Transfer { manifest, donor, supplier: donor, missing, download: None });
+        self.remark(Remark::Fetching(batch, donor));
+        if reused > 0 {
+            self.remark(Remark::PiecesReused(reused));
+        }
+        self.collect_garbage()?;
+        self.continue_transfer()
+    }
+
+    pub(super) fn receive_for_loading(
+        &mut self,
+        peer: NodeId,
+        file: File,
+        chunk: Option<&Chunk>,
+    ) -> Result {
+        if let Phase::Loading(Loading { transfer: Some(transfer), .. }) = &mut self.phase
+            && let (Some(download), File::Piece(id)) = (&mut transfer.download, file)
+        {
+            let step =
+                download.receive(peer, file, chunk, |file| id.names(file), &mut self.handled);
+            return self.step_transfer(step);
+        }
+        Ok(())
+    }
+
+    fn step_transfer(&mut self, step: Step) -> Result {
+        match step {
+            Step::Waiting => {}
+            Step::Failed { .. } => {
+                self.abandon_transfer("no peer supplied one of its pieces".into())
+            }
+            Step::Done(file, supplier) => {
+                let room = self.put(&PieceId::of(&file).name(), file)?;
+                let transfer = self.transfer();
+                transfer.download = None;
+                transfer.supplier = supplier;
+                if room {
+                    transfer.missing.pop();
+                    return self.continue_transfer();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn continue_transfer(&mut self) -> Result {
+        let transfer = self.transfer();
+        if let Some(&id) = transfer.missing.last() {
+            let first = Some(transfer.supplier);
+            let download =
+                Download::start(File::Piece(id), &self.config.peers, first, &mut self.handled);
+            self.transfer().download = Some(download);
+            return Ok(());
+        }
+        let manifest = transfer.manifest.clone();
+        match self.restore(&manifest)? {
+            Err(reason) => self.abandon_transfer(reason.to_string()),
+            Ok((kernel, sum)) => {
+                if self.install(manifest)? {
+                    self.remark(Remark::Fetched(kernel.batch()));
+                    return self.loaded(kernel, sum);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn abandon_transfer(&mut self, reason: String) {
+        if let Phase::Loading(loading) = &mut self.phase
+            && let Some(transfer) = loading.transfer.take()
+        {
+            loading.shunned.insert(transfer.donor, self.ticks + SHUN_TICKS);
+            self.remark(Remark::FetchAbandoned(reason));
+        }
+    }
+
+    fn transfer(&mut self) -> &mut Transfer {
+        match &mut self.phase {
+            Phase::Loading(Loading { transfer: Some(transfer), .. }) => transfer,
+            _ => unreachable!("a transfer is under way"),
+        }
+    }
+
+    /// Rebuilds the newest checkpoint that the history leads to and holds the agreed root of.
+    fn replay_history(&mut self, at_least: BatchIndex) -> Result {
+        let Some(checkpoint) = self.newest_in_history(at_least)? else {
+            self.remark(Remark::Stranded(at_least));
+            return Ok(());
+        };
+        let end = checkpoint.batch;
+        let mut kernel = self.newborn();
+        let mut sum = RootSum::default();
+        let mut records = BTreeMap::new();
+        while kernel.batch() < end {
+            let Some(span) = self.history.holding(kernel.batch().next()) else { return Ok(()) };
+            let Some((_, segment)) = self.read_segment(span)? else { return Ok(()) };
+            match segment.replay(&mut kernel, &mut sum, end) {
+                Ok(changes) => changes.into_iter().for_each(|Record { key, value }| match value {
+                    Some(value) => drop(records.insert(key, value)),
+                    None => drop(records.remove(&key)),
+                }),
+                Err(mismatch) => {
+                    self.remark(Remark::Unloadable(format!(
+                        "batch {}: {mismatch}",
+                        mismatch.batch
+                    )));
+                    return Ok(());
+                }
+            }
+        }
+
+        let records = records.into_iter().map(|(key, value)| Record { key, value: Some(value) });
+        let (layer, files) = Layer::draft(records, self.config.tuning.piece_bytes);
+        for (id, file) in layer.pieces.iter().zip(files) {
+            if !self.put(&id.name(), file)? {
+                return Ok(());
+            }
+        }
+        if self.install(Manifest { kernel: self.config.kernel, checkpoint, layers: vec![layer] })? {
+            self.remark(Remark::Replayed(end));
+            self.loaded(kernel, sum)?;
+        }
+        Ok(())
+    }
+
+    fn newest_in_history(&mut self, at_least: BatchIndex) -> Result<Option<Checkpoint>> {
+        let mut batch = self.history.complete_until();
+        while let Some(span) = self.history.holding(batch).filter(|_| batch >= at_least) {
+            if let Some(root) = self.read_segment(span)?.and_then(|(_, segment)| segment.root()) {
+                return Ok(Some(Checkpoint { batch: span.last, root }));
+            }
+            batch = BatchIndex(span.first.0 - 1);
+        }
+        Ok(None)
+    }
+
+    fn newborn(&self) -> Kernel {
+        Kernel::new(self.config.kernel, self.config.settings.clone(), self.config.sandbox.clone())
+    }
+
+    /// The inner error is the checkpoint's fault, the outer one this machine's.
+    fn restore(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<std::result::Result<(Kernel, RootSum), CheckpointError>> {
+        let pieces = |id: PieceId| self.store.get(&id.name());
+        match manifest.restore(&self.config.settings, &self.config.sandbox, &pieces) {
+            Err(CheckpointError::Store(error)) => Err(error.into()),
+            Err(CheckpointError::Machine(fault)) => Err(ArchiveError::Machine(fault)),
+            other => Ok(other),
+        }
+    }
+
+    fn loaded(&mut self, kernel: Kernel, sum: RootSum) -> Result {
+        self.phase = Phase::Keeping(Box::new(Keeping::new(sum)));
+        self.damaged.clear();
+        self.reported = None;
+        self.report(Report::Loaded { kernel: Box::new(kernel), checkpoint: self.kept.checkpoint });
+        // With nothing kept, what is here may be the first half of a transfer that the replica will ask for.
+        if self.kept.layers.is_empty() { Ok(()) } else { self.collect_garbage() }
+    }
+}

@@ -1,0 +1,236 @@
+//! One kernel's checkpoints and history on one node.
+//!
+//! An [`Archive`] is a state machine: an order goes in, reports come out, and all it touches is a
+//! [`Store`]. Three rules make it safe to crash between any two of the store's operations:
+//!
+//! 1. Only what a majority agreed on is ever named on disk. A sealed checkpoint waits in memory.
+//! 2. Pieces and segments go first; then one atomic `put` of the manifest keeps the checkpoint.
+//! 3. Nothing is believed for being there. Every file is checked whenever it is read.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `keeping` | seals checkpoints, writes them, merges their layers and collects garbage |
+//! | `loading` | restores the kernel: from the disk, else from a peer, else from the history |
+//! | `mending` | scrubs, and fetches what is missing or damaged |
+//! | `serving` | answers the peers who do the same |
+
+mod download;
+mod history;
+mod keeping;
+mod loading;
+mod mending;
+mod message;
+mod remark;
+mod serving;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Fault, KernelId, Sandbox, Settings};
+use crank_node::NodeId;
+use crank_node::archive::{Order, Report};
+
+pub use remark::Remark;
+
+use crate::checkpoint::{MANIFEST, Manifest, PieceId};
+use crate::{Store, StoreError, reader};
+use history::History;
+use keeping::Keeping;
+use loading::Loading;
+use mending::Mending;
+use message::Message;
+use serving::Lease;
+
+/// What an archive is told when it starts.
+#[derive(Clone)]
+pub struct ArchiveConfig {
+    /// Its kernel.
+    pub kernel: KernelId,
+    /// What that was born with.
+    pub settings: Settings,
+    /// For the kernels that it restores.
+    pub sandbox: Sandbox,
+    /// The other nodes that hold the kernel.
+    pub peers: Vec<NodeId>,
+    /// Sizes and paces.
+    pub tuning: Tuning,
+}
+
+/// Sizes and paces. None bears on safety.
+#[derive(Debug, Clone, Copy)]
+pub struct Tuning {
+    /// A piece takes no more records once it is this large. Reading a checkpoint holds one for each layer.
+    pub piece_bytes: usize,
+    /// The most of a file that goes in one message.
+    pub chunk_bytes: usize,
+    /// How much the scrub reads in a tick, on average.
+    pub scrub_bytes_per_tick: usize,
+    /// The most that checkpoints may take up in memory while they wait for a majority, or for room.
+    pub sealed_bytes: usize,
+}
+
+/// See the [module](self).
+pub struct Archive {
+    config: ArchiveConfig,
+    store: Arc<dyn Store>,
+    /// Whether `kept` and `history` have been read from the store.
+    opened: bool,
+    /// The newest kept checkpoint.
+    kept: Manifest,
+    /// Those of its pieces that are known to be missing or damaged.
+    damaged: BTreeSet<PieceId>,
+    history: History,
+    /// The last `Report::History`.
+    reported: Option<BatchIndex>,
+    phase: Phase,
+    mending: Mending,
+    leases: BTreeMap<NodeId, Lease>,
+    ticks: u64,
+    handled: Handled,
+}
+
+enum Phase {
+    /// Before the first `Load`, and after `Broken`.
+    Idle,
+    Loading(Loading),
+    Keeping(Box<Keeping>),
+}
+
+/// What came of one order.
+#[derive(Debug, Default)]
+pub struct Handled {
+    /// For the replica, in order.
+    pub reports: Vec<Report>,
+    /// For the log, the counters and the simulator's probes.
+    pub remarks: Vec<Remark>,
+}
+
+/// The archive cannot go on, and the node must stop. Neither damage nor a full disk is such an error.
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    /// The store failed.
+    #[error("the archive's store failed: {0}")]
+    Store(#[from] StoreError),
+    /// This machine could not load a module.
+    #[error(transparent)]
+    Machine(Fault),
+}
+
+type Result<T = ()> = std::result::Result<T, ArchiveError>;
+
+impl Archive {
+    /// An archive that has just started. It first touches the store when it is given an order.
+    pub fn new(config: ArchiveConfig, store: Arc<dyn Store>) -> Self {
+        Self {
+            kept: Manifest::genesis(config.kernel),
+            config,
+            store,
+            opened: false,
+            damaged: BTreeSet::new(),
+            history: History::default(),
+            reported: None,
+            phase: Phase::Idle,
+            mending: Mending::default(),
+            leases: BTreeMap::new(),
+            ticks: 0,
+            handled: Handled::default(),
+        }
+    }
+
+    /// Carries out one order. It blocks for as long as the store does.
+    pub fn handle(&mut self, order: Order) -> Result<Handled> {
+        if !self.opened {
+            self.open()?;
+        }
+        match order {
+            Order::Load { at_least } => self.load(at_least)?,
+            Order::Seal { delta, batches } => self.seal(delta, batches),
+            Order::Keep(batch) => self.keep(batch)?,
+            Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
+            Order::Tick => self.tick()?,
+        }
+        let complete = self.history.complete_until();
+        if matches!(self.phase, Phase::Keeping(_)) && self.reported != Some(complete) {
+            self.reported = Some(complete);
+            self.report(Report::History(complete));
+        }
+        Ok(std::mem::take(&mut self.handled))
+    }
+
+    fn open(&mut self) -> Result {
+        self.history = reader::spans(&*self.store)?.into_iter().collect();
+        match self.store.get(MANIFEST)?.map(|file| Manifest::decode(self.config.kernel, &file)) {
+            Some(Ok(manifest)) => self.kept = manifest,
+            Some(Err(_)) => self.remark(Remark::Damaged(MANIFEST.into())),
+            None => {}
+        }
+        self.opened = true;
+        Ok(())
+    }
+
+    fn hear(&mut self, peer: NodeId, bytes: &[u8]) -> Result {
+        match Message::decode(bytes).ok().filter(|_| self.config.peers.contains(&peer)) {
+            Some(Message::AskCheckpoint { at_least }) => self.offer(peer, at_least),
+            Some(Message::Offer(manifest)) => self.consider(peer, manifest)?,
+            Some(Message::Want { file, offset }) => self.supply(peer, file, offset)?,
+            Some(Message::Supply { file, chunk }) => {
+                self.receive_for_loading(peer, file, chunk.as_ref())?;
+                self.receive_for_mending(peer, file, chunk.as_ref())?;
+            }
+            None => self.remark(Remark::Garbled(peer)),
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> Result {
+        self.ticks += 1;
+        self.tick_loading()?;
+        self.save()?;
+        self.tick_mending()?;
+        self.expire_leases()
+    }
+
+    /// Writes a file, and says whether there was room.
+    fn put(&mut self, name: &str, file: Bytes) -> Result<bool> {
+        match self.store.put(name, file) {
+            Err(StoreError::Full) => {
+                self.remark(Remark::DiskFull);
+                Ok(false)
+            }
+            other => Ok(other.map(|()| true)?),
+        }
+    }
+
+    fn report(&mut self, report: Report) {
+        self.handled.reports.push(report);
+    }
+
+    fn remark(&mut self, remark: Remark) {
+        self.handled.remarks.push(remark);
+    }
+}
+
+impl Handled {
+    fn send(&mut self, peer: NodeId, message: &Message) {
+        self.reports.push(Report::Send(peer, message.encode()));
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            piece_bytes: 2 << 20,
+            chunk_bytes: 512 << 10,
+            scrub_bytes_per_tick: 256 << 10,
+            sealed_bytes: 512 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    /// So small that little state makes many pieces and chunks.
+    pub fn tiny() -> Self {
+        Self { piece_bytes: 4 << 10, chunk_bytes: 1 << 10, ..Self::default() }
+    }
+}

@@ -1,0 +1,68 @@
+//! Answering peers. Only what is kept is offered, and only what is intact is supplied.
+
+use bytes::Bytes;
+use crank_kernel::BatchIndex;
+use crank_node::NodeId;
+
+use super::download::WINDOW_CHUNKS;
+use super::message::{Chunk, File, Message};
+use super::{Archive, Result};
+use crate::checkpoint::PieceId;
+
+/// Long enough for the peer to check what it has already, or to wait out a silent donor.
+const LEASE_TICKS: u64 = 30;
+
+/// Keeps the pieces that were offered to a peer from being collected. Without it, a transfer that takes
+/// longer than the time between two merges would never end.
+pub(super) struct Lease {
+    pub pieces: Vec<PieceId>,
+    renewed_at: u64,
+}
+
+impl Archive {
+    pub(super) fn offer(&mut self, peer: NodeId, at_least: BatchIndex) {
+        // Even with a damaged piece, since the peer may have that one or find it elsewhere.
+        if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
+            let lease = Lease { pieces: self.kept.pieces().collect(), renewed_at: self.ticks };
+            self.leases.insert(peer, lease);
+            self.handled.send(peer, &Message::Offer(self.kept.clone()));
+        }
+    }
+
+    pub(super) fn supply(&mut self, peer: NodeId, file: File, offset: u64) -> Result {
+        let found = match file {
+            File::Piece(id) => {
+                self.leases.entry(peer).and_modify(|lease| lease.renewed_at = self.ticks);
+                self.read_piece(id)?
+            }
+            File::Segment(batch) => match self.history.holding(batch) {
+                Some(span) => self.read_segment(span)?.map(|(file, _)| file),
+                None => None,
+            },
+        };
+        let chunk_bytes = self.config.tuning.chunk_bytes;
+        match found.filter(|bytes| offset < bytes.len() as u64) {
+            Some(bytes) => window(&bytes, offset as usize, chunk_bytes).for_each(|chunk| {
+                self.handled.send(peer, &Message::Supply { file, chunk: Some(chunk) });
+            }),
+            None => self.handled.send(peer, &Message::Supply { file, chunk: None }),
+        }
+        Ok(())
+    }
+
+    pub(super) fn expire_leases(&mut self) -> Result {
+        let before = self.leases.len();
+        self.leases.retain(|_, lease| self.ticks < lease.renewed_at + LEASE_TICKS);
+        if self.leases.len() < before { self.collect_garbage() } else { Ok(()) }
+    }
+}
+
+fn window(file: &Bytes, start: usize, chunk_bytes: usize) -> impl Iterator<Item = Chunk> {
+    let end = file.len().min(start + WINDOW_CHUNKS * chunk_bytes);
+    (start..end).step_by(chunk_bytes).map(move |offset| Chunk {
+        offset: offset as u64,
+        bytes: file.slice(offset..end.min(offset + chunk_bytes)),
+        window_end: end as u64,
+        file_bytes: file.len() as u64,
+    })
+}

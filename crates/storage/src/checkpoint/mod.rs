@@ -1,0 +1,112 @@
+//! A checkpoint on disk: a [`Manifest`] that lists layers of sorted records, cut into pieces.
+//!
+//! Each checkpoint adds one layer, of what changed. A key's newest layer wins. [Merging](merge) keeps the
+//! layers few. Pieces are small and named by their hash, so one is the unit of memory, of transfer and of
+//! repair, and whoever has one can supply it.
+
+mod layer;
+pub(crate) mod merge;
+mod piece;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings};
+use crank_node::archive::Checkpoint;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use layer::Layer;
+pub use piece::PieceId;
+
+use crate::StoreError;
+use crate::envelope::{self, Damage, Kind};
+
+/// The name of the manifest's file. Replacing it is what keeps a checkpoint.
+pub const MANIFEST: &str = "checkpoint";
+
+/// The folder that holds the pieces.
+pub const PIECES: &str = "pieces";
+
+const KIND: Kind = *b"CWCM";
+
+/// Gets a piece's file, if there is one. It need not check it.
+pub type Pieces<'a> = &'a dyn Fn(PieceId) -> Result<Option<Bytes>, StoreError>;
+
+/// Says what a checkpoint is made of.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(crate) kernel: KernelId,
+    /// Its batch and root.
+    pub checkpoint: Checkpoint,
+    /// Oldest first.
+    pub(crate) layers: Vec<Layer>,
+}
+
+/// Why a checkpoint could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckpointError {
+    /// One piece is missing, or not what its name says. Another copy would do.
+    #[error("{} is missing or damaged", .0.name())]
+    Piece(PieceId),
+    /// The pieces are as they were written, but that was wrong.
+    #[error(transparent)]
+    Unsound(#[from] Damage),
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// This machine could not load a module.
+    #[error(transparent)]
+    Machine(Fault),
+}
+
+impl Manifest {
+    /// The state before the first batch.
+    pub fn genesis(kernel: KernelId) -> Self {
+        let root: Hash = RootSum::default().root();
+        Self { kernel, checkpoint: Checkpoint { batch: BatchIndex(0), root }, layers: Vec::new() }
+    }
+
+    /// Its file.
+    pub fn encode(&self) -> Bytes {
+        envelope::wrap(KIND, self)
+    }
+
+    /// The reverse of [`encode`](Self::encode).
+    pub fn decode(kernel: KernelId, file: &[u8]) -> Result<Self, Damage> {
+        let manifest: Self = envelope::unwrap(KIND, file)?;
+        Damage::unless(manifest.kernel == kernel, "it is another kernel's")?;
+        Ok(manifest)
+    }
+
+    /// All of its pieces.
+    pub fn pieces(&self) -> impl Iterator<Item = PieceId> {
+        self.layers.iter().flat_map(|layer| layer.pieces.iter().copied())
+    }
+
+    /// The kernel that it holds, and the sum of its records, once they are found to match the root.
+    pub fn restore(
+        &self,
+        settings: &Settings,
+        sandbox: &Sandbox,
+        pieces: Pieces<'_>,
+    ) -> Result<(Kernel, RootSum), CheckpointError> {
+        let mut sum = RootSum::default();
+        let mut failure = None;
+        let records = merge::Merged::new(&self.layers, pieces)?
+            .map_while(|record| record.map_err(|error| failure = Some(error)).ok())
+            .filter_map(|record| {
+                let value = record.value?;
+                sum.add(&record.key, &value);
+                // Copies, or one record that the kernel holds on to would pin its whole piece.
+                Some((Bytes::copy_from_slice(&record.key), Bytes::copy_from_slice(&value)))
+            });
+        let restored = Kernel::restore(self.kernel, settings.clone(), sandbox.clone(), records);
+        let kernel = match (failure, restored) {
+            (Some(failure), _) => return Err(failure),
+            (None, Err(Fault::Damaged(reason))) => return Err(Damage(reason).into()),
+            (None, Err(fault)) => return Err(CheckpointError::Machine(fault)),
+            (None, Ok(kernel)) => kernel,
+        };
+        Damage::unless(sum.root() == self.checkpoint.root, "its records do not match its root")?;
+        Damage::unless(kernel.batch() == self.checkpoint.batch, "it is of another batch")?;
+        Ok((kernel, sum))
+    }
+}

@@ -1,0 +1,204 @@
+//! A node's data folder: one process at a time, and only ever the node that it was made for.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crank_kernel::{KernelId, Settings};
+use crank_node::{NodeId, SavedLog};
+use serde::{Deserialize, Serialize};
+
+use crate::log::{self, Salt};
+use crate::{Log, LogError, LogSizes, ObjectStore, OnDamage, Space, StoreError, envelope};
+
+/// No peer can say whose a folder is, so this is the one file that is written twice.
+const IDENTITY_FILES: [&str; 2] = ["identity.json", "identity.copy.json"];
+
+const KERNELS: &str = "kernels";
+
+/// Whom a data folder belongs to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node.
+    pub node: NodeId,
+    /// What its kernels were born with. Other settings would give other hashes.
+    pub settings: Settings,
+}
+
+#[derive(Serialize, Deserialize)]
+struct IdentityFile {
+    format: u16,
+    identity: Identity,
+    salt: Salt,
+}
+
+/// An open data folder. It is locked until this is dropped.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    salt: Salt,
+    _lock: File,
+}
+
+/// Why a data folder cannot be used. Nothing in it was changed.
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    /// Another process has it open.
+    #[error("the data folder {0} is in use by another process")]
+    Locked(PathBuf),
+    /// It was made for another cluster, node, settings or format.
+    #[error("the data folder {0} {1}")]
+    Foreign(PathBuf, String),
+    /// It holds data, but does not say whose.
+    #[error(
+        "the data folder {0} holds data, but its identity is missing or damaged; \
+         move it away to start this node afresh"
+    )]
+    Nameless(PathBuf),
+    /// The disk failed.
+    #[error("cannot use the data folder {0}: {1}")]
+    Io(PathBuf, io::Error),
+}
+
+impl Folder {
+    /// Locks a data folder and checks its identity, or makes a new one.
+    pub fn open(path: impl AsRef<Path>, identity: &Identity) -> Result<Self, FolderError> {
+        let path = path.as_ref().to_owned();
+        let failed = |error| FolderError::Io(path.clone(), error);
+        create_durably(&path).map_err(failed)?;
+        // The lock is on the folder itself, so taking it writes nothing.
+        let lock = File::open(&path).map_err(failed)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => FolderError::Locked(path.clone()),
+            TryLockError::Error(error) => failed(error),
+        })?;
+
+        let found = match read_identity(&path).map_err(failed)? {
+            Some(found) => found,
+            None if path.join(KERNELS).exists() => return Err(FolderError::Nameless(path)),
+            None => found_folder(&path, identity).map_err(failed)?,
+        };
+        if let Some(difference) = found.difference(identity) {
+            return Err(FolderError::Foreign(path, difference));
+        }
+        write_identity(&path, &found).map_err(failed)?;
+        // From here on the folder may hold data, and is never again mistaken for a new one.
+        create_durably(&path.join(KERNELS)).map_err(failed)?;
+        Ok(Self { path, salt: found.salt, _lock: lock })
+    }
+
+    /// Opens the log and reads all of it. Every kernel in `hosted` has an entry in the answer.
+    pub fn open_log(
+        &self,
+        hosted: &[KernelId],
+        on_damage: OnDamage,
+    ) -> Result<(Log, BTreeMap<KernelId, SavedLog>), LogError> {
+        self.open_log_with(hosted, on_damage, LogSizes::for_replicas(hosted.len()))
+    }
+
+    /// [`open_log`](Self::open_log), with files of other sizes.
+    pub fn open_log_with(
+        &self,
+        hosted: &[KernelId],
+        on_damage: OnDamage,
+        sizes: LogSizes,
+    ) -> Result<(Log, BTreeMap<KernelId, SavedLog>), LogError> {
+        log::open(&self.path, self.salt, hosted, on_damage, sizes)
+    }
+
+    /// The store for one kernel's archive. Ask once for each kernel, and clone the answer.
+    pub fn store(&self, kernel: KernelId) -> Result<ObjectStore, StoreError> {
+        let path = self.path.join(KERNELS).join(kernel.to_string());
+        let store = ObjectStore::create(&path)?;
+        sweep(&path).map_err(|error| StoreError::Failed(format!("{}: {error}", path.display())))?;
+        Ok(store)
+    }
+
+    /// A watch on the disk's free space.
+    pub fn space(&self) -> Space {
+        Space::new(&self.path)
+    }
+}
+
+impl IdentityFile {
+    fn difference(&self, wanted: &Identity) -> Option<String> {
+        let Identity { cluster, node, settings } = &self.identity;
+        Some(if self.format != envelope::VERSION {
+            format!("is in format {}, and this build reads {}", self.format, envelope::VERSION)
+        } else if *cluster != wanted.cluster {
+            format!("belongs to another cluster: {cluster:?}, not {:?}", wanted.cluster)
+        } else if *node != wanted.node {
+            format!("belongs to node {node}, not to node {}", wanted.node)
+        } else if *settings != wanted.settings {
+            format!("belongs to a cluster with {settings:?}, not {:?}", wanted.settings)
+        } else {
+            return None;
+        })
+    }
+}
+
+/// The log is made before the identity, so a folder with an identity and no log has lost it.
+fn found_folder(path: &Path, identity: &Identity) -> io::Result<IdentityFile> {
+    let mut salt = Salt::default();
+    getrandom::fill(&mut salt).map_err(|error| io::Error::other(error.to_string()))?;
+    log::create(path, salt, &[]).map_err(io::Error::other)?;
+    Ok(IdentityFile { format: envelope::VERSION, identity: identity.clone(), salt })
+}
+
+fn read_identity(folder: &Path) -> io::Result<Option<IdentityFile>> {
+    for name in IDENTITY_FILES {
+        match fs::read(folder.join(name)).map(|bytes| envelope::unwrap_json(&bytes)) {
+            Ok(Ok(found)) => return Ok(Some(found)),
+            Ok(Err(damage)) => tracing::warn!("{name} is damaged: {damage}"),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+/// Writes whichever copies are missing or damaged.
+fn write_identity(folder: &Path, identity: &IdentityFile) -> io::Result<()> {
+    let bytes = envelope::wrap_json(identity);
+    for path in IDENTITY_FILES.map(|name| folder.join(name)) {
+        if !fs::read(&path).is_ok_and(|found| found == bytes) {
+            let draft = path.with_extension("draft");
+            let mut file = File::create(&draft)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            fs::rename(draft, path)?;
+            sync(folder)?;
+        }
+    }
+    Ok(())
+}
+
+/// Finishes what a crash interrupted in a store's folder. Drafts (`name#1`) go, and names that were
+/// given but perhaps not synced become durable before anything relies on them.
+fn sweep(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            sweep(&entry.path())?;
+        } else if entry.file_name().to_string_lossy().contains('#') {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    sync(folder)
+}
+
+/// Makes a folder, and any above it, so that they survive a power cut.
+pub(crate) fn create_durably(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(sync)
+}
+
+/// Makes the names in a folder durable.
+pub(crate) fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}

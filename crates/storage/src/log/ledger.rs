@@ -1,0 +1,130 @@
+//! Our own account of what the log should hold, kept beside the engine's.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use crank_kernel::KernelId;
+use crank_node::{Entry, Write};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A checksum of every live entry and label.
+#[derive(Default)]
+pub(super) struct Ledger(BTreeMap<KernelId, Account>);
+
+#[derive(Default)]
+struct Account {
+    /// The index of the first entry or, if there is none, of the one that would come next.
+    first: u64,
+    entry_checksums: VecDeque<u64>,
+    /// The sum of `entry_checksums`, so that a write costs nothing for the entries it leaves alone.
+    entries_sum: u64,
+    head_checksum: u64,
+}
+
+/// Stored beside a kernel's entries. The engine may bring back entries that were cut; this says which count.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Head {
+    pub first: u64,
+    pub count: u64,
+    pub label: Option<Bytes>,
+    /// Set in a log that replaces a damaged one, until the replica has written a label of its own.
+    pub damaged: bool,
+}
+
+/// A [`Write`] in the engine's terms, in the order of its fields.
+pub(super) struct Change {
+    pub kernel: KernelId,
+    pub clean: bool,
+    pub compact_to: Option<u64>,
+    pub entries: Vec<Entry>,
+    pub head: Vec<u8>,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, write: &Write) -> Change {
+        let account = self.0.entry(write.kernel).or_default();
+        let mut clean = write.clear;
+        if clean {
+            account.drop_from(account.first);
+        }
+        let cut = write.cut.map(|last| account.drop_until(last.0));
+        if let Some(start) = write.entries.first().map(|entry| entry.position.index.0) {
+            account.drop_from(start);
+            // The engine takes no entry below a cut, nor after a gap, unless it starts afresh.
+            if account.entry_checksums.is_empty() && start != account.first {
+                account.first = start;
+                clean = true;
+            }
+            write.entries.iter().for_each(|entry| account.push(entry));
+        }
+        Change {
+            kernel: write.kernel,
+            clean,
+            compact_to: cut.filter(|_| !clean),
+            entries: write.entries.clone(),
+            head: account.head(Some(write.label.clone()), false),
+        }
+    }
+
+    pub fn mark_damaged(&mut self, kernel: KernelId) -> Change {
+        let head = self.0.entry(kernel).or_default().head(None, true);
+        Change { kernel, clean: false, compact_to: None, entries: Vec::new(), head }
+    }
+
+    /// Takes in a log as it was found. Its entries are contiguous from `head.first`.
+    pub fn recover(&mut self, kernel: KernelId, head: &Head, entries: &[Entry]) {
+        let mut account = Account { first: head.first, ..Account::default() };
+        entries.iter().for_each(|entry| account.push(entry));
+        account.head(head.label.clone(), head.damaged);
+        self.0.insert(kernel, account);
+    }
+
+    /// Changes if any live entry or label of any kernel does.
+    pub fn digest(&self) -> u64 {
+        self.0.iter().fold(0, |digest, (kernel, account)| {
+            let parts = [kernel.0.into(), account.entries_sum, account.head_checksum];
+            xxh3_64_with_seed(parts.map(u64::to_le_bytes).as_flattened(), digest)
+        })
+    }
+}
+
+impl Account {
+    fn end(&self) -> u64 {
+        self.first + self.entry_checksums.len() as u64
+    }
+
+    fn push(&mut self, entry: &Entry) {
+        let index = entry.position.index.0;
+        assert_eq!(index, self.end(), "a log has no gaps");
+        let checksum = xxh3_64_with_seed(&entry.batch, index ^ entry.position.term.rotate_left(40));
+        self.entry_checksums.push_back(checksum);
+        self.entries_sum = self.entries_sum.wrapping_add(checksum);
+    }
+
+    /// Returns the first index that is left.
+    fn drop_until(&mut self, last: u64) -> u64 {
+        while self.first <= last
+            && let Some(checksum) = self.entry_checksums.pop_front()
+        {
+            self.entries_sum = self.entries_sum.wrapping_sub(checksum);
+            self.first += 1;
+        }
+        self.first
+    }
+
+    fn drop_from(&mut self, index: u64) {
+        while self.end() > index
+            && let Some(checksum) = self.entry_checksums.pop_back()
+        {
+            self.entries_sum = self.entries_sum.wrapping_sub(checksum);
+        }
+    }
+
+    fn head(&mut self, label: Option<Bytes>, damaged: bool) -> Vec<u8> {
+        let head = Head { first: self.first, count: self.end() - self.first, label, damaged };
+        let bytes = postcard::to_allocvec(&head).expect("a head encodes");
+        self.head_checksum = xxh3_64_with_seed(&bytes, 0);
+        bytes
+    }
+}

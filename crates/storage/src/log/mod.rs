@@ -1,0 +1,173 @@
+//! The Raft logs of all of a node's replicas, in one set of files with one sync.
+//!
+//! raft-engine does the framing, the recycling of files and the moving of idle replicas' entries out of
+//! old ones. It is not trusted to notice loss: every write ends with a [stamp](stamp) that sums up all
+//! the logs, and [recovery](recovery) holds whatever the engine finds against it.
+
+mod dry_run;
+mod engine;
+mod ledger;
+mod purger;
+mod recovery;
+mod stamp;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crank_kernel::KernelId;
+use crank_node::{Write, WriteId};
+use raft_engine::Engine;
+
+pub use engine::LogSizes;
+pub(crate) use recovery::{create, open};
+pub(crate) use stamp::Salt;
+
+use crate::Damage;
+use crate::space::Reserve;
+use ledger::{Change, Ledger};
+use purger::Purger;
+use stamp::Stamp;
+
+/// The open log.
+pub struct Log {
+    engine: Arc<Engine>,
+    purger: Purger,
+    reserve: Reserve,
+    salt: Salt,
+    /// That of the last stamp that was synced.
+    serial: u64,
+    /// The logs as they will be once `unwritten` is written.
+    ledger: Ledger,
+    /// Empty between calls, unless the disk is full.
+    unwritten: Vec<Change>,
+    /// The last write that is in `unwritten`.
+    unwritten_until: Option<WriteId>,
+    failure: Option<String>,
+}
+
+/// What to do with a log that has lost something that it had synced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OnDamage {
+    /// Keep it as evidence, begin a new one and report every replica's log as `damaged`.
+    SetAside,
+    /// Fail and change nothing: there are no peers to rebuild it from.
+    Refuse,
+}
+
+/// Why the log could not be opened or written.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// There is no room. Nothing was lost: write the same again, with any later writes after it.
+    #[error("the disk is full")]
+    Full,
+    /// The log has lost something that it had synced.
+    #[error("the log in {0} is damaged ({1}); it was left as it is")]
+    Damaged(PathBuf, Damage),
+    /// A sync failed, or the like. What is on disk is unknown, so the node must stop.
+    #[error("the log failed: {0}")]
+    Failed(String),
+}
+
+impl Log {
+    fn start(
+        folder: &Path,
+        files: &Path,
+        sizes: LogSizes,
+        salt: Salt,
+        serial: u64,
+        ledger: Ledger,
+    ) -> Result<Self, LogError> {
+        let engine = Arc::new(engine::guard(|| Engine::open(sizes.config(files)))??);
+        Ok(Self {
+            purger: Purger::start(engine.clone(), sizes.file_bytes)?,
+            engine,
+            reserve: Reserve::of(folder),
+            salt,
+            serial,
+            ledger,
+            unwritten: Vec::new(),
+            unwritten_until: None,
+            failure: None,
+        })
+    }
+
+    /// Writes all of these or none, and syncs once.
+    ///
+    /// # Panics
+    /// If a write would leave a gap between entries.
+    pub fn write(&mut self, writes: &[Write]) -> Result<(), LogError> {
+        for write in writes {
+            if self.unwritten_until < Some(write.id) {
+                self.unwritten.push(self.ledger.apply(write));
+            }
+        }
+        self.unwritten_until = self.unwritten_until.max(writes.last().map(|write| write.id));
+        if self.unwritten.is_empty() { Ok(()) } else { self.flush() }
+    }
+
+    /// Closes the log with one more stamp, so that damage to the last write cannot pass for a torn tail.
+    pub fn close(mut self) -> Result<(), LogError> {
+        self.flush_if_room()
+    }
+
+    fn mark_damaged(&mut self, kernels: &[KernelId]) {
+        self.unwritten.extend(kernels.iter().map(|&kernel| self.ledger.mark_damaged(kernel)));
+    }
+
+    fn flush_if_room(&mut self) -> Result<(), LogError> {
+        match self.flush() {
+            Err(LogError::Full) => Ok(()),
+            other => other,
+        }
+    }
+
+    fn flush(&mut self) -> Result<(), LogError> {
+        if let Some(failure) = self.failure.clone().or_else(|| self.purger.failure()) {
+            return Err(LogError::Failed(failure));
+        }
+        let mut result = self.append();
+        if matches!(result, Err(LogError::Full)) && self.reserve.release() {
+            tracing::warn!("the disk is full, so the log is using up its reserve");
+            result = self.append();
+        }
+        match &result {
+            Ok(()) => {
+                self.serial += 1;
+                self.unwritten.clear();
+                self.unwritten_until = None;
+            }
+            Err(LogError::Failed(failure)) => {
+                self.failure = Some(failure.clone());
+                // Dropping the engine would sync again, and panic when that fails.
+                std::mem::forget(self.engine.clone());
+            }
+            Err(_) => self.purger.wake(),
+        }
+        result
+    }
+
+    fn append(&mut self) -> Result<(), LogError> {
+        let stamp = Stamp { serial: self.serial + 1, digest: self.ledger.digest() };
+        let mut batch = engine::batch(&self.unwritten, stamp.encode(self.salt))?;
+        let bytes = engine::guard(|| self.engine.write(&mut batch, true))??;
+        self.purger.count(bytes as u64);
+        Ok(())
+    }
+}
+
+impl From<std::io::Error> for LogError {
+    fn from(error: std::io::Error) -> Self {
+        if crate::space::is_full(&error) { Self::Full } else { Self::Failed(error.to_string()) }
+    }
+}
+
+impl From<raft_engine::Error> for LogError {
+    fn from(error: raft_engine::Error) -> Self {
+        match error {
+            // The engine's word for a full disk. It has taken the partial write back.
+            raft_engine::Error::TryAgain(_) => Self::Full,
+            raft_engine::Error::Io(error) => error.into(),
+            other => Self::Failed(other.to_string()),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Opening the log: read it without touching it, judge it, and only then let the engine at it.
+//!
+//! A log is sound if its entries and labels add up to the digest in the last stamp that the engine
+//! recovers, and no stamp lies more than one write beyond that. What this cannot see is the loss of the
+//! log's very end with nothing after it, which is just what an older copy of the disk looks like. The
+//! replica's peers are the witnesses to that.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use crank_kernel::KernelId;
+use crank_node::SavedLog;
+use raft_engine::Engine;
+
+use super::dry_run::DryRun;
+use super::ledger::Ledger;
+use super::stamp::{Salt, Stamp};
+use super::{Log, LogError, LogSizes, OnDamage, engine};
+use crate::{Damage, folder};
+
+const LOG: &str = "log";
+const DRAFT: &str = "log.draft";
+/// Only the latest is kept, so a failing disk does not fill itself with evidence.
+const SET_ASIDE: &str = "log.damaged";
+
+struct Recovered {
+    logs: BTreeMap<KernelId, SavedLog>,
+    ledger: Ledger,
+    serial: u64,
+}
+
+pub(crate) fn open(
+    folder: &Path,
+    salt: Salt,
+    hosted: &[KernelId],
+    on_damage: OnDamage,
+    sizes: LogSizes,
+) -> Result<(Log, BTreeMap<KernelId, SavedLog>), LogError> {
+    let files = folder.join(LOG);
+    let Recovered { mut logs, ledger, serial } = match examine(&files, salt, sizes) {
+        Err(LogError::Damaged(_, damage)) if on_damage == OnDamage::SetAside => {
+            let evidence = folder.join(SET_ASIDE);
+            tracing::error!("the log is damaged ({damage}); moving it to {}", evidence.display());
+            create(folder, salt, hosted)?;
+            examine(&files, salt, sizes)?
+        }
+        other => other?,
+    };
+    let mut log = Log::start(folder, &files, sizes, salt, serial, ledger)?;
+    // A process that was killed may have left its last write in the page cache alone, and the node is
+    // about to rely on it. The engine syncs even if there is no room for this stamp.
+    log.flush_if_room()?;
+    for &kernel in hosted {
+        logs.entry(kernel).or_default();
+    }
+    Ok((log, logs))
+}
+
+/// Makes a new log, and sets aside any old one. It has a stamp from the start, so one without is damaged.
+pub(crate) fn create(folder: &Path, salt: Salt, damaged: &[KernelId]) -> Result<(), LogError> {
+    let (draft, files) = (folder.join(DRAFT), folder.join(LOG));
+    remove(&draft)?;
+    let mut log =
+        Log::start(folder, &draft, LogSizes::for_replicas(0), salt, 0, Ledger::default())?;
+    log.mark_damaged(damaged);
+    log.flush()?;
+    drop(log);
+    folder::sync(&draft)?;
+    if files.exists() {
+        remove(&folder.join(SET_ASIDE))?;
+        fs::rename(&files, folder.join(SET_ASIDE))?;
+    }
+    fs::rename(draft, files)?;
+    Ok(folder::sync(folder)?)
+}
+
+fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogError> {
+    let damaged = |reason: String| LogError::Damaged(files.to_owned(), Damage(reason));
+    if !files.try_exists()? {
+        return Err(damaged("it is missing".into()));
+    }
+    // The engine keeps a cache per thread, by file number and offset, that outlives it. A new thread
+    // is sure to read what is on the disk.
+    let reading = thread::scope(|scope| scope.spawn(|| read(files, salt, sizes)).join());
+    let (recovered, stamp) = match reading {
+        Ok(Ok(found)) => found,
+        Ok(Err(raft_engine::Error::Io(error))) => return Err(error.into()),
+        Ok(Err(error @ raft_engine::Error::Other(_))) => return Err(error.into()),
+        Ok(Err(error)) => return Err(damaged(error.to_string())),
+        Err(_) => return Err(damaged("its entries do not fit together".into())),
+    };
+    let newest = newest_serial(files, salt, stamp.serial)?;
+    if newest > stamp.serial + 1 {
+        let lost = stamp.serial + 1;
+        return Err(damaged(format!("write {lost} is unreadable, yet write {newest} followed it")));
+    }
+    if recovered.ledger.digest() != stamp.digest {
+        return Err(damaged(format!("it does not add up to the stamp of write {}", stamp.serial)));
+    }
+    Ok(recovered)
+}
+
+fn read(files: &Path, salt: Salt, sizes: LogSizes) -> raft_engine::Result<(Recovered, Stamp)> {
+    let engine = Engine::open_with_file_system(sizes.config(files), Arc::new(DryRun))?;
+    let stamp = engine::stamp(&engine)
+        .and_then(|bytes| Stamp::find_all(&bytes, &salt).next())
+        .ok_or(raft_engine::Error::Corruption("no write of this node's is readable".into()))?;
+    let (mut logs, mut ledger) = (BTreeMap::new(), Ledger::default());
+    for (kernel, head) in engine::heads(&engine) {
+        let entries = engine::entries(&engine, kernel, &head)?;
+        ledger.recover(kernel, &head, &entries);
+        logs.insert(kernel, SavedLog { label: head.label, entries, damaged: head.damaged });
+    }
+    Ok((Recovered { logs, ledger, serial: stamp.serial }, stamp))
+}
+
+/// The highest serial of any stamp, searching from the newest file back to that of `recovered`.
+fn newest_serial(files: &Path, salt: Salt, recovered: u64) -> io::Result<u64> {
+    let mut paths: Vec<_> =
+        fs::read_dir(files)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "raftlog"));
+    paths.sort();
+    for path in paths.iter().rev() {
+        let newest = Stamp::find_all(&fs::read(path)?, &salt).map(|stamp| stamp.serial).max();
+        if let Some(newest) = newest.filter(|&newest| newest >= recovered) {
+            return Ok(newest);
+        }
+    }
+    Ok(recovered)
+}
+
+fn remove(folder: &Path) -> io::Result<()> {
+    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+}

@@ -1,0 +1,162 @@
+//! History is cut into segments: the batches from one checkpoint to the next, with their chain hashes.
+//!
+//! Checkpoints are logged, so every replica cuts the same segments and any can supply a missing one.
+
+use bytes::Bytes;
+use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum};
+use crank_node::archive::Recorded;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{self, Damage, Kind};
+
+/// The folder that holds a kernel's segments.
+pub const FOLDER: &str = "history";
+
+const KIND: Kind = *b"CWHS";
+
+/// The batches in a segment: never none, and never batch 0.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Span {
+    /// The first.
+    pub first: BatchIndex,
+    /// The last.
+    pub last: BatchIndex,
+}
+
+/// A stretch of one kernel's history, still compressed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Segment {
+    kernel: KernelId,
+    span: Span,
+    root: Option<Hash>,
+    packed: Bytes,
+}
+
+/// A replay went another way than the history says.
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct Mismatch {
+    /// Where.
+    pub batch: BatchIndex,
+    /// How.
+    pub reason: String,
+}
+
+impl Span {
+    /// The name of its segment's file. Names sort by batch.
+    pub fn name(self) -> String {
+        format!("{FOLDER}/{:016}-{:016}", self.first.0, self.last.0)
+    }
+
+    /// The reverse of [`name`](Self::name).
+    pub fn parse(name: &str) -> Option<Self> {
+        let (first, last) = name.strip_prefix(FOLDER)?.strip_prefix('/')?.split_once('-')?;
+        let span =
+            Self { first: BatchIndex(first.parse().ok()?), last: BatchIndex(last.parse().ok()?) };
+        (span.is_possible() && span.name() == name).then_some(span)
+    }
+
+    /// Whether a batch is in it.
+    pub fn contains(self, batch: BatchIndex) -> bool {
+        (self.first..=self.last).contains(&batch)
+    }
+
+    fn is_possible(self) -> bool {
+        0 < self.first.0 && self.first <= self.last && self.last.0 < u64::MAX
+    }
+}
+
+impl Segment {
+    /// A segment of contiguous batches, or none of none. `root` is that of the state after the last.
+    pub fn new(kernel: KernelId, batches: &[Recorded], root: Option<Hash>) -> Option<Self> {
+        let span = Span { first: batches.first()?.index, last: batches.last()?.index };
+        assert!(batches.iter().map(|batch| batch.index.0).eq(span.first.0..=span.last.0));
+        let rows: Vec<_> = batches.iter().map(|batch| (batch.hash, &batch.batch)).collect();
+        let packed = envelope::pack(&postcard::to_allocvec(&rows).expect("batches encode"));
+        Some(Self { kernel, span, root, packed })
+    }
+
+    /// Its file.
+    pub fn encode(&self) -> Bytes {
+        envelope::wrap(KIND, self)
+    }
+
+    /// Checks a file, without decompressing it.
+    pub fn decode(kernel: KernelId, file: &[u8]) -> Result<Self, Damage> {
+        let segment: Self = envelope::unwrap(KIND, file)?;
+        Damage::unless(segment.kernel == kernel, "it is another kernel's")?;
+        Damage::unless(segment.span.is_possible(), "it holds no batches")?;
+        Ok(segment)
+    }
+
+    /// [`decode`](Self::decode), for a file that was found under the name of a span.
+    pub fn decode_as(kernel: KernelId, span: Span, file: &[u8]) -> Result<Self, Damage> {
+        let segment = Self::decode(kernel, file)?;
+        Damage::unless(segment.span == span, "it holds other batches than its name says")?;
+        Ok(segment)
+    }
+
+    /// Which batches it holds.
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
+    /// The root of the state after its last batch, if a majority was known to agree on one.
+    pub fn root(&self) -> Option<Hash> {
+        self.root
+    }
+
+    /// Its batches.
+    pub fn batches(&self) -> Result<Vec<Recorded>, Damage> {
+        let bytes = envelope::unpack(&self.packed)?;
+        let rows: Vec<(Hash, &[u8])> = postcard::from_bytes(&bytes).map_err(Damage::new)?;
+        let indexes = self.span.first.0..=self.span.last.0;
+        let count = indexes.end() - indexes.start() + 1;
+        Damage::unless(rows.len() as u64 == count, "it holds other batches than it says")?;
+        let recorded = |(index, (hash, batch))| Recorded {
+            index: BatchIndex(index),
+            batch: bytes.slice_ref(batch),
+            hash,
+        };
+        Ok(indexes.zip(rows).map(recorded).collect())
+    }
+
+    /// The chain hash of one of its batches.
+    pub fn hash(&self, batch: BatchIndex) -> Result<Option<Hash>, Damage> {
+        Ok(self.batches()?.iter().find(|found| found.index == batch).map(|found| found.hash))
+    }
+
+    /// Runs those of its batches that the kernel has not, up to `until`, and compares each one's hash.
+    /// Then takes a checkpoint, moves `sum` to it, compares its root, and returns what changed.
+    pub fn replay(
+        &self,
+        kernel: &mut Kernel,
+        sum: &mut RootSum,
+        until: BatchIndex,
+    ) -> Result<Vec<Record>, Mismatch> {
+        let next = kernel.batch().next();
+        let unusable = |reason| Mismatch { batch: next, reason };
+        if !self.span.contains(next) {
+            return Err(unusable("the batch is missing".into()));
+        }
+        let batches = self.batches().map_err(|damage| unusable(damage.0))?;
+        for recorded in batches.iter().filter(|batch| (next..=until).contains(&batch.index)) {
+            let mismatch = |reason| Mismatch { batch: recorded.index, reason };
+            let outputs = Batch::decode(&recorded.batch)
+                .and_then(|batch| kernel.run(&batch))
+                .map_err(|fault: Fault| mismatch(fault.to_string()))?;
+            if outputs.hash != recorded.hash {
+                let (ours, theirs) = (outputs.hash, recorded.hash);
+                return Err(mismatch(format!("replay gives hash {ours}, the history {theirs}")));
+            }
+        }
+        let changes = kernel.checkpoint().seal(sum);
+        match self.root {
+            Some(root) if kernel.batch() == self.span.last && root != sum.root() => Err(Mismatch {
+                batch: self.span.last,
+                reason: format!("replay gives root {}, the history {root}", sum.root()),
+            }),
+            _ => Ok(changes),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The only way in which an archive, or an export, touches a disk.
+
+mod memory;
+mod object;
+
+use bytes::Bytes;
+
+pub use memory::MemoryStore;
+pub use object::ObjectStore;
+
+/// Whole files by name. Every call blocks.
+pub trait Store: Send + Sync {
+    /// Writes or replaces a file: all of it or none, and durably before it returns.
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    /// A file, if there is one. Callers check what they get: it may have rotted.
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError>;
+
+    /// The full names that begin with `folder/`, in order.
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
+
+    /// Removes a file, if there is one. A crash may bring it back.
+    fn delete(&self, name: &str) -> Result<(), StoreError>;
+}
+
+/// Why a store did not do as asked.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// There is no room for a `put`. It may be tried again.
+    #[error("the disk is full")]
+    Full,
+    /// Anything else, a failed sync included. Nothing can be assumed about the store any more.
+    #[error("{0}")]
+    Failed(String),
+}
