@@ -6,8 +6,8 @@
 //!
 //! ```text
 //! Load ──▶ Loaded          at the start, and whenever the replica must begin again
-//! Seal ──▶ Sealed          a checkpoint is written, but only this replica stands behind it
-//! Keep ──▶ Kept            a majority computed the same root: now it may be loaded and shared
+//! Seal ──▶ Sealed          a checkpoint's root is computed, but only this replica stands behind it
+//! Keep ──▶ Kept            a majority computed the same root: now it is written, and may be shared
 //! ```
 
 use bytes::Bytes;
@@ -27,7 +27,7 @@ pub enum Order {
         /// The log begins after this batch, so an earlier checkpoint is of no use.
         at_least: BatchIndex,
     },
-    /// Write the next checkpoint, and add the batches that led to it to the history.
+    /// Compute the next checkpoint's root, and hold it and the batches that led to it until `Keep`.
     Seal {
         /// The changes since the last checkpoint that was sealed or loaded.
         delta: Delta,
@@ -51,9 +51,9 @@ pub enum Report {
         /// The checkpoint that it came from.
         checkpoint: Checkpoint,
     },
-    /// The answer to `Seal`, once both checkpoint and history are durable.
+    /// The answer to `Seal`. Nothing is on disk yet.
     Sealed(Checkpoint),
-    /// The answer to `Keep`, once a restart would load it.
+    /// The answer to `Keep`, once a restart would load it and its batches are in the history.
     Kept(BatchIndex),
     /// The history here is durable and has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.

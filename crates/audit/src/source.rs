@@ -1,0 +1,127 @@
+//! Where an export's files come from.
+//!
+//! No one replica is relied on. Each file comes from the first that has it intact, so an export succeeds
+//! while nodes are down, damaged or still filling in their history.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, KernelId, Settings};
+use crank_node::NodeId;
+use crank_storage::Inventory;
+use crank_storage::checkpoint::{Manifest, PieceId};
+use crank_storage::segment::{Segment, Span};
+
+use crate::ExportError;
+use crate::index::Listing;
+
+/// A cluster to export from. Every call blocks.
+pub trait Origin: Sync {
+    /// How many kernels it has.
+    fn kernels(&self) -> u32;
+
+    /// The nodes that hold a kernel.
+    fn replicas(&self, kernel: KernelId) -> Vec<NodeId>;
+
+    /// What [`Reader::inventory`](crank_storage::Reader::inventory) gives on a node.
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes>;
+
+    /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is an error.
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
+}
+
+/// What one kernel's replicas have between them.
+pub(crate) struct Source<'a> {
+    origin: &'a dyn Origin,
+    pub kernel: KernelId,
+    /// Of those that answered. Never empty.
+    inventories: Vec<(NodeId, Inventory)>,
+    /// Who holds each segment, by its last batch.
+    segments: BTreeMap<(BatchIndex, Span), Vec<NodeId>>,
+    tails: Vec<Segment>,
+}
+
+impl<'a> Source<'a> {
+    pub fn survey(origin: &'a dyn Origin, kernel: KernelId) -> Result<Self, ExportError> {
+        let (inventories, segments, tails) = Default::default();
+        let mut source = Self { origin, kernel, inventories, segments, tails };
+        let mut reason = "it has none".to_owned();
+        for node in origin.replicas(kernel) {
+            let bytes = origin.inventory(node, kernel);
+            match bytes.and_then(|bytes| Inventory::decode(&bytes).map_err(io::Error::other)) {
+                Ok(inventory) => source.add(node, inventory),
+                Err(error) => reason = format!("node {node}: {error}"),
+            }
+        }
+        if source.inventories.is_empty() {
+            return Err(ExportError::Unreachable(kernel, reason));
+        }
+        Ok(source)
+    }
+
+    fn add(&mut self, node: NodeId, inventory: Inventory) {
+        for &span in &inventory.spans {
+            self.segments.entry((span.last, span)).or_default().push(node);
+        }
+        let tail = inventory.tail.iter().flat_map(|file| Segment::decode(self.kernel, file));
+        self.tails.extend(tail);
+        self.inventories.push((node, inventory));
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.inventories[0].1.settings
+    }
+
+    pub fn manifest(&self) -> Option<&Manifest> {
+        let manifests = self.inventories.iter().flat_map(|(_, inventory)| &inventory.manifest);
+        manifests.max_by_key(|manifest| manifest.checkpoint.batch)
+    }
+
+    /// The last batch that any replica knows of.
+    pub fn end(&self) -> BatchIndex {
+        let tails = self.tails.iter().map(|tail| tail.span().last);
+        let segments = self.segments.last_key_value().map(|(&(last, _), _)| last);
+        let checkpoint = self.manifest().map(|manifest| manifest.checkpoint.batch);
+        tails.chain(segments).chain(checkpoint).max().unwrap_or_default()
+    }
+
+    /// The archived segments that hold a batch, and who has them.
+    pub fn holding(&self, batch: BatchIndex) -> impl Iterator<Item = (Span, &[NodeId])> {
+        let from = (batch, Span { first: BatchIndex(0), last: batch });
+        let later = self.segments.range(from..).map(|(&(_, span), nodes)| (span, &nodes[..]));
+        later.take_while(move |(span, _)| span.contains(batch))
+    }
+
+    /// An intact segment that holds a batch: an archived one if possible, since that has a root.
+    pub fn segment(&self, batch: BatchIndex) -> Result<Segment, ExportError> {
+        let fetch = |node, span: Span| {
+            let file = self.origin.file(node, self.kernel, &span.name()).ok()?;
+            Segment::decode_as(self.kernel, span, &file).ok()
+        };
+        let tails = self.tails.iter().filter(|tail| tail.span().contains(batch));
+        self.holding(batch)
+            .find_map(|(span, nodes)| nodes.iter().find_map(|&node| fetch(node, span)))
+            .or_else(|| tails.max_by_key(|tail| tail.span().last).cloned())
+            .ok_or(ExportError::Missing(self.kernel, batch))
+    }
+
+    /// An intact copy of a piece, unless every replica has collected it by now.
+    pub fn piece(&self, id: PieceId) -> Option<Bytes> {
+        let copy = |&(node, _): &(NodeId, _)| self.origin.file(node, self.kernel, &id.name()).ok();
+        self.inventories.iter().filter_map(copy).find(|file| id.names(file))
+    }
+
+    /// Asks the replicas anew.
+    pub fn refresh(self) -> Result<Self, ExportError> {
+        Self::survey(self.origin, self.kernel)
+    }
+
+    /// One hash vouches for all before it.
+    pub fn continues(&self, earlier: &Listing) -> Result<(), ExportError> {
+        let Listing { batch, hash, .. } = *earlier;
+        let same = batch == BatchIndex(0)
+            || (batch <= self.end() && self.segment(batch)?.hash(batch) == Ok(Some(hash.0)));
+        if same { Ok(()) } else { Err(ExportError::Occupied(self.kernel)) }
+    }
+}
