@@ -98,9 +98,14 @@ impl Client {
         Ok(Answer { attempts, ..answer })
     }
 
-    /// The kernel that hosts an actor: computed here if its type is listed, or else asked for.
+    /// The kernel that hosts an actor, if the cluster has listed its type. This costs one hash.
+    pub fn known_kernel(&self, actor: Address<'_>) -> Option<u32> {
+        self.routes.kernel_of(actor)
+    }
+
+    /// The kernel that hosts an actor: computed here if it can be, or else asked for.
     pub async fn kernel_of(&self, actor_type: &str, id: &str) -> Result<u32, Error> {
-        match self.routes.kernel_of(Address { actor_type, id }) {
+        match self.known_kernel(Address { actor_type, id }) {
             Some(kernel) => Ok(kernel),
             None => Ok(self.route(actor_type, id).await?.kernel),
         }

@@ -1,0 +1,70 @@
+//! What a client can know of one firm's amount of one asset.
+
+use std::ops::RangeInclusive;
+
+use super::End;
+
+/// Totals of the trades that move something one way. They only grow, so two snapshots bound all
+/// that can have happened between them.
+///
+/// Invariant: `settled + withdrawn <= offered`, and the difference is in flight.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Flow {
+    pub offered: u64,
+    pub settled: u64,
+    pub withdrawn: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Account {
+    pub opening: u64,
+    pub incoming: Flow,
+    pub outgoing: Flow,
+}
+
+impl Flow {
+    /// Records that a trade has ended, or with no end, that it is about to be sent.
+    pub fn record(&mut self, amount: u64, end: Option<End>) {
+        match end {
+            None => self.offered += amount,
+            Some(End::Settled) => self.settled += amount,
+            Some(End::Rejected | End::Refused) => self.withdrawn += amount,
+        }
+    }
+
+    /// The most that can have moved by now.
+    pub fn at_most(&self) -> u64 {
+        self.offered - self.withdrawn
+    }
+
+    /// The total of the trades that were in flight at any time since `before`.
+    pub fn overlapping(&self, before: &Self) -> u64 {
+        self.offered - before.settled - before.withdrawn
+    }
+}
+
+impl Account {
+    /// Every amount that the firm can have owned at some time since `before`.
+    pub fn possible(&self, before: &Self) -> RangeInclusive<u64> {
+        let least =
+            (self.opening + before.incoming.settled).saturating_sub(self.outgoing.at_most());
+        let most = (self.opening + self.incoming.at_most()).saturating_sub(before.outgoing.settled);
+        least..=most
+    }
+
+    /// Whether a hold can have failed since `before`. Trades that were rejected meanwhile count
+    /// too, since each may have held its amount for a while.
+    pub fn can_have_been_short(&self, before: &Self) -> bool {
+        self.opening + before.incoming.settled < self.outgoing.offered - before.outgoing.withdrawn
+    }
+
+    /// Whether more has left than can ever have been there.
+    pub fn is_overdrawn(&self) -> bool {
+        self.opening + self.incoming.at_most() < self.outgoing.settled
+    }
+
+    /// By how much the settled trades have changed the amount.
+    pub fn net(&self) -> i128 {
+        i128::from(self.incoming.settled) - i128::from(self.outgoing.settled)
+    }
+}

@@ -1,0 +1,265 @@
+//! A run: its options, and its three phases of opening, trading and closing.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use crank_client::api::Outcome;
+use crank_client::{Attempts, Client, Config};
+use futures_util::{StreamExt, stream};
+use tokio::sync::mpsc;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::actors;
+use crate::copies::{Fingerprint, Share};
+use crate::crew::Crew;
+use crate::market::Market;
+use crate::progress::Progress;
+use crate::report::Report;
+use crate::skew::Skew;
+use crate::tally::Tally;
+use crate::trading::{Fate, Floor};
+use crate::traffic::{Order, Traffic};
+
+/// How long a request of the opening or the close is tried. Neither is timed, and both must finish.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+/// How many of those requests are in flight, and by default how many when saturating.
+pub(crate) const BULK_IN_FLIGHT: usize = 4_096;
+/// By default a set rate may leave this many in flight: about two seconds of Tidewater's peak.
+const PACED_IN_FLIGHT: usize = 300_000;
+/// The rate that one thread is given by default, about a third of what it can send.
+const RATE_A_THREAD: f64 = 40_000.0;
+
+/// The options of `tidewater load`.
+#[derive(Debug, Clone, clap::Parser)]
+pub struct Load {
+    /// One or more nodes, with commas between them.
+    #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401")]
+    pub url: String,
+    /// How many firms to open.
+    #[arg(long, default_value_t = 1_000)]
+    pub firms: u32,
+    /// How many contracts to open.
+    #[arg(long, default_value_t = 20_000)]
+    pub contracts: u32,
+    /// Requests a second, from all copies together. 0 sends as fast as answers come.
+    #[arg(long, default_value_t = 2_000.0)]
+    pub rate: f64,
+    /// How long to measure.
+    #[arg(long, default_value_t = 10)]
+    pub seconds: u32,
+    /// Seconds of traffic before that, checked but not measured.
+    #[arg(long, default_value_t = 0)]
+    pub warmup: u32,
+    /// How trades fall on firms.
+    #[arg(long, value_enum, default_value_t = Skew::Uniform)]
+    pub skew: Skew,
+    /// Decides the actors' names, their data and the traffic [default: a fresh one].
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Send no reads.
+    #[arg(long)]
+    pub settle_only: bool,
+    /// The most requests that this copy has in flight [default: 4096 at --rate 0, else 300000].
+    #[arg(long)]
+    pub in_flight: Option<usize>,
+    /// How long a request is tried before it counts as refused or unknown.
+    #[arg(long, default_value_t = 30_000)]
+    pub timeout_ms: u64,
+    /// Threads that send [default: as the rate needs].
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// How many generators share this run. Give them all the same options, but for --copy.
+    #[arg(long, default_value_t = 1)]
+    pub copies: u32,
+    /// Which of them this is, from 0.
+    #[arg(long, default_value_t = 0)]
+    pub copy: u32,
+    /// Print no progress.
+    #[arg(long)]
+    pub quiet: bool,
+}
+
+/// Lets a program follow a run from another thread, and end its trading early.
+#[derive(Debug, Default)]
+pub struct Watch {
+    settled: AtomicU64,
+    stopped: AtomicBool,
+}
+
+impl Watch {
+    /// How many trades have settled so far.
+    pub fn settled(&self) -> u64 {
+        self.settled.load(Relaxed)
+    }
+
+    /// Sends no more orders. The books are still checked, but rates are over the full `seconds`.
+    pub fn stop(&self) {
+        self.stopped.store(true, Relaxed);
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.stopped.load(Relaxed)
+    }
+}
+
+impl Load {
+    /// The default options, against these nodes.
+    pub fn against(urls: &str) -> Self {
+        clap::Parser::parse_from(["load", "--url", urls])
+    }
+
+    /// Says what is wrong with the options, if anything.
+    pub fn validate(&self) -> Result<()> {
+        Config::new(&self.url)?;
+        ensure!(self.firms > 0 && self.seconds > 0, "--firms and --seconds must be at least 1");
+        ensure!(self.rate.is_finite() && self.rate >= 0.0, "--rate must be 0 or more");
+        ensure!(self.copy < self.copies, "--copy must be less than --copies");
+        ensure!(self.contracts >= self.copies, "--contracts must be at least 1 for each copy");
+        ensure!(self.copies == 1 || self.seed.is_some(), "copies that share a run need a --seed");
+        ensure!(self.in_flight != Some(0), "--in-flight must be at least 1");
+        ensure!(self.threads != Some(0), "--threads must be at least 1");
+        Ok(())
+    }
+
+    /// Runs to the end. It is an error if trading cannot begin; later trouble is in the report.
+    pub fn run(&self) -> Result<Report> {
+        self.run_watched(&Watch::default())
+    }
+
+    /// As [`Load::run`].
+    pub fn run_watched(&self, watch: &Watch) -> Result<Report> {
+        self.validate()?;
+        let config = Config::new(&self.url)?.timeout(self.timeout());
+        let crew = Crew::connect(&config, self.threads().min(self.in_flight()))?;
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let prefix = crew.alone(async |client| self.claim_prefix(client, seed).await)?;
+        let market = Market::new(prefix, seed, self.firms, self.contracts, self.skew);
+        let floor = Floor::new(&market, self.share().is_whole());
+
+        let opening = Instant::now();
+        self.open(&market, &crew).context("cannot open the market")?;
+        let opening_s = opening.elapsed().as_millis() as f64 / 1000.0;
+        let tally = self.trade(&floor, &crew, watch);
+        if let Err(error) = crate::closing::close(&floor, &crew, self.share(), self.progress()) {
+            floor.findings.add(format!("the final books could not be checked: {error:#}"));
+        }
+        Ok(Report::new(&tally, &floor.findings, seed, market.prefix.clone(), opening_s))
+    }
+
+    /// Finds names that no earlier run on this cluster has used. A lone copy can move on to the
+    /// next ones if its seed has been here before; several would have to agree on that.
+    async fn claim_prefix(&self, client: &Client, seed: u64) -> Result<String> {
+        let Self { firms, contracts, skew, copy, copies, .. } = self;
+        for round in 0..if *copies == 1 { 10_000 } else { 1 } {
+            let run = format!("{seed} {firms} {contracts} {skew:?} {copies} {round}");
+            let prefix = format!("{:08x}", xxh3_64(run.as_bytes()) as u32);
+            let claim = actors::open_firm(&format!("{prefix}-claim{copy}"), 0, &BTreeMap::new());
+            match client.with_timeout(PATIENCE).send(&claim).await {
+                Ok(_) => return Ok(prefix),
+                Err(error) if error.outcome() == Outcome::Failed => {}
+                Err(error) => return Err(error).context("cannot open one of Tidewater's firms"),
+            }
+        }
+        bail!("seed {seed} has been used on this cluster: give another")
+    }
+
+    fn open(&self, market: &Market, crew: &Crew) -> Result<()> {
+        let share = self.share();
+        let open = |phase, total: u32, request: fn(&Market, u32) -> crank_client::Request| {
+            let ours: Vec<u32> = (0..total).filter(|&number| share.has(number)).collect();
+            self.progress().count(phase, ours.len(), |done| {
+                crew.each(&ours, BULK_IN_FLIGHT, async |client, &number| {
+                    client.with_timeout(PATIENCE).send(&request(market, number)).await?;
+                    done.step();
+                    Ok(())
+                })
+            })
+        };
+        open("opening firms", market.firms(), Market::open_firm)?;
+        open("opening contracts", market.contracts(), Market::open_contract)?;
+        if !share.is_whole() {
+            let nothing = Fingerprint::default();
+            crew.alone(async |client| share.meet(client, market, "opened", &nothing).await)?;
+        }
+        Ok(())
+    }
+
+    fn trade(&self, floor: &Floor, crew: &Crew, watch: &Watch) -> Tally {
+        let start = Instant::now();
+        let measured = start + Duration::from_secs(self.warmup.into());
+        let end = measured + Duration::from_secs(self.seconds.into());
+        let tally = Tally::new(measured, self.seconds, crew.size());
+        let traffic = |number| Traffic::new(floor.market, self.share(), !self.settle_only, number);
+        let in_flight = self.in_flight().div_ceil(crew.size());
+
+        let place = async |client: &Client, worker: usize, (due, order): (Instant, Order)| {
+            // Orders queue here when too many are in flight. That time counts against them too.
+            let (fate, attempts) = match due.elapsed() < self.timeout() {
+                true => floor.place(client, order).await,
+                false => (Fate::Refused, Attempts::default()),
+            };
+            tally.record(worker, due, order, fate, attempts);
+            watch.settled.fetch_add(u64::from(fate == Fate::Settled), Relaxed);
+        };
+        let saturate = || {
+            crew.together(0.., async |client, worker: usize| {
+                let mut traffic = traffic(worker as u32);
+                let orders = std::iter::repeat_with(|| (Instant::now(), traffic.next()));
+                stream::iter(orders.take_while(|&(now, _)| now < end && !watch.is_stopped()))
+                    .for_each_concurrent(in_flight, |order| place(client, worker, order))
+                    .await
+            })
+        };
+        let keep_pace = || {
+            let channels = (0..crew.size()).map(|_| mpsc::channel(BULK_IN_FLIGHT));
+            let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
+            let (traffic, rate) = (traffic(0), self.rate / f64::from(self.copies));
+            std::thread::scope(|scope| {
+                scope.spawn(move || traffic.pace(rate, (start, end), &senders));
+                crew.together(
+                    receivers.into_iter().enumerate(),
+                    async |client, (worker, mut due)| {
+                        stream::poll_fn(|context| due.poll_recv(context))
+                            .take_while(|_| std::future::ready(!watch.is_stopped()))
+                            .for_each_concurrent(in_flight, |order| place(client, worker, order))
+                            .await
+                    },
+                )
+            })
+        };
+        self.progress().trade(&tally, &floor.findings, || {
+            if self.saturates() { saturate() } else { keep_pace() }
+        });
+        tally
+    }
+
+    fn saturates(&self) -> bool {
+        self.rate == 0.0
+    }
+
+    fn share(&self) -> Share {
+        Share { copy: self.copy, copies: self.copies }
+    }
+
+    fn progress(&self) -> Progress {
+        Progress { quiet: self.quiet }
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+
+    fn in_flight(&self) -> usize {
+        self.in_flight.unwrap_or(if self.saturates() { BULK_IN_FLIGHT } else { PACED_IN_FLIGHT })
+    }
+
+    fn threads(&self) -> usize {
+        let for_rate = (self.rate / f64::from(self.copies) / RATE_A_THREAD).ceil() as usize;
+        let for_opening = (self.contracts / self.copies / 250_000).min(4) as usize;
+        let wanted = if self.saturates() { 4 } else { for_rate.max(for_opening) };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.unwrap_or(wanted.min(cores).max(1))
+    }
+}

@@ -1,0 +1,180 @@
+//! The figures of a run.
+
+use std::fmt;
+use std::time::{Instant, SystemTime};
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use crate::check::Findings;
+use crate::tally::{Counts, Tally};
+
+/// What `tidewater load` ends with. A wait runs from when a request was due to its final answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether some trade was answered, and every answer and the final books were right.
+    pub ok: bool,
+    /// Trades answered `settled` while the run lasted, over its length.
+    pub settled_per_s: f64,
+    /// The waits of settlements, rejected and abandoned ones included.
+    #[serde(flatten)]
+    pub waits: Waits,
+    /// The highest p99 among the settlements that were due in any one second.
+    pub worst_second_p99_ms: f64,
+    /// The longest time in which no settlement was answered.
+    pub longest_gap_ms: f64,
+    /// Requests that were given up, certainly without effect.
+    pub refused: u64,
+    /// Requests that were given up with their outcome unknown. The close resolves them by key.
+    pub unknown: u64,
+    /// Trades that settled.
+    pub settled: u64,
+    /// Trades that were rejected because a side was short.
+    pub rejected: u64,
+    /// Requests of all kinds that were due, over the run's length.
+    pub offered_per_s: f64,
+    /// The waits of reads.
+    pub reads: Waits,
+    /// Single attempts that were refused, most of them followed by another.
+    pub attempts_refused: u64,
+    /// Single attempts that went unanswered, most of them followed by another.
+    pub attempts_unknown: u64,
+    /// How many checks failed.
+    pub wrong: u64,
+    /// The first of those, in words.
+    pub findings: Vec<String>,
+    /// The seed that makes this run again.
+    pub seed: u64,
+    /// The firms are `PREFIX-f0`, `PREFIX-f1` and so on, and the contracts `PREFIX-c0` and so on.
+    pub prefix: String,
+    /// How long the market took to open.
+    pub opening_s: f64,
+    /// When the first measured second began, in milliseconds since the Unix epoch.
+    pub started_at_ms: u64,
+    /// Each measured second.
+    pub seconds: Vec<Second>,
+}
+
+/// A distribution of waits.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Waits {
+    /// How many there were.
+    pub count: u64,
+    /// The median.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The 99.9th percentile.
+    pub p999_ms: f64,
+    /// The longest.
+    pub max_ms: f64,
+}
+
+/// One second of a run.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Second {
+    /// Trades answered `settled` during it.
+    pub settled: u64,
+    /// The waits of the settlements that were due in it.
+    #[serde(flatten)]
+    pub waits: Waits,
+    /// Attempts in vain by the requests that were due in it.
+    pub retries: u64,
+}
+
+impl Report {
+    pub(crate) fn new(
+        tally: &Tally,
+        findings: &Findings,
+        seed: u64,
+        prefix: String,
+        opening_s: f64,
+    ) -> Self {
+        let (mut total, mut seconds) = (Counts::new(), Vec::new());
+        for counts in (0..tally.seconds()).map(|second| tally.second(second)) {
+            total.add(&counts);
+            seconds.push(Second::of(&counts));
+        }
+        let per_s = |count: u64| (count as f64 * 10.0 / seconds.len() as f64).round() / 10.0;
+        let (wrong, findings) = findings.so_far();
+        let started_at = SystemTime::now() - (Instant::now() - tally.start());
+        let since_epoch = started_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Self {
+            ok: wrong == 0 && total.settled + total.rejected > 0,
+            settled_per_s: per_s(total.settled_in_span),
+            waits: Waits::of(&total.settle_waits),
+            worst_second_p99_ms: seconds.iter().map(|one| one.waits.p99_ms).fold(0.0, f64::max),
+            longest_gap_ms: tally.longest_gap().as_micros() as f64 / 1000.0,
+            refused: total.refused,
+            unknown: total.unknown,
+            settled: total.settled,
+            rejected: total.rejected,
+            offered_per_s: per_s(total.settle_waits.len() + total.read_waits.len()),
+            reads: Waits::of(&total.read_waits),
+            attempts_refused: total.attempts_refused,
+            attempts_unknown: total.attempts_unknown,
+            wrong,
+            findings,
+            seed,
+            prefix,
+            opening_s,
+            started_at_ms: since_epoch.as_millis() as u64,
+            seconds,
+        }
+    }
+}
+
+impl Waits {
+    pub(crate) fn of(waits_us: &Histogram<u32>) -> Self {
+        let ms = |quantile| waits_us.value_at_quantile(quantile) as f64 / 1000.0;
+        let count = waits_us.len();
+        Self { count, p50_ms: ms(0.5), p99_ms: ms(0.99), p999_ms: ms(0.999), max_ms: ms(1.0) }
+    }
+}
+
+impl Second {
+    pub(crate) fn of(counts: &Counts) -> Self {
+        Self {
+            settled: counts.settled_in_span,
+            waits: Waits::of(&counts.settle_waits),
+            retries: counts.attempts_refused + counts.attempts_unknown,
+        }
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50_ms, p99_ms, max_ms, .. } = self;
+        write!(formatter, "p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, longest {max_ms:.1} ms")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { settled, settled_per_s, rejected, refused, unknown, waits, reads, .. } = self;
+        let Self { worst_second_p99_ms: worst_ms, longest_gap_ms: gap_ms, wrong, seed, .. } = self;
+        let retries = self.attempts_refused + self.attempts_unknown;
+        writeln!(
+            formatter,
+            "settled    {settled} ({settled_per_s:.0} a second), {rejected} rejected"
+        )?;
+        writeln!(formatter, "waits      {waits}")?;
+        writeln!(
+            formatter,
+            "at worst   p99 {worst_ms:.2} ms in one second, a gap of {gap_ms:.0} ms"
+        )?;
+        writeln!(formatter, "reads      {}: {reads}", reads.count)?;
+        writeln!(
+            formatter,
+            "in vain    {retries} attempts; given up: {refused} refused, {unknown} unknown"
+        )?;
+        for finding in &self.findings {
+            writeln!(formatter, "wrong      {finding}")?;
+        }
+        match (self.ok, wrong) {
+            (true, _) => write!(formatter, "ok         every answer and the final books agree"),
+            (false, 0) => write!(formatter, "FAILED     no trade was answered"),
+            (false, _) => write!(formatter, "FAILED     {wrong} checks, with --seed {seed}"),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! How unevenly trades fall on firms. Firm 0 is always the largest.
+
+use rand::{Rng, RngExt};
+
+/// The firms that clearing traffic favours.
+pub(crate) const LARGE_FIRMS: u32 = 5;
+
+/// How trade sides are spread over firms.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Skew {
+    /// Every firm alike.
+    Uniform,
+    /// The nth firm is on 1/n as many sides as the first.
+    Zipf,
+    /// Five firms are on half of all sides, and the largest on a sixth.
+    Clearing,
+}
+
+/// Draws firms according to a [`Skew`].
+pub(crate) struct Sides {
+    /// Each firm's weight, added to those before it.
+    cumulative: Vec<f64>,
+}
+
+impl Skew {
+    pub(crate) fn over(self, firms: u32) -> Sides {
+        let weight = |firm: u32| match self {
+            Self::Uniform => 1.0,
+            Self::Zipf => 1.0 / f64::from(firm + 1),
+            Self::Clearing if firm == 0 => 1.0 / 6.0,
+            Self::Clearing if firm < LARGE_FIRMS => 1.0 / 3.0 / f64::from(LARGE_FIRMS - 1),
+            Self::Clearing => 1.0 / 2.0 / f64::from(firms - LARGE_FIRMS),
+        };
+        let running_total = (0..firms).scan(0.0, |total, firm| {
+            *total += weight(firm);
+            Some(*total)
+        });
+        Sides { cumulative: running_total.collect() }
+    }
+}
+
+impl Sides {
+    pub fn draw(&self, random: &mut impl Rng) -> u32 {
+        let (total, others) = self.cumulative.split_last().expect("a market has firms");
+        let point = random.random::<f64>() * total;
+        others.partition_point(|&end| end <= point) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    /// The share of all sides that falls on the `largest` firms of 30,000.
+    fn share(skew: Skew, largest: u32) -> f64 {
+        let (sides, mut random) = (skew.over(30_000), Xoshiro256PlusPlus::seed_from_u64(1));
+        (0..400_000).filter(|_| sides.draw(&mut random) < largest).count() as f64 / 400_000.0
+    }
+
+    #[test]
+    fn each_skew_has_its_shape() {
+        let harmonic = |n: u32| (1..=n).map(|k| 1.0 / f64::from(k)).sum::<f64>();
+        for (skew, largest, expected) in [
+            (Skew::Uniform, 3_000, 0.1),
+            (Skew::Zipf, 1, 1.0 / harmonic(30_000)),
+            (Skew::Zipf, 100, harmonic(100) / harmonic(30_000)),
+            (Skew::Clearing, 1, 1.0 / 6.0),
+            (Skew::Clearing, 5, 0.5),
+            (Skew::Clearing, 15_000, 0.75),
+        ] {
+            let found = share(skew, largest);
+            assert!((found - expected).abs() < 0.004, "{skew:?}, top {largest}: {found}");
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Counts and waits, second by second.
+//!
+//! A wait belongs to the second in which its request was *due*, so an outage shows in the seconds
+//! that suffered it. A request that was given up enters with the time that it had waited by then.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crank_client::Attempts;
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+
+use crate::trading::Fate;
+use crate::traffic::Order;
+
+pub(crate) struct Tally {
+    /// When measuring begins. Orders that are due before it only warm the cluster up.
+    start: Instant,
+    length: Duration,
+    /// One page for each worker, so that they do not contend.
+    pages: Vec<Mutex<Vec<Counts>>>,
+    last_answer_us: AtomicU64,
+    longest_gap_us: AtomicU64,
+}
+
+/// The orders that were due in some span of time.
+#[derive(Clone)]
+pub(crate) struct Counts {
+    /// In microseconds.
+    pub settle_waits: Histogram<u32>,
+    pub read_waits: Histogram<u32>,
+    pub settled: u64,
+    pub rejected: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    pub attempts_refused: u64,
+    pub attempts_unknown: u64,
+    /// Unlike the rest: the trades whose `settled` *arrived* in this span, whenever they were due.
+    pub settled_in_span: u64,
+}
+
+impl Tally {
+    pub fn new(start: Instant, seconds: u32, workers: usize) -> Self {
+        let page = |_| Mutex::new(vec![Counts::new(); seconds as usize]);
+        Self {
+            start,
+            length: Duration::from_secs(seconds.into()),
+            pages: (0..workers).map(page).collect(),
+            last_answer_us: AtomicU64::new(0),
+            longest_gap_us: AtomicU64::new(0),
+        }
+    }
+
+    pub fn record(&self, worker: usize, due: Instant, order: Order, fate: Fate, tried: Attempts) {
+        let now = Instant::now();
+        let mut page = self.pages[worker].lock();
+        if let Some(elapsed) = now.checked_duration_since(self.start) {
+            if matches!(fate, Fate::Settled | Fate::Rejected) {
+                let now_us = elapsed.as_micros() as u64;
+                let gap_us = now_us.saturating_sub(self.last_answer_us.fetch_max(now_us, Relaxed));
+                self.longest_gap_us.fetch_max(gap_us, Relaxed);
+            }
+            if let Some(second) = page.get_mut(elapsed.as_secs() as usize) {
+                second.settled_in_span += u64::from(fate == Fate::Settled);
+            }
+        }
+        let second = due.checked_duration_since(self.start).map(|due| due.as_secs() as usize);
+        if let Some(counts) = second.and_then(|second| page.get_mut(second)) {
+            counts.record(order, fate, tried, now - due);
+        }
+    }
+
+    pub fn start(&self) -> Instant {
+        self.start
+    }
+
+    pub fn seconds(&self) -> usize {
+        self.length.as_secs() as usize
+    }
+
+    pub fn second(&self, second: usize) -> Counts {
+        let mut sum = Counts::new();
+        self.pages.iter().for_each(|page| sum.add(&page.lock()[second]));
+        sum
+    }
+
+    /// The longest time in which no settlement was answered, the run's two ends included.
+    pub fn longest_gap(&self) -> Duration {
+        let time = |us: &AtomicU64| Duration::from_micros(us.load(Relaxed));
+        time(&self.longest_gap_us).max(self.length.saturating_sub(time(&self.last_answer_us)))
+    }
+}
+
+impl Counts {
+    pub fn new() -> Self {
+        Self {
+            settle_waits: new_waits(),
+            read_waits: new_waits(),
+            settled: 0,
+            rejected: 0,
+            refused: 0,
+            unknown: 0,
+            attempts_refused: 0,
+            attempts_unknown: 0,
+            settled_in_span: 0,
+        }
+    }
+
+    fn record(&mut self, order: Order, fate: Fate, tried: Attempts, wait: Duration) {
+        let is_trade = matches!(order, Order::Settle { .. });
+        record_wait(if is_trade { &mut self.settle_waits } else { &mut self.read_waits }, wait);
+        self.attempts_refused += u64::from(tried.refused);
+        self.attempts_unknown += u64::from(tried.unknown);
+        match fate {
+            Fate::Settled => self.settled += 1,
+            Fate::Rejected => self.rejected += 1,
+            Fate::Refused => self.refused += 1,
+            Fate::Unknown => self.unknown += 1,
+            Fate::Read | Fate::Wrong => {}
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.settle_waits += &other.settle_waits;
+        self.read_waits += &other.read_waits;
+        self.settled += other.settled;
+        self.rejected += other.rejected;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        self.attempts_refused += other.attempts_refused;
+        self.attempts_unknown += other.attempts_unknown;
+        self.settled_in_span += other.settled_in_span;
+    }
+}
+
+/// Two significant digits keep a second's waits in 10 KB. Quantiles err upwards, by under 1%.
+pub(crate) fn new_waits() -> Histogram<u32> {
+    Histogram::new(2).expect("two digits are supported")
+}
+
+pub(crate) fn record_wait(waits: &mut Histogram<u32>, wait: Duration) {
+    waits.record(wait.as_micros() as u64).expect("the histogram grows as needed");
+}

@@ -1,0 +1,173 @@
+//! One request's life: entered in the books, sent, answered, checked.
+
+use std::collections::VecDeque;
+
+use crank_client::api::Outcome;
+use crank_client::{Answer, Attempts, Client, Error, Request};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use crate::actors::{self, Settlement, Status, Trade};
+use crate::check::{Books, Chains, End, Findings, Mark, Offer, Verdict, require};
+use crate::market::Market;
+use crate::traffic::Order;
+
+/// The latest settlements of a sample are sent again at the close, to see that keys are kept.
+const REPEATS_KEPT: usize = 1_000;
+const REPEAT_ONE_IN: u32 = 64;
+
+/// All that the workers of a run share.
+pub(crate) struct Floor<'a> {
+    pub market: &'a Market,
+    pub books: Books<'a>,
+    pub findings: Findings,
+    chains: Chains,
+    /// Settlements that were given up with their outcome unknown.
+    pub in_doubt: Mutex<Vec<Pending>>,
+    pub to_repeat: Mutex<VecDeque<(Request, Answer)>>,
+}
+
+/// A settlement without a certain end yet.
+pub(crate) struct Pending {
+    request: Request,
+    offer: Offer,
+    mark: Option<Mark>,
+    /// Whether it was given up once, so that a refusal no longer proves anything.
+    doubted: bool,
+}
+
+/// How an order ended, for the figures.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Settled,
+    Rejected,
+    Read,
+    Refused,
+    Unknown,
+    /// The answer was of no use. It is among the findings.
+    Wrong,
+}
+
+impl<'a> Floor<'a> {
+    pub fn new(market: &'a Market, alone: bool) -> Self {
+        Self {
+            market,
+            books: Books::new(market, alone),
+            findings: Findings::default(),
+            chains: Chains::new(),
+            in_doubt: Mutex::default(),
+            to_repeat: Mutex::default(),
+        }
+    }
+
+    pub async fn place(&self, client: &Client, order: Order) -> (Fate, Attempts) {
+        match order {
+            Order::Settle { contract, trade } => {
+                self.settle(client, self.offer(client, contract, trade)).await
+            }
+            Order::Summary { contract } => {
+                let before = self.books.contract(contract);
+                let request = actors::summary(self.market.contract_id(contract));
+                self.read(client, request, |read| self.books.check_summary(contract, &before, read))
+                    .await
+            }
+            Order::Balance { firm } => {
+                let before = self.books.firm(firm);
+                let request = actors::balance(self.market.firm_id(firm));
+                self.read(client, request, |read| self.books.check_balance(firm, &before, read))
+                    .await
+            }
+        }
+    }
+
+    fn offer(&self, client: &Client, contract: u32, trade: Trade) -> Pending {
+        let request = actors::settle(self.market.contract_id(contract), trade);
+        let (offer, mark) = (self.books.offer(contract, trade), self.mark(client, &request));
+        Pending { request, offer, mark, doubted: false }
+    }
+
+    /// Sends a settlement, for the first time or again.
+    pub async fn settle(&self, client: &Client, pending: Pending) -> (Fate, Attempts) {
+        let answer = match client.send(&pending.request).await {
+            Ok(answer) => answer,
+            Err(error) => return (self.give_up(pending, &error), error.attempts),
+        };
+        let Pending { request, offer, mark, .. } = pending;
+        let mut fate = Fate::Wrong;
+        let verdict = decode(&answer).and_then(|Settlement { status, reason }| {
+            let end;
+            (fate, end) = match status {
+                Status::Settled => (Fate::Settled, End::Settled),
+                Status::Rejected => (Fate::Rejected, End::Rejected),
+            };
+            self.books.end(offer, end)?;
+            require!(reason.is_some() == (end == End::Rejected), "{status:?} for {reason:?}");
+            self.chains.check_call(mark, &answer)
+        });
+        self.judge(&request, verdict);
+
+        let attempts = answer.attempts;
+        if attempts.total() > 0 || rand::random_ratio(1, REPEAT_ONE_IN) {
+            let mut to_repeat = self.to_repeat.lock();
+            to_repeat.truncate(REPEATS_KEPT - 1);
+            to_repeat.push_front((request, answer));
+        }
+        (fate, attempts)
+    }
+
+    fn give_up(&self, pending: Pending, error: &Error) -> Fate {
+        let fate = self.fate_of(&pending.request, error);
+        match fate {
+            Fate::Refused if !pending.doubted => {
+                self.judge(&pending.request, self.books.end(pending.offer, End::Refused));
+            }
+            Fate::Refused | Fate::Unknown => {
+                self.in_doubt.lock().push(Pending { doubted: true, ..pending });
+            }
+            _ => {}
+        }
+        fate
+    }
+
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        client: &Client,
+        request: Request,
+        check: impl FnOnce(&T) -> Verdict,
+    ) -> (Fate, Attempts) {
+        let mark = self.mark(client, &request);
+        match client.send(&request).await {
+            Ok(answer) => {
+                let verdict = decode(&answer).and_then(|read| check(&read));
+                self.judge(&request, verdict.and(self.chains.check_read(mark, &answer)));
+                (Fate::Read, answer.attempts)
+            }
+            Err(error) => (self.fate_of(&request, &error), error.attempts),
+        }
+    }
+
+    /// Our requests are all sound, so only errors that pass are excused.
+    fn fate_of(&self, request: &Request, error: &Error) -> Fate {
+        if !error.problem.is_transient() {
+            self.judge(request, Err(error.to_string()));
+            return Fate::Wrong;
+        }
+        if error.outcome() == Outcome::Refused { Fate::Refused } else { Fate::Unknown }
+    }
+
+    fn mark(&self, client: &Client, request: &Request) -> Option<Mark> {
+        client.known_kernel(request.actor()).map(|kernel| self.chains.mark(kernel))
+    }
+
+    pub fn judge(&self, request: &Request, verdict: Verdict) {
+        if let Err(finding) = verdict {
+            let (actor, key) = (request.actor(), request.idempotency_key());
+            let key = key.map(|key| format!(" (key {key})")).unwrap_or_default();
+            self.findings.add(format!("{}/{}{key}: {finding}", actor.actor_type, actor.id));
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(answer: &Answer) -> Verdict<T> {
+    answer.decode().map_err(|error| format!("{error} in {:?}", answer.result))
+}

@@ -1,0 +1,129 @@
+//! The checker passes an honest exchange, troubled or not, and catches a single lie.
+
+mod stand_in;
+
+use std::thread;
+use std::time::Duration;
+
+use stand_in::Lie;
+use tidewater::{Load, Report, Skew, Watch};
+use tokio::runtime::{Builder, Runtime};
+
+/// Each copy stops after this many, however slow the machine.
+const SETTLEMENTS: u64 = 3_000;
+
+/// A stand-in, and a small run against it.
+fn stage(lie: Option<Lie>, troubled: bool) -> (Runtime, Load) {
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let url = runtime.block_on(stand_in::serve(lie, troubled));
+    let load = Load {
+        firms: 12,
+        contracts: 100,
+        rate: 0.0,
+        seconds: 300,
+        seed: Some(7),
+        in_flight: Some(8),
+        threads: Some(2),
+        timeout_ms: 500,
+        quiet: true,
+        ..Load::against(&url)
+    };
+    (runtime, load)
+}
+
+fn run(load: &Load) -> Report {
+    let watch = Watch::default();
+    thread::scope(|scope| {
+        let running = scope.spawn(|| load.run_watched(&watch));
+        while watch.settled() < SETTLEMENTS && !running.is_finished() {
+            thread::sleep(Duration::from_millis(2));
+        }
+        watch.stop();
+        running.join().unwrap().unwrap()
+    })
+}
+
+fn run_copies(load: &Load) -> [Report; 3] {
+    thread::scope(|scope| {
+        let copy = |copy| scope.spawn(move || run(&Load { copy, copies: 3, ..load.clone() }));
+        [0, 1, 2].map(copy).map(|running| running.join().unwrap())
+    })
+}
+
+#[test]
+fn an_honest_exchange_passes_at_every_skew_and_rejects_some_trades() {
+    let (_runtime, load) = stage(None, false);
+    for skew in [Skew::Uniform, Skew::Zipf, Skew::Clearing] {
+        let report = run(&Load { skew, ..load.clone() });
+        assert!(report.ok && report.rejected > 0 && report.reads.count > 0, "{report}");
+    }
+}
+
+#[test]
+fn the_same_seed_again_gets_names_of_its_own() {
+    let (_runtime, load) = stage(None, false);
+    let (first, second) = (run(&load), run(&load));
+    assert!(first.ok && second.ok && first.prefix != second.prefix);
+}
+
+#[test]
+fn a_set_rate_is_offered_in_full_however_few_may_be_in_flight() {
+    let (_runtime, load) = stage(None, false);
+    let load = Load { rate: 5_000.0, seconds: 2, in_flight: Some(1), timeout_ms: 60_000, ..load };
+    let report = load.run().unwrap();
+    assert!(report.ok && (4_800.0..5_200.0).contains(&report.offered_per_s), "{report:?}");
+    assert!((900..1_100).contains(&report.reads.count), "{report}");
+}
+
+#[test]
+fn refusals_lost_answers_and_broken_connections_are_retried_with_the_same_key() {
+    let (_runtime, load) = stage(None, true);
+    let report = run(&load);
+    assert!(report.ok && report.attempts_refused > 0 && report.attempts_unknown > 0, "{report}");
+}
+
+#[test]
+fn what_was_given_up_as_unknown_is_resolved_at_the_close() {
+    let (_runtime, load) = stage(None, true);
+    let too_short_for_a_retry = 3;
+    let report = run(&Load { timeout_ms: too_short_for_a_retry, ..load });
+    assert!(report.ok && report.refused > 0 && report.unknown > 0, "{report}");
+}
+
+#[test]
+fn each_lie_is_caught() {
+    for (lie, finding) in [
+        (Lie::LosesATrade, "not in"),
+        (Lie::SettlesTwice, "not in"),
+        (Lie::SkimsOneCent, "Cash is"),
+        (Lie::DropsOneShare, "Shares("),
+        (Lie::LeavesAHold, "holds are open"),
+        (Lie::RejectsTheSolvent, "neither side can have been short"),
+        (Lie::SettlesTheInsolvent, "lacked the"),
+        (Lie::RefusesWhatItSaved, "not in"),
+        (Lie::ForgetsAKey, "not in"),
+        (Lie::ShowsAnOldSummary, "settled_count is 0"),
+        (Lie::ShowsAnOldBalance, "Cash is"),
+        (Lie::NamesAnOldBatch, "from batch 1,"),
+        (Lie::ReopensABatch, "had been seen"),
+        (Lie::Stalls, "stalled"),
+    ] {
+        let (_runtime, load) = stage(Some(lie), false);
+        // One at a time, so that no overlap excuses the lie.
+        let report = run(&Load { in_flight: Some(1), ..load });
+        let named = report.findings.iter().any(|found| found.contains(finding));
+        assert!(!report.ok && named, "{lie:?}: {report}");
+    }
+}
+
+#[test]
+fn copies_share_a_run_and_together_catch_what_none_could_alone() {
+    let (_runtime, load) = stage(None, true);
+    run_copies(&load).iter().for_each(|report| assert!(report.ok, "{report}"));
+
+    for lie in [Lie::SkimsOneCent, Lie::DropsOneShare, Lie::LeavesAHold] {
+        let (_runtime, load) = stage(Some(lie), false);
+        let wrong = run_copies(&load).map(|report| report.wrong);
+        assert_eq!(wrong.iter().sum::<u64>(), 1, "{lie:?}");
+    }
+}
