@@ -197,6 +197,9 @@ impl Client {
             attempts.count(&problem);
             let pause = backoff(&problem, attempts.total()).mul_f64(rand::random_range(0.5..1.0));
             if !problem.is_transient() || Instant::now() + pause >= deadline {
+                // With every link down, nothing above has waited. A caller that loops would then
+                // keep the links' own tasks from ever bringing them up again.
+                tokio::task::yield_now().await;
                 return Err(Error { problem, attempts });
             }
             if problem.status != 429 {

@@ -108,3 +108,24 @@ impl Pipeline {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::Outcome;
+
+    #[test]
+    fn when_a_stream_ends_only_the_lines_that_never_left_are_refused() {
+        let (mut pipeline, request) = (Pipeline::default(), Request::call("firm", "f1", "open"));
+        let push = |pipeline: &mut Pipeline| pipeline.push(&request, Instant::now()).unwrap();
+        let (answered, sent) = (push(&mut pipeline), push(&mut pipeline));
+        assert!(pipeline.poll_lines(&Context::from_waker(Waker::noop())).is_ready());
+        let unsent = push(&mut pipeline);
+        pipeline.answer(0, Err(Problem { outcome: Outcome::Failed, ..Problem::unsent("") }));
+        pipeline.abandon(&Problem::unanswered("the stream was lost"));
+
+        let told = [answered, sent, unsent].map(|mut told| told.try_recv().unwrap());
+        let outcomes = told.map(|told| told.unwrap_err().outcome);
+        assert_eq!(outcomes, [Outcome::Failed, Outcome::Unknown, Outcome::Refused]);
+    }
+}

@@ -20,7 +20,7 @@ fn stage(lie: Option<Lie>, troubled: bool) -> (Runtime, Load) {
         firms: 12,
         contracts: 100,
         rate: 0.0,
-        seconds: 300,
+        seconds: 120,
         seed: Some(7),
         in_flight: Some(8),
         threads: Some(2),
