@@ -2,6 +2,7 @@
 
 mod build;
 mod shell;
+mod sim;
 mod test;
 
 use clap::Parser;
@@ -12,6 +13,8 @@ use clap::Parser;
 enum Task {
     /// Build target/release/crank, target/release/tidewater and target/apps/tidewater.wasm
     Build(build::Options),
+    /// Run whole clusters from seeds, through storms of faults, and check every promise
+    Sim(sim::Options),
     /// Run everything that CI runs: format, lints and all tests
     Test(test::Options),
 }
@@ -19,6 +22,7 @@ enum Task {
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Build(options) => options.run(),
+        Task::Sim(options) => options.run(),
         Task::Test(options) => options.run(),
     }
 }

@@ -65,6 +65,13 @@ impl Sandbox {
         outcome.clone()
     }
 
+    /// Has `token` load as `module`, for as long as the cache remembers it. A simulator deploys a few
+    /// bytes in place of a module that it would otherwise copy, hash and compress all day.
+    pub fn alias(&self, token: &[u8], module: &Module) {
+        let load = self.find_or_begin(blake3::hash(token).into());
+        load.outcome.get_or_init(|| Ok(module.renamed(load.hash)));
+    }
+
     fn find_or_begin(&self, hash: [u8; 32]) -> Arc<Load> {
         let mut loads = self.loads();
         let known = loads.iter().position(|load| load.hash == hash);

@@ -18,7 +18,7 @@ pub struct Module(pub(crate) Arc<Compiled>);
 pub(crate) struct Compiled {
     pub hash: [u8; 32],
     pub linked: InstancePre<Link>,
-    pub pristine: Pristine,
+    pub pristine: Arc<Pristine>,
 }
 
 /// The state in which every delivery finds the guest.
@@ -55,7 +55,13 @@ impl Module {
     pub(crate) fn compile(engine: &Engine, wasm: &[u8], hash: [u8; 32]) -> Result<Self, LoadError> {
         let outline = inspect(wasm)?;
         let linked = imports::link(engine, &rewrite(wasm, &outline)?)?;
-        Ok(Self(Arc::new(Compiled { hash, linked, pristine: outline.pristine() })))
+        Ok(Self(Arc::new(Compiled { hash, linked, pristine: outline.pristine().into() })))
+    }
+
+    /// The same code under another hash.
+    pub(crate) fn renamed(&self, hash: [u8; 32]) -> Self {
+        let Compiled { linked, pristine, .. } = &*self.0;
+        Self(Arc::new(Compiled { hash, linked: linked.clone(), pristine: Arc::clone(pristine) }))
     }
 
     /// The BLAKE3 hash of the module as it was given.

@@ -1,0 +1,68 @@
+//! The app under test.
+
+use bytes::Bytes;
+use crank_abi::Manifest;
+use crank_kernel::{
+    ActorId, Answer, Batch, Command, Hash, Input, Kernel, KernelId, Notice, Optimize, Query,
+    Sandbox, Settings,
+};
+
+/// Stands for the module in most seeds. A real one outweighs all the rest of a small kernel's state, so
+/// it would take most of a seed's time, and its layer of the checkpoint would never be merged.
+const TOKEN: &[u8] = b"the module under test";
+
+/// A module, compiled once for all nodes, seeds and threads.
+#[derive(Clone)]
+pub struct App {
+    pub(crate) sandbox: Sandbox,
+    module: Bytes,
+    manifest: Manifest,
+}
+
+impl App {
+    /// Compiles the contents of a `.wasm` file.
+    ///
+    /// # Panics
+    /// If a kernel would not take it.
+    pub fn new(module: Vec<u8>) -> Self {
+        let sandbox = Sandbox::new(Optimize::Speed).expect("this machine can run WebAssembly");
+        sandbox.alias(TOKEN, &sandbox.load(&module).expect("the module loads"));
+        let module = Bytes::from(module);
+
+        let mut kernel = Kernel::new(KernelId(0), Settings::new(1), sandbox.clone());
+        let inputs = deploy(&module).map(Input::Command).into();
+        let batch = Batch { inputs, fuel: u64::from(u32::MAX), ..Batch::default() };
+        for notice in kernel.run(&batch).expect("a new kernel is sound").notices {
+            assert!(matches!(notice, Notice::Done(_)), "the module does not deploy: {notice:?}");
+        }
+        let Ok(Answer::Apps(mut apps)) = kernel.query(&Query::Apps) else {
+            panic!("a kernel lists its apps");
+        };
+        Self { sandbox, module, manifest: apps.remove(0).manifest }
+    }
+
+    /// The same app, with a token in place of its module. Nothing but the sandbox can tell.
+    pub(crate) fn abridged(&self) -> Self {
+        Self { module: Bytes::from_static(TOKEN), ..self.clone() }
+    }
+
+    /// The two steps of its deploy.
+    pub(crate) fn deploy(&self) -> [Command; 2] {
+        deploy(&self.module)
+    }
+
+    /// The kernel on which an actor lives, in a cluster of so many.
+    ///
+    /// # Panics
+    /// If the app has no such type of actor.
+    pub fn home(&self, actor: &ActorId, kernels: u32) -> KernelId {
+        let Some(actor_type) = self.manifest.actor_type(&actor.actor_type) else {
+            panic!("{} has no actor like {actor}", self.manifest.name);
+        };
+        KernelId(actor_type.vats.vat_of(actor.address()).slot().home(kernels))
+    }
+}
+
+fn deploy(module: &Bytes) -> [Command; 2] {
+    [Command::Install { module: module.clone() }, Command::Activate { module: Hash::of(module) }]
+}

@@ -1,0 +1,224 @@
+//! Clients: they turn workloads' actions into operations, and pursue each to its end.
+//!
+//! They are as awkward as the contract allows. They send to any node, repeat a key while its first
+//! use is still under way, reuse one for something else, poll, and sometimes just walk away.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::{
+    ActorId, Answer, BatchIndex, Code, KernelId, Key, Outcome, Query, Request, RequestState,
+};
+use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
+
+use crate::agenda::Agenda;
+use crate::judge::Replay;
+use crate::probe::Probe;
+use crate::shape::ms;
+use crate::workload::{decode, encode};
+use crate::world::true_time;
+use crate::{Action, Aftermath, App, Call, Chance, Workload, World};
+
+/// All the clients of one run.
+pub(crate) struct Clients {
+    chance: Chance,
+    /// Each workload, with every call that it has made.
+    workloads: Vec<(Box<dyn Workload>, Vec<(Call, Request)>)>,
+    agenda: Agenda<Errand>,
+    sent: BTreeMap<Ticket, Job>,
+    /// The last key that a workload used with each actor.
+    keys: BTreeMap<ActorId, Key>,
+}
+
+enum Errand {
+    /// Ask a workload what to do.
+    Begin,
+    Send(Job),
+}
+
+#[derive(Clone)]
+struct Job {
+    kernel: KernelId,
+    operation: Operation,
+    /// Whether it is sent again until it has an answer.
+    persistent: bool,
+    attempts: u32,
+}
+
+impl Clients {
+    pub fn new(chance: Chance, workloads: Vec<Box<dyn Workload>>) -> Self {
+        let workloads = workloads.into_iter().map(|workload| (workload, Vec::new())).collect();
+        let (sent, keys) = Default::default();
+        Self { chance, workloads, agenda: Agenda::new(), sent, keys }
+    }
+
+    /// Takes one step of the deploy, on every kernel.
+    pub fn deploy(&mut self, world: &World, step: usize) {
+        for kernel in world.shape.placement.kernels() {
+            let job = Job::new(kernel, Operation::Command(world.app.deploy()[step].clone()));
+            self.agenda.add(world.now(), Errand::Send(job));
+        }
+    }
+
+    /// Makes every workload's first calls.
+    pub fn set_up(&mut self, world: &World) {
+        for workload in 0..self.workloads.len() {
+            for call in self.workloads[workload].0.set_up(&mut self.chance) {
+                let key = self.fresh_key(world);
+                let job = self.call(world, workload, call, key, Until::Finished);
+                self.agenda.add(world.now(), Errand::Send(job));
+            }
+        }
+    }
+
+    /// Spreads so many actions over a time, in bursts.
+    pub fn plan(&mut self, world: &World, mut actions: u64, span: Duration) {
+        let burst_max = self.chance.scale(1..=30);
+        while actions > 0 {
+            let start = world.now() + self.chance.within(span);
+            let burst = self.chance.scale(1..=burst_max).min(actions);
+            let length = self.chance.time(ms(1), ms(200));
+            (0..burst)
+                .for_each(|_| self.agenda.add(start + self.chance.within(length), Errand::Begin));
+            actions -= burst;
+        }
+    }
+
+    pub fn due(&self) -> Duration {
+        self.agenda.due()
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.agenda.is_empty() && self.sent.is_empty()
+    }
+
+    /// Does all that is due.
+    pub fn act(&mut self, world: &mut World) {
+        while let Some((_, errand)) = self.agenda.take(world.now()) {
+            match errand {
+                Errand::Begin => self.begin(world),
+                Errand::Send(job) => self.send(world, job),
+            }
+        }
+    }
+
+    /// Takes the end of an operation.
+    pub fn hear(&mut self, world: &mut World, ticket: Ticket, reply: Option<Reply>) {
+        let job = self.sent.remove(&ticket).expect("the judge has seen to that");
+        match reply {
+            None | Some(Reply::Unknown(_)) => self.retry(world, job),
+            Some(Reply::Refused(problem)) => match problem.code {
+                Code::Overloaded | Code::Unavailable | Code::Timeout => self.retry(world, job),
+                Code::KeyConflict => {}
+                _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
+            },
+            Some(Reply::Saved(request, ..)) => {
+                let operation = Operation::Read(Query::Request(request), Freshness::Linearizable);
+                self.send(world, Job { operation, attempts: 0, ..job });
+            }
+            Some(Reply::Read(Answer::Request(RequestState::Running), _)) => {
+                world.probes.reach(Probe::PollFoundRunning);
+                self.retry(world, job);
+            }
+            Some(Reply::Read(Answer::Request(RequestState::Absent), _)) => {
+                panic!("promise 1: a saved request is absent: {:?}", job.operation)
+            }
+            Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}
+        }
+    }
+
+    /// Has each workload check what the true log made of its calls.
+    pub fn check(&self, app: &App, replays: &[Replay]) {
+        for (workload, calls) in &self.workloads {
+            let mut ended = BTreeMap::new();
+            for (call, request) in calls {
+                let replay = &replays[app.home(&call.actor, replays.len() as u32).0 as usize];
+                let admission = replay.admission(request).filter(|first| first.request == *request);
+                let Some(finished) = admission.and_then(|first| replay.finished(first.id)) else {
+                    continue;
+                };
+                let result = match &finished.outcome {
+                    Outcome::Returned(result) => Ok(decode(result)),
+                    failed => Err(failed.clone()),
+                };
+                ended.insert(finished.request, (call.clone(), result));
+            }
+            workload.check(&Aftermath { app, replays, ended: ended.into_values().collect() });
+        }
+    }
+
+    fn begin(&mut self, world: &mut World) {
+        let workload = self.chance.index(self.workloads.len());
+        let mut job = match self.workloads[workload].0.next(&mut self.chance) {
+            Action::Read(view) => self.read(world, &view),
+            Action::Call(call) => {
+                let used = self.keys.get(&call.actor).filter(|_| self.chance.one_in(12)).cloned();
+                let key = used.unwrap_or_else(|| self.fresh_key(world));
+                self.keys.insert(call.actor.clone(), key.clone());
+                let until = if self.chance.one_in(5) { Until::Saved } else { Until::Finished };
+                self.call(world, workload, call, key, until)
+            }
+        };
+        job.persistent = !self.chance.one_in(3);
+        if self.chance.one_in(8) {
+            let twin_at = world.now() + self.chance.time(Duration::from_micros(10), ms(2_000));
+            self.agenda.add(twin_at, Errand::Send(job.clone()));
+        }
+        self.send(world, job);
+    }
+
+    fn call(&mut self, world: &World, workload: usize, call: Call, key: Key, until: Until) -> Job {
+        let kernel = world.app.home(&call.actor, world.shape.settings.kernels);
+        let (actor, method) = (call.actor.clone(), call.method.clone());
+        let argument = encode(&call.argument);
+        let request = Request { principal: String::new(), key, actor, method, argument };
+        self.workloads[workload].1.push((call, request.clone()));
+        Job::new(kernel, Operation::Call(request, until))
+    }
+
+    fn read(&mut self, world: &World, view: &Call) -> Job {
+        let kernel = world.app.home(&view.actor, world.shape.settings.kernels);
+        let shown = world.judge.clients.shown(kernel);
+        let freshness = match self.chance.between(1..=6) {
+            1 => Freshness::AtLeast(shown),
+            2 => Freshness::AtLeast(BatchIndex(self.chance.between(0..=shown.0))),
+            _ => Freshness::Linearizable,
+        };
+        Job::new(kernel, Operation::Read(view.view(), freshness))
+    }
+
+    /// Half are version 7 UUIDs, which would be refused as too old if a wrong clock had its way.
+    fn fresh_key(&mut self, world: &World) -> Key {
+        let random = self.chance.between(0..=u64::MAX >> 2);
+        if self.chance.one_in(2) {
+            return Key::Text(format!("{random:x}"));
+        }
+        let stamp = u128::from(true_time(world.now()).0 << 16 | 0x7000);
+        Key::Uuid((stamp << 64 | 1 << 63 | u128::from(random)).to_be_bytes())
+    }
+
+    fn send(&mut self, world: &mut World, mut job: Job) {
+        job.attempts += 1;
+        // The leader is where a well-informed client goes. The rest knock anywhere.
+        let leader = self.chance.one_in(3).then(|| world.leader(job.kernel)).flatten();
+        let node = leader.unwrap_or_else(|| NodeId(self.chance.between(1..=world.shape.nodes)));
+        let patience = self.chance.time(ms(20), ms(4_000));
+        match world.ask(node, job.kernel, job.operation.clone(), patience) {
+            Some(ticket) => drop(self.sent.insert(ticket, job)),
+            None => self.retry(world, job),
+        }
+    }
+
+    fn retry(&mut self, world: &World, job: Job) {
+        if job.persistent {
+            let wait = self.chance.within(ms(20 << job.attempts.min(6)));
+            self.agenda.add(world.now() + wait, Errand::Send(job));
+        }
+    }
+}
+
+impl Job {
+    fn new(kernel: KernelId, operation: Operation) -> Self {
+        Self { kernel, operation, persistent: true, attempts: 0 }
+    }
+}

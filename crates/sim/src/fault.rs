@@ -1,0 +1,90 @@
+//! Everything that can go wrong.
+
+use std::collections::BTreeSet;
+
+use strum::{Display, EnumString, VariantArray};
+
+use crate::Chance;
+
+/// A kind of fault. Some are weather, which lasts for the whole storm; the rest strike now and then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Display, EnumString, VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Fault {
+    /// Messages vanish.
+    Loss,
+    /// Messages arrive twice.
+    Duplication,
+    /// Messages overtake each other.
+    Reordering,
+    /// Messages arrive again much later, even from an earlier boot.
+    Echo,
+    /// A node is told that a living peer has died.
+    FalseAlarm,
+    /// A node is not told that a peer has died.
+    MissedAlarm,
+    /// Some nodes cannot reach the rest.
+    Partition,
+    /// Some nodes can hear the rest but not be heard, or the reverse.
+    OneWay,
+    /// Some pairs cannot reach each other, though both reach a third.
+    PartialPartition,
+    /// Nodes' traffic is held up, one node after another, and let go in another order.
+    Clog,
+    /// A process stands still. Its steady clock may too, as in a suspended virtual machine.
+    Pause,
+    /// A process is killed. Its peers see their connections close.
+    Kill,
+    /// A machine loses power, and with it what it had not synced.
+    PowerLoss,
+    /// A machine loses power at one of its next few persistence steps, also while it recovers.
+    Tripwire,
+    /// A whole group loses power at once.
+    Blackout,
+    /// A group loses its majority for some seconds.
+    Outage,
+    /// A node hands over its leaderships and restarts.
+    Drain,
+    /// A node comes back with an empty disk.
+    Wipe,
+    /// A node comes back with an earlier copy of its disk.
+    Rollback,
+    /// A node comes back to a log that has lost synced writes, and knows it.
+    DamagedLog,
+    /// A checkpoint or a piece of history rots on disk.
+    Rot,
+    /// More than a minority of a group's disks are wiped. Its kernel must stay shut.
+    MajorityWipe,
+    /// Syncs take a long time.
+    SlowDisk,
+    /// A disk has no room.
+    FullDisk,
+    /// Batches take a long time to run.
+    SlowRuns,
+    /// Archives take a long time over each order.
+    SlowArchive,
+    /// One node's wall clock jumps by hours, either way.
+    ClockJump,
+    /// Steady clocks run at different rates.
+    ClockDrift,
+    /// A replica silently computes something else, and is repaired after it halts.
+    Diverge,
+}
+
+/// A set of kinds of fault.
+pub type Faults = BTreeSet<Fault>;
+
+impl Fault {
+    /// Every kind.
+    pub fn all() -> Faults {
+        Self::VARIANTS.iter().copied().collect()
+    }
+
+    /// One seed's mix. Most mixes leave most faults out: with all of them at once a cluster gets
+    /// nothing done, and a bug that needs the same fault three times running never shows.
+    pub(crate) fn mix(chance: &mut Chance) -> Faults {
+        let share = chance.pick(&[0.1, 0.2, 0.3, 0.5, 0.8]);
+        // This one ends the run for its kernel, so it would hide every other bug there.
+        let odds = |fault| if fault == Self::MajorityWipe { 0.03 } else { share };
+        Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect()
+    }
+}

@@ -1,0 +1,290 @@
+//! Holds the cluster to its promises, without taking its word for anything.
+//!
+//! The judge watches the world's side of every node: what is written, what is synced, what clients
+//! are told. Whatever rests on a batch is checked twice:
+//!
+//! 1. At once, against the [`Ledger`]: that batch must be durable on a majority.
+//! 2. At the end, as a [`Claim`], against a [`Replay`] of the true log on a lone kernel that never
+//!    stopped, took no checkpoint from anyone and never diverged.
+//!
+//! It shares the kernel's code with the cluster, so a kernel that is wrong in the same way everywhere
+//! gets past it. That is for the workloads' own checks to find.
+
+mod attempts;
+mod contact;
+mod ledger;
+mod replay;
+mod replicas;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::{Batch, BatchIndex, Hash, Input, KernelId};
+use crank_node::archive::{Order, Report};
+use crank_node::{Event, Instant, NodeId, Operation, Reply, Ticket, Write};
+
+use crate::probe::Probe;
+use crate::world::{Machine, true_time};
+use crate::{App, Probes, Shape};
+use attempts::Attempts;
+use contact::Contact;
+use ledger::Ledger;
+pub(crate) use replay::Replay;
+use replay::{Claim, Statement};
+use replicas::Replicas;
+
+/// How far ahead of the true time a batch may be. Good clocks differ by 40 ms, and steady clocks
+/// that run fast add to that for as long as a peer's reading is carried forward.
+const EARLY_MS_MAX: u64 = 3_000;
+
+/// How far behind it may be: a reading can be as stale as the oldest message. Wrong clocks are off by
+/// ten times this or more.
+const LATE_MS_MAX: u64 = 120_000;
+
+/// Sees everything, and asserts.
+pub(crate) struct Judge {
+    pub clients: Attempts,
+    pub replicas: Replicas,
+    contact: Contact,
+    dockets: BTreeMap<KernelId, Docket>,
+    majority: usize,
+}
+
+/// All that is known and claimed of one kernel.
+struct Docket {
+    ledger: Ledger,
+    claims: BTreeMap<BatchIndex, Vec<Claim>>,
+    /// The latest batch time so far.
+    time_ms: u64,
+    /// The root that each node's archive last computed for each checkpoint.
+    sealed: BTreeMap<(NodeId, BatchIndex), Hash>,
+    /// The most history that each node's archive has ever held.
+    histories: BTreeMap<NodeId, BatchIndex>,
+}
+
+impl Judge {
+    pub fn new(shape: &Shape) -> Self {
+        let docket = |kernel| Docket {
+            ledger: Ledger::new(kernel, shape.majority()),
+            claims: BTreeMap::new(),
+            time_ms: 0,
+            sealed: BTreeMap::new(),
+            histories: BTreeMap::new(),
+        };
+        Self {
+            clients: Attempts::default(),
+            replicas: Replicas::default(),
+            contact: Contact::new(shape.placement.clone()),
+            dockets: shape.placement.kernels().map(|kernel| (kernel, docket(kernel))).collect(),
+            majority: shape.majority(),
+        }
+    }
+
+    /// The last batch of a kernel that could be committed by now.
+    pub fn frontier(&self, kernel: KernelId) -> BatchIndex {
+        self.dockets[&kernel].ledger.frontier()
+    }
+
+    /// When the last batch that the cluster has stood behind was cut.
+    pub fn last_cut(&self, kernel: KernelId) -> Duration {
+        self.dockets[&kernel].ledger.pinned().last().map_or(Duration::ZERO, |last| last.cut_at)
+    }
+
+    pub fn started(&mut self, node: NodeId, steady: Instant) {
+        self.contact.started(node, steady);
+    }
+
+    /// A node is about to handle an event.
+    pub fn handling(&mut self, node: NodeId, steady: Instant, event: &Event) {
+        match event {
+            Event::Message(peer, _) => self.contact.heard(node, *peer, steady),
+            Event::Client { ticket, patience, .. } => {
+                self.clients.taken(*ticket, steady, *patience);
+            }
+            _ => {}
+        }
+    }
+
+    /// A node has been polled, and its effects are about to be carried out.
+    pub fn polled(&mut self, node: NodeId, steady: Instant) {
+        self.clients.polled(node, self.contact.polled(node, steady));
+    }
+
+    /// A node has asked for a write.
+    pub fn writing(&mut self, now: Duration, node: NodeId, write: &Write, probes: &mut Probes) {
+        let (kernel, majority) = (write.kernel, self.majority);
+        probes.reach_if(write.clear, Probe::LogCleared);
+        if let Some(cut) = write.cut.filter(|_| !write.clear) {
+            probes.reach(Probe::LogCut);
+            let histories = &self.docket(kernel).histories;
+            assert!(
+                histories.values().filter(|&&history| history >= cut).count() >= majority,
+                "n{node} cuts kernel {kernel}'s log at {cut}, with histories up to {histories:?}"
+            );
+        }
+        for entry in &write.entries {
+            if self.docket(kernel).ledger.propose(now, entry) {
+                let batch = Batch::decode(&entry.batch).expect("a leader's batch decodes");
+                self.cut(now, node, kernel, batch);
+            }
+        }
+    }
+
+    /// A leader has cut a new batch.
+    fn cut(&mut self, now: Duration, node: NodeId, kernel: KernelId, batch: Batch) {
+        if batch == Batch::default() {
+            return;
+        }
+        let (docket, true_ms) = (self.docket(kernel), true_time(now).0);
+        docket.time_ms = docket.time_ms.max(batch.time.0);
+        assert!(
+            (true_ms - LATE_MS_MAX..=true_ms + EARLY_MS_MAX).contains(&docket.time_ms),
+            "one wrong clock: n{node} sets kernel {kernel}'s time {:+} ms from the true time",
+            docket.time_ms as i64 - true_ms as i64,
+        );
+        for input in batch.inputs {
+            match input {
+                Input::Request(_) | Input::Command(_) => assert!(
+                    self.contact.may_have_majority(node, kernel),
+                    "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
+                     from a majority"
+                ),
+                // It has left its kernel, so all that it says must be in that one's durable log.
+                Input::Packet(packet) => {
+                    assert_eq!(packet.to, kernel, "a packet is in the wrong kernel's log");
+                    let sender = self.docket(packet.from);
+                    let claim = Claim { at: now, by: node, statement: Statement::Sent(packet) };
+                    sender.claims.entry(sender.ledger.frontier()).or_default().push(claim);
+                }
+            }
+        }
+    }
+
+    /// A write has become durable.
+    pub fn synced(&mut self, node: NodeId, write: &Write) {
+        let ledger = &mut self.docket(write.kernel).ledger;
+        write.entries.iter().for_each(|entry| ledger.sync(node, entry.position));
+    }
+
+    /// A node has answered a client.
+    pub fn answered(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        ticket: Ticket,
+        reply: &Reply,
+        probes: &mut Probes,
+    ) {
+        let attempt = self.clients.answered(node, ticket, reply, probes);
+        let (kernel, operation, taken_at) =
+            (attempt.kernel, attempt.operation.clone(), attempt.taken_at);
+        if matches!(operation, Operation::Call(..)) && self.contact.alone(node, kernel, taken_at) {
+            probes.reach(Probe::RefusedWithoutMajority);
+            assert!(
+                matches!(reply, Reply::Refused(_)),
+                "promise 5: n{node} had long been cut off from kernel {kernel}, yet says {reply:?}"
+            );
+        }
+        let (batch, statement) = match (operation, reply.clone()) {
+            (_, Reply::Refused(_) | Reply::Unknown(_)) => return,
+            (Operation::Call(request, _), Reply::Saved(id, batch, hash)) => {
+                (batch, Statement::Saved(request, id, hash))
+            }
+            (Operation::Call(request, _), Reply::Finished(finished)) => {
+                (finished.batch, Statement::Finished(request, finished))
+            }
+            (Operation::Read(query, _), Reply::Read(answer, batch)) => {
+                (batch, Statement::Read(query, answer))
+            }
+            (Operation::Command(command), Reply::Done(batch)) => (batch, Statement::Done(command)),
+            _ => panic!("n{node} gives #{} an answer of the wrong kind: {reply:?}", ticket.0),
+        };
+        self.clients.reflected(ticket, batch, probes);
+        self.docket(kernel).claim(batch, Claim { at: now, by: node, statement });
+    }
+
+    /// A node has given its archive an order.
+    pub fn ordered(&mut self, at: Duration, by: NodeId, kernel: KernelId, order: &Order) {
+        let docket = self.docket(kernel);
+        match order {
+            Order::Seal { batches, .. } => {
+                for recorded in batches {
+                    let statement = Statement::Recorded(recorded.clone());
+                    docket.claim(recorded.index, Claim { at, by, statement });
+                }
+            }
+            Order::Keep(batch) => {
+                let root = docket.sealed.get(&(by, *batch));
+                let statement = Statement::Root(*root.expect("only what was sealed is kept"));
+                docket.claim(*batch, Claim { at, by, statement });
+            }
+            Order::Load { .. } | Order::Peer(..) | Order::Tick => {}
+        }
+    }
+
+    /// An archive has made a report.
+    pub fn reported(&mut self, at: Duration, by: NodeId, kernel: KernelId, report: &Report) {
+        let docket = self.docket(kernel);
+        match report {
+            Report::Sealed(checkpoint) => {
+                docket.sealed.insert((by, checkpoint.batch), checkpoint.root);
+            }
+            Report::Loaded { kernel, checkpoint } => {
+                for statement in [Statement::Root(checkpoint.root), Statement::Hash(kernel.hash())]
+                {
+                    docket.claim(checkpoint.batch, Claim { at, by, statement });
+                }
+            }
+            Report::History(through) => {
+                let most = docket.histories.entry(by).or_default();
+                *most = (*most).max(*through);
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks what a machine's replicas say of themselves.
+    pub fn inspect(&mut self, at: Duration, machine: &Machine, probes: &mut Probes) {
+        for status in machine.statuses() {
+            let (by, statement) = (machine.id, Statement::Hash(status.hash));
+            let news = self.replicas.inspect(machine, &status, probes);
+            let docket = self.docket(status.kernel);
+            docket.ledger.pin(status.committed, &format_args!("the commit index of n{by}"));
+            if news && status.batch > BatchIndex(0) {
+                docket.claim(status.batch, Claim { at, by, statement });
+            }
+            probes.reach_if(docket.ledger.has_rivals(), Probe::EntriesOverwritten);
+        }
+    }
+
+    /// Replays every kernel's true log, and checks all that was said against it.
+    pub fn audit(&self, app: &App, shape: &Shape, probes: &mut Probes) -> Vec<Replay> {
+        let replays = self.dockets.iter().map(|(&kernel, docket)| {
+            let mut replay = Replay::new(kernel, app, &shape.settings);
+            let check = |replay: &Replay| {
+                let claims = docket.claims.get(&replay.batch()).into_iter().flatten();
+                claims.for_each(|claim| replay.check(claim));
+            };
+            check(&replay);
+            for proposal in docket.ledger.pinned() {
+                replay.run(proposal, probes);
+                check(&replay);
+            }
+            replay
+        });
+        let replays: Vec<Replay> = replays.collect();
+        self.clients.audit(&replays, probes);
+        replays
+    }
+
+    fn docket(&mut self, kernel: KernelId) -> &mut Docket {
+        self.dockets.get_mut(&kernel).expect("there is such a kernel")
+    }
+}
+
+impl Docket {
+    fn claim(&mut self, batch: BatchIndex, claim: Claim) {
+        self.ledger.pin(batch, &claim);
+        self.claims.entry(batch).or_default().push(claim);
+    }
+}

@@ -1,0 +1,60 @@
+//! When a replica may halt, and when it may cease to be halted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_node::{NodeId, ReplicaState, ReplicaStatus};
+
+use crate::Probes;
+use crate::probe::Probe;
+use crate::world::Machine;
+
+type Replica = (NodeId, KernelId);
+
+/// Follows each replica's own reports.
+#[derive(Default)]
+pub(crate) struct Replicas {
+    /// Those that were ever made to diverge. Any other that halts has found a bug.
+    drilled: BTreeSet<Replica>,
+    /// Those that have halted and had time to write that down, with the boot in which they did.
+    halted: BTreeMap<Replica, u64>,
+    reached: BTreeMap<Replica, (BatchIndex, Hash)>,
+}
+
+impl Replicas {
+    pub fn may_halt(&mut self, node: NodeId, kernel: KernelId) {
+        self.drilled.insert((node, kernel));
+    }
+
+    pub fn may_unhalt(&mut self, node: NodeId, kernel: KernelId) {
+        self.halted.remove(&(node, kernel));
+    }
+
+    /// Checks a report. True if its batch and hash are new.
+    pub fn inspect(
+        &mut self,
+        machine: &Machine,
+        status: &ReplicaStatus,
+        probes: &mut Probes,
+    ) -> bool {
+        let replica @ (node, kernel) = (machine.id, status.kernel);
+        if status.state == ReplicaState::Halted {
+            let reason = status.reason.as_ref().expect("a halted replica says why");
+            assert!(
+                self.drilled.contains(&replica),
+                "promise 2: kernel {kernel} halts on n{node}, which nobody made diverge: {reason}"
+            );
+            if machine.is_settled() {
+                let boot = *self.halted.entry(replica).or_insert(machine.boots);
+                probes.reach_if(boot < machine.boots, Probe::HaltedAcrossRestart);
+            }
+        } else {
+            assert!(
+                !self.halted.contains_key(&replica),
+                "promise 5: kernel {kernel} had halted on n{node}, and runs again unrepaired"
+            );
+        }
+        let reached = (status.batch, status.hash);
+        self.reached.insert(replica, reached) != Some(reached)
+    }
+}

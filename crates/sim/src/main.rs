@@ -1,0 +1,132 @@
+//! The simulator's command line, which `cargo xtask sim` builds and runs.
+
+use std::process::ExitCode;
+use std::time::{Instant, SystemTime};
+
+use clap::Parser;
+use crank_sim::{App, Fault, Faults, Report, Shape, Simulator, Sweep, Tracing, tidewater};
+
+/// Runs whole clusters from seeds, through storms of faults, and checks every promise.
+#[derive(Parser)]
+#[command(name = "cargo xtask sim")]
+struct Arguments {
+    /// Run this one seed, and say what it drew.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1_000)]
+    seeds: u64,
+    /// The first seed. By default, one that was never run before.
+    #[arg(long)]
+    from: Option<u64>,
+    /// Print the story of the seed. Given twice: every message, write and run as well.
+    #[arg(long, short, action = clap::ArgAction::Count, requires = "seed")]
+    trace: u8,
+    /// Print a hash of each seed's whole trace.
+    #[arg(long)]
+    digest: bool,
+    /// Give every seed these faults and no others. With no list: none at all.
+    #[arg(long, value_delimiter = ',', num_args = 0.., value_name = "FAULTS", value_parser = fault)]
+    only: Option<Vec<Fault>>,
+    /// Leave these faults out.
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS", value_parser = fault)]
+    without: Vec<Fault>,
+    /// Use this cluster, with the production limits, instead of drawing one.
+    #[arg(long, num_args = 3, value_names = ["NODES", "KERNELS", "REPLICAS"])]
+    cluster: Option<Vec<u32>>,
+    /// Stop after so many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    failures: usize,
+    /// Print how many seeds reached each probe, and fail if none reached one.
+    #[arg(long)]
+    probes: bool,
+    /// How many seeds to run at once. By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let simulator = arguments.simulator();
+    let clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() * 1_000_000;
+    let first = arguments.seed.or(arguments.from).unwrap_or_else(clock);
+    let count = if arguments.seed.is_some() { 1 } else { arguments.seeds };
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = arguments.threads.unwrap_or_else(cores);
+
+    let start = Instant::now();
+    let watch = |report: &Report| arguments.print(report);
+    let sweep = simulator.sweep(first..first + count, threads, arguments.failures, watch);
+    let Sweep { seeds, failed, probes, time, steps } = sweep;
+    println!(
+        "{seeds} seeds from {first}: {} failed; {steps} steps and {:.0?} simulated in {:.1?}",
+        failed.len(),
+        time,
+        start.elapsed(),
+    );
+    if let Some(earliest) = failed.first().filter(|_| count > 1) {
+        println!("the first failure took {} seeds", earliest.seed - first + 1);
+    }
+    if arguments.probes {
+        probes.counts().for_each(|(probe, seeds)| println!("{seeds:>9}  {probe}"));
+    }
+    let unreached = probes.unreached();
+    if count > 1 && !unreached.is_empty() {
+        println!("probes never reached: {}", unreached.join(", "));
+    }
+    let passed = failed.is_empty() && (unreached.is_empty() || !arguments.probes);
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Arguments {
+    fn simulator(&self) -> Simulator {
+        let app = App::new(crank_forge::app("tidewater"));
+        let mut simulator = Simulator::new(app, tidewater::workloads);
+        let without: Faults = self.without.iter().copied().collect();
+        if let Some(only) = &self.only {
+            simulator.forced = &only.iter().copied().collect() - &without;
+            simulator.allowed.clear();
+        }
+        simulator.allowed = &simulator.allowed - &without;
+        if let Some(&[nodes, kernels, replicas]) = self.cluster.as_deref() {
+            simulator.shape = Some(Shape::new(nodes.into(), kernels, replicas as usize));
+        }
+        simulator.tracing = match self.trace {
+            0 if self.digest => Tracing::Digest,
+            0 => Tracing::Off,
+            1 => Tracing::Story,
+            _ => Tracing::Everything,
+        };
+        simulator
+    }
+
+    fn print(&self, Report { seed, shape, faults, failure, digest, .. }: &Report) {
+        if self.seed.is_some() {
+            println!("{shape:?}\nfaults: {}", list(faults));
+        }
+        if self.digest {
+            println!("seed {seed}: {digest}");
+        }
+        if let Some(failure) = failure {
+            let mut again = format!("cargo xtask sim --seed {seed} --trace");
+            if let Some(only) = &self.only {
+                again += &format!(" --only {}", list(only));
+            }
+            if !self.without.is_empty() {
+                again += &format!(" --without {}", list(&self.without));
+            }
+            if let Some([nodes, kernels, replicas]) = self.cluster.as_deref() {
+                again += &format!(" --cluster {nodes} {kernels} {replicas}");
+            }
+            println!("seed {seed} ({shape}) failed {failure}\n    {again}");
+        }
+    }
+}
+
+fn fault(name: &str) -> Result<Fault, String> {
+    name.parse().map_err(|_| format!("the faults are {}", list(&Fault::all())))
+}
+
+fn list<'a>(faults: impl IntoIterator<Item = &'a Fault>) -> String {
+    faults.into_iter().map(Fault::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,310 @@
+//! Decides what goes wrong, where and when.
+//!
+//! Weather is set once, for the whole storm. Other faults strike one at a time, at random gaps that
+//! are often shorter than the last fault lasts, and each puts its own undoing on the agenda.
+
+mod disks;
+mod wounds;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+use crank_node::{Event, Intervention, NodeId, ReplicaState};
+
+use crate::agenda::Agenda;
+use crate::shape::ms;
+use crate::world::{Room, Weather};
+use crate::{Chance, Death, Disk, Fault, Faults, World};
+use wounds::Wounds;
+
+/// How often the nemesis looks for nodes that have tripped, replicas that have halted and wounds that
+/// have healed.
+const REVIEW_INTERVAL: Duration = ms(50);
+
+/// The author of a storm.
+pub(crate) struct Nemesis {
+    chance: Chance,
+    faults: Faults,
+    /// The faults that strike, each as many times as this seed favours it.
+    arsenal: Vec<Fault>,
+    /// The usual time between two strikes.
+    gap: Duration,
+    raging: bool,
+    agenda: Agenda<Move>,
+    /// The nodes that are down and have a start on the agenda.
+    restarting: BTreeSet<NodeId>,
+    wounds: Wounds,
+    /// Earlier copies of each node's disk.
+    copies: BTreeMap<NodeId, Vec<Disk>>,
+    /// The one node whose wall clock may jump.
+    bad_clock: NodeId,
+    /// The kernels that have lost more than a minority of their disks, and when.
+    pub shut: BTreeMap<KernelId, Duration>,
+}
+
+enum Move {
+    Strike,
+    Review,
+    Start(NodeId),
+    Kill(NodeId),
+    Resume(NodeId),
+    Mend(BTreeSet<(NodeId, NodeId)>),
+    Clog(NodeId, Duration),
+    /// Back to its usual pace.
+    Hurry(NodeId),
+    MakeRoom(NodeId),
+}
+
+impl Nemesis {
+    pub fn new(mut chance: Chance, faults: Faults, world: &World) -> Self {
+        let weather = [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::MissedAlarm];
+        let striking = faults.iter().filter(|fault| !weather.contains(fault));
+        let arsenal =
+            striking.flat_map(|&fault| vec![fault; chance.scale(1..=7) as usize]).collect();
+        let election = world.shape.timing.election;
+        Self {
+            gap: chance.time(election / 6, election * 3),
+            bad_clock: chance.pick(world.shape.placement.group(KernelId(0))),
+            raging: false,
+            agenda: Agenda::new(),
+            restarting: BTreeSet::new(),
+            wounds: Wounds::default(),
+            copies: BTreeMap::new(),
+            shut: BTreeMap::new(),
+            arsenal,
+            faults,
+            chance,
+        }
+    }
+
+    /// Begins the storm, unless it has begun.
+    pub fn rage(&mut self, world: &mut World) {
+        if std::mem::replace(&mut self.raging, true) {
+            return;
+        }
+        let mut odds = |fault, most_per_mille| {
+            let odds = self.chance.scale(2..=most_per_mille) as f64 / 1e3;
+            if self.faults.contains(&fault) { odds } else { 0.0 }
+        };
+        let weather = Weather {
+            loss: odds(Fault::Loss, 250),
+            duplication: odds(Fault::Duplication, 250),
+            reordering: odds(Fault::Reordering, 400),
+            echo: odds(Fault::Echo, 200),
+            missed_alarm: odds(Fault::MissedAlarm, 1_000),
+        };
+        world.tell(format_args!("the storm begins: {weather:?}"));
+        world.network.weather = weather;
+        self.agenda.add(world.now(), Move::Review);
+        if !self.arsenal.is_empty() {
+            self.agenda.add(world.now() + self.chance.within(self.gap), Move::Strike);
+        }
+    }
+
+    /// Ends the storm, and undoes all that can be undone. Halted replicas are still repaired.
+    pub fn relent(&mut self, world: &mut World) {
+        world.tell(format_args!("the storm is over"));
+        self.raging = false;
+        self.agenda = Agenda::new();
+        self.agenda.add(world.now(), Move::Review);
+        world.network.heal();
+        for node in world.shape.node_ids() {
+            world.machine(node).tripwire = None;
+            // One that was draining would take no leadership ever again.
+            if self.restarting.remove(&node) {
+                world.stop(node, Death::Killed);
+            }
+            for undo in [Move::Start, Move::Resume, Move::Hurry, Move::MakeRoom] {
+                self.make(world, undo(node));
+            }
+        }
+    }
+
+    pub fn due(&self) -> Duration {
+        self.agenda.due()
+    }
+
+    /// Does all that is due.
+    pub fn act(&mut self, world: &mut World) {
+        while let Some((_, next)) = self.agenda.take(world.now()) {
+            self.make(world, next);
+        }
+    }
+
+    fn make(&mut self, world: &mut World, next: Move) {
+        match next {
+            Move::Strike => {
+                let fault = self.chance.pick(&self.arsenal);
+                self.strike(world, fault);
+                self.agenda.add(world.now() + self.chance.within(self.gap * 2), Move::Strike);
+            }
+            Move::Review => {
+                self.review(world);
+                self.agenda.add(world.now() + REVIEW_INTERVAL, Move::Review);
+            }
+            Move::Start(node) => {
+                self.restarting.remove(&node);
+                world.start(node);
+                if self.raging && self.faults.contains(&Fault::Tripwire) && self.chance.one_in(4) {
+                    world.machine(node).tripwire = Some(self.chance.scale(1..=15));
+                }
+            }
+            Move::Kill(node) => self.take_down(world, node, Death::Killed),
+            Move::Resume(node) => world.resume(node),
+            Move::Mend(links) => world.mend(&links),
+            Move::Clog(node, until) => {
+                world.tell(format_args!("n{node} is clogged until {:.6}", until.as_secs_f64()));
+                world.network.clog(node, until);
+            }
+            Move::Hurry(node) => world.machine(node).pace = world.shape.pace,
+            Move::MakeRoom(node) => world.set_room(node, Room::Plenty),
+        }
+    }
+
+    fn review(&mut self, world: &mut World) {
+        self.wounds.review(world);
+        for node in world.shape.node_ids() {
+            if !world.is_up(node) && !self.restarting.contains(&node) {
+                self.take_down(world, node, Death::PowerLoss);
+            }
+            if self.raging {
+                self.keep_copy(world, node);
+            }
+            for status in world.machines[&node].statuses() {
+                let delay = if self.raging { 30 } else { 3 };
+                if status.state == ReplicaState::Halted && self.chance.one_in(delay) {
+                    world.intervene(node, status.kernel, Intervention::Repair);
+                }
+            }
+        }
+    }
+
+    fn strike(&mut self, world: &mut World, fault: Fault) {
+        let kernel = KernelId(self.chance.index(world.shape.placement.kernels().len()) as u32);
+        let group = self.chance.shuffled(world.shape.placement.group(kernel).iter().copied());
+        let anyone = NodeId(self.chance.between(1..=world.shape.nodes));
+        // Leaders are where the harm is.
+        let leader = world.leader(kernel).unwrap_or(group[0]);
+        let node = self.chance.pick(&[leader, leader, group[0], group[0], anyone]);
+        let (now, end) = (world.now(), world.now() + self.spell(world));
+        match fault {
+            Fault::Loss | Fault::Duplication | Fault::Reordering | Fault::MissedAlarm => {
+                unreachable!("weather does not strike")
+            }
+            Fault::Echo => (0..self.chance.scale(1..=40)).for_each(|_| world.echo()),
+            Fault::FalseAlarm => {
+                world.tell(format_args!("false alarms about n{node}"));
+                for peer in world.shape.node_ids().filter(|&peer| peer != node) {
+                    if !self.chance.one_in(3) {
+                        world.post(peer, Event::PeerLost(node));
+                    }
+                }
+            }
+            Fault::Partition | Fault::OneWay | Fault::PartialPartition => {
+                let links = self.links(world, fault, node);
+                world.cut(&links);
+                self.agenda.add(end, Move::Mend(links));
+            }
+            Fault::Clog => {
+                let half = (end - now) / 2;
+                for &member in &group[..=self.chance.index(group.len())] {
+                    let until = end - self.chance.within(half);
+                    self.agenda.add(now + self.chance.within(half), Move::Clog(member, until));
+                }
+            }
+            Fault::Pause => {
+                world.pause(node, self.chance.one_in(2));
+                self.agenda.add(end, Move::Resume(node));
+            }
+            Fault::Kill => self.take_down(world, node, Death::Killed),
+            Fault::PowerLoss => self.take_down(world, node, Death::PowerLoss),
+            Fault::Tripwire => world.machine(node).tripwire = Some(self.chance.scale(1..=30)),
+            Fault::Blackout => {
+                group.iter().for_each(|&member| self.take_down(world, member, Death::PowerLoss));
+            }
+            Fault::Outage => {
+                let end = now + ms(self.chance.between(2_200..=4_000));
+                for &member in &group[..world.shape.majority()] {
+                    world.stop(member, self.chance.pick(&[Death::Killed, Death::PowerLoss]));
+                    self.restart(member, end);
+                }
+            }
+            Fault::Drain if world.is_up(node) && self.restarting.insert(node) => {
+                world.tell(format_args!("n{node} drains"));
+                world.post(node, Event::Drain);
+                self.agenda.add(now + (end - now) / 4, Move::Kill(node));
+            }
+            Fault::Wipe | Fault::Rollback | Fault::DamagedLog => {
+                self.spoil_disk(world, fault, node)
+            }
+            Fault::Rot => self.rot(world, kernel, group[0]),
+            Fault::MajorityWipe => self.wipe_majority(world, &group),
+            Fault::SlowDisk | Fault::SlowRuns | Fault::SlowArchive => {
+                let slow = self.chance.time(ms(20), world.shape.timing.election * 2);
+                world.tell(format_args!("n{node} suffers {fault}: {slow:?}"));
+                let pace = &mut world.machine(node).pace;
+                *match fault {
+                    Fault::SlowDisk => &mut pace.sync,
+                    Fault::SlowRuns => &mut pace.run,
+                    _ => &mut pace.archive,
+                } = slow;
+                self.agenda.add(end, Move::Hurry(node));
+            }
+            Fault::FullDisk => {
+                world.set_room(node, self.chance.pick(&[Room::Short, Room::None]));
+                self.agenda.add(end, Move::MakeRoom(node));
+            }
+            Fault::ClockJump if group.len() >= 3 => {
+                let error_ms = self.chance.scale(20..=3_000) as i64 * 60_000;
+                world.set_clock(self.bad_clock, error_ms * self.chance.pick(&[-1, -1, 0, 1, 1]));
+            }
+            Fault::ClockDrift => {
+                let percent = self.chance.between(50..=115) as u32;
+                world.tell(format_args!("n{node}'s steady clock runs at {percent}%"));
+                world.machine(node).clocks.set_rate(now, percent);
+            }
+            Fault::Diverge
+                if group.contains(&node) && self.wounds.may_wound(world, kernel, node) =>
+            {
+                self.wounds.diverge(world, kernel, node);
+                world.intervene(node, kernel, Intervention::Diverge);
+            }
+            Fault::Drain | Fault::ClockJump | Fault::Diverge => {}
+        }
+    }
+
+    /// The links that a partition around a node cuts.
+    fn links(&mut self, world: &World, fault: Fault, node: NodeId) -> BTreeSet<(NodeId, NodeId)> {
+        let company = self.chance.pick(&[0.0, 0.0, 0.3, 0.5]);
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            world.shape.node_ids().partition(|&other| other == node || self.chance.odds(company));
+        let deaf = self.chance.one_in(2);
+        let pairs = inside.iter().flat_map(|&near| outside.iter().map(move |&far| (near, far)));
+        let links = pairs.flat_map(|(near, far)| match fault {
+            Fault::OneWay if deaf => vec![(far, near)],
+            Fault::OneWay => vec![(near, far)],
+            Fault::PartialPartition if self.chance.one_in(2) => vec![],
+            _ => vec![(near, far), (far, near)],
+        });
+        links.collect()
+    }
+
+    fn take_down(&mut self, world: &mut World, node: NodeId, death: Death) {
+        world.stop(node, death);
+        let end = world.now() + self.spell(world);
+        self.restart(node, end);
+    }
+
+    fn restart(&mut self, node: NodeId, time: Duration) {
+        self.restarting.insert(node);
+        self.agenda.add(time, Move::Start(node));
+    }
+
+    /// How long a fault lasts: half the time about as long as it takes to notice, or else anything.
+    fn spell(&mut self, world: &World) -> Duration {
+        let election = world.shape.timing.election;
+        let least = if self.chance.one_in(2) { election } else { ms(1) };
+        self.chance.time(least, election * 5)
+    }
+}

@@ -1,0 +1,67 @@
+//! The limit on harm: the promises hold while no more than a minority of a group is wounded.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::{BatchIndex, KernelId};
+use crank_node::{NodeId, ReplicaState};
+
+use crate::World;
+use crate::probe::Probe;
+
+/// The replicas whose disk was lost, old or damaged, or that were made to diverge, and have not yet
+/// recovered from it.
+#[derive(Default)]
+pub(super) struct Wounds(BTreeMap<(KernelId, NodeId), Wound>);
+
+#[derive(Default)]
+struct Wound {
+    /// It must get this far again: nothing later was committed with its help.
+    frontier: BatchIndex,
+    /// The boot in which it was told to diverge, until it has halted.
+    diverging: Option<u64>,
+}
+
+impl Wounds {
+    /// Whether a replica can be wounded, and a majority of its group be left whole.
+    pub fn may_wound(&self, world: &World, kernel: KernelId, node: NodeId) -> bool {
+        let group = world.shape.placement.group(kernel);
+        let whole = group.iter().filter(|&&peer| peer != node && !self.has(kernel, peer));
+        whole.count() >= world.shape.majority()
+    }
+
+    pub fn has(&self, kernel: KernelId, node: NodeId) -> bool {
+        self.0.contains_key(&(kernel, node))
+    }
+
+    pub fn wound(&mut self, world: &World, kernel: KernelId, node: NodeId) {
+        self.0.entry((kernel, node)).or_default().frontier = world.judge.frontier(kernel);
+    }
+
+    pub fn diverge(&mut self, world: &World, kernel: KernelId, node: NodeId) {
+        self.0.entry((kernel, node)).or_default().diverging = Some(world.machines[&node].boots);
+    }
+
+    /// Forgets the wounds that have healed.
+    pub fn review(&mut self, world: &mut World) {
+        let before = self.0.len();
+        self.0.retain(|&(kernel, node), wound| !wound.has_healed(world, kernel, node));
+        world.probes.reach_if(self.0.len() < before, Probe::WoundHealed);
+    }
+}
+
+impl Wound {
+    fn has_healed(&mut self, world: &World, kernel: KernelId, node: NodeId) -> bool {
+        let (machine, Some(status)) = (&world.machines[&node], world.status(node, kernel)) else {
+            return false;
+        };
+        if status.state == ReplicaState::Halted || self.diverging != Some(machine.boots) {
+            self.diverging = None;
+        }
+        self.diverging.is_none()
+            && machine.is_settled()
+            && machine.stores[&kernel].folder().files.rotten().is_empty()
+            && status.state == ReplicaState::Serving
+            && status.batch >= self.frontier
+            && status.history >= status.checkpoint
+    }
+}

@@ -1,0 +1,88 @@
+//! Proof that rare paths were reached. A check that never meets its case passes for no reason.
+
+use std::collections::BTreeMap;
+
+use strum::{IntoStaticStr, VariantNames};
+
+/// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
+#[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Probe {
+    UnsyncedWritesLost,
+    UnsyncedWritesSurvived,
+    CrashAtWrite,
+    CrashAfterSync,
+    CrashInArchive,
+    CrashWhileRecovering,
+    DeletedFileReturned,
+    EntriesOverwritten,
+    LogCut,
+    LogCleared,
+    EchoDelivered,
+    HaltedAcrossRestart,
+    WoundHealed,
+    KernelStayedShut,
+    RefusedWithoutMajority,
+    RefusedOverloaded,
+    RefusedKeyConflict,
+    RefusalNotRetried,
+    UnknownWasAdmitted,
+    UnknownWasNotAdmitted,
+    KeyRepeatedInLog,
+    PollFoundRunning,
+    ReadBehindLatest,
+    PacketRepeatedInLog,
+    WrongClockLed,
+}
+
+/// Where a probe is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Site {
+    Node,
+    Archive,
+    Simulator,
+}
+
+/// How often each probe was reached.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Probes(BTreeMap<(Site, &'static str), u64>);
+
+impl Probes {
+    /// Every probe there is, as `site.name`, with its count.
+    pub fn counts(&self) -> impl Iterator<Item = (String, u64)> {
+        let sites = [
+            (Site::Node, crank_node::Remark::NAMES),
+            (Site::Archive, crank_storage::Remark::NAMES),
+            (Site::Simulator, Probe::VARIANTS),
+        ];
+        sites.into_iter().flat_map(move |(site, names)| {
+            let count = move |name| self.0.get(&(site, name)).copied().unwrap_or(0);
+            names.iter().map(move |&name| (format!("{site}.{name}"), count(name)))
+        })
+    }
+
+    /// The probes that were never reached.
+    pub fn unreached(&self) -> Vec<String> {
+        self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name).collect()
+    }
+
+    /// Counts one more for each probe that a seed reached, however often it did.
+    pub(crate) fn add_seed(&mut self, seed: &Self) {
+        seed.0.keys().for_each(|&(site, name)| self.remark(site, name));
+    }
+
+    pub(crate) fn remark(&mut self, site: Site, name: &'static str) {
+        *self.0.entry((site, name)).or_default() += 1;
+    }
+
+    pub(crate) fn reach(&mut self, probe: Probe) {
+        self.reach_if(true, probe);
+    }
+
+    pub(crate) fn reach_if(&mut self, reached: bool, probe: Probe) {
+        if reached {
+            self.remark(Site::Simulator, probe.into());
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The cluster that a seed builds.
+
+use std::fmt;
+use std::time::Duration;
+
+use crank_kernel::{Quotas, Settings};
+use crank_node::{Limits, NodeId, Placement, Timing};
+use crank_storage::Tuning;
+
+use crate::Chance;
+
+/// A cluster's size, its configuration and the speed of its machines.
+#[derive(Debug, Clone)]
+pub struct Shape {
+    /// How many nodes there are. They are numbered from 1.
+    pub nodes: u64,
+    /// Where the replicas are.
+    pub placement: Placement,
+    /// What the kernels are born with.
+    pub settings: Settings,
+    /// The nodes' timeouts.
+    pub timing: Timing,
+    /// The nodes' limits.
+    pub limits: Limits,
+    /// The archives' sizes.
+    pub tuning: Tuning,
+    /// How long things usually take.
+    pub pace: Pace,
+    /// How often the archives get a tick besides the node's own, which makes them less patient.
+    pub archive_tick: Duration,
+    /// Whether messages go through their encoding. That is slower, so some seeds skip it.
+    pub encodes: bool,
+}
+
+/// How long a healthy machine usually takes over each kind of work.
+#[derive(Debug, Clone, Copy)]
+pub struct Pace {
+    /// For a message to reach another node.
+    pub message: Duration,
+    /// To sync the log.
+    pub sync: Duration,
+    /// To perform a run.
+    pub run: Duration,
+    /// To carry out an order to an archive.
+    pub archive: Duration,
+}
+
+impl Shape {
+    /// A cluster with the production defaults, on ordinary machines.
+    pub fn new(nodes: u64, kernels: u32, replicas: usize) -> Self {
+        let ids: Vec<NodeId> = (1..=nodes).map(NodeId).collect();
+        let millisecond = Duration::from_millis(1);
+        Self {
+            nodes,
+            placement: Placement::spread(&ids, kernels, replicas),
+            settings: Settings::new(kernels),
+            timing: Timing::default(),
+            limits: Limits::default(),
+            tuning: Tuning::default(),
+            pace: Pace {
+                message: millisecond,
+                sync: millisecond,
+                run: millisecond,
+                archive: millisecond * 5,
+            },
+            archive_tick: Duration::from_secs(3_600),
+            encodes: true,
+        }
+    }
+
+    /// A small cluster whose limits are so tight that what is rare in production, such as a
+    /// checkpoint, a cut log or a full queue, happens all the time.
+    pub(crate) fn draw(chance: &mut Chance) -> Self {
+        let replicas = chance.pick(&[1, 3, 3, 3, 3, 3, 5, 5]);
+        let nodes = replicas as u64 + chance.pick(&[0, 0, 0, 1, 2, 4]);
+        let kernels = chance.pick(&[1, 1, 2, 2, 2, 3, 4]);
+        let heartbeat = Duration::from_millis(chance.between(30..=100));
+        let mut usually = |most_ms| chance.time(Duration::from_micros(100), ms(most_ms));
+        Self {
+            pace: Pace {
+                message: usually(8),
+                sync: usually(15),
+                run: usually(8),
+                archive: usually(30),
+            },
+            timing: Timing { heartbeat, election: heartbeat * chance.between(5..=8) as u32 },
+            limits: Limits {
+                operations: chance.scale(8..=2_000) as usize,
+                queued_requests: chance.scale(2..=500) as usize,
+                batches_in_flight: chance.between(1..=6),
+                batch_bytes: chance.scale(64..=65_535) as usize,
+                batch_fuel: chance.scale(100_000..=20_000_000),
+                checkpoint_bytes: chance.scale(512..=65_535),
+                checkpoint_fuel: chance.scale(1_000_000..=1_000_000_000),
+            },
+            tuning: Tuning {
+                piece_bytes: chance.scale(512..=65_535) as usize,
+                chunk_bytes: chance.scale(2_048..=262_143) as usize,
+                sealed_bytes: chance.scale(1 << 13..=1 << 30) as usize,
+                ..Tuning::default()
+            },
+            archive_tick: chance.time(ms(60), ms(4_000)),
+            settings: Settings {
+                quotas: Quotas {
+                    vat_backlog: chance.scale(4..=10_000),
+                    kernel_backlog: chance.scale(8..=65_535),
+                    window_messages: chance.scale(2..=4_096),
+                    window_bytes: chance.scale(256..=1 << 22),
+                    ..Quotas::default()
+                },
+                ..Settings::new(kernels)
+            },
+            encodes: chance.one_in(3),
+            ..Self::new(nodes, kernels, replicas)
+        }
+    }
+
+    /// Every node.
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.nodes).map(NodeId)
+    }
+
+    /// How many replicas each kernel has.
+    pub fn replicas(&self) -> usize {
+        self.placement.kernels().map(|kernel| self.placement.group(kernel).len()).min().unwrap_or(0)
+    }
+
+    /// How many of a group make a majority.
+    pub fn majority(&self) -> usize {
+        self.replicas() / 2 + 1
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (nodes, kernels, replicas) = (self.nodes, self.settings.kernels, self.replicas());
+        write!(formatter, "{kernels} kernels x {replicas} replicas on {nodes} nodes")
+    }
+}
+
+/// So many milliseconds.
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}

@@ -1,0 +1,264 @@
+//! The course of one seed: set up, storm, heal, rest, audit.
+
+use std::time::Duration;
+
+use crank_kernel::{Hash, KernelId};
+use crank_node::{NodeId, ReplicaState, ReplicaStatus};
+use crank_storage::Store;
+use crank_storage::segment::{self, Segment};
+
+use crate::clients::Clients;
+use crate::failure::catch;
+use crate::judge::Replay;
+use crate::nemesis::Nemesis;
+use crate::probe::Probe;
+use crate::shape::ms;
+use crate::{App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
+
+/// How long a healed cluster gets for each thing that is demanded of it.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A cluster is at rest once nothing has been written anywhere for this long.
+const QUIET: Duration = Duration::from_secs(3);
+
+/// A run that takes more steps than this for each node is going round in circles.
+const STEPS_PER_NODE_MAX: u64 = 1_000_000;
+
+/// Runs seeds. Cheap to clone, and usable from many threads at once.
+#[derive(Clone)]
+pub struct Simulator {
+    /// The app that is deployed.
+    pub app: App,
+    /// Draws a seed's workloads.
+    pub workloads: fn(&mut Chance) -> Vec<Box<dyn Workload>>,
+    /// The faults that seeds may draw.
+    pub allowed: Faults,
+    /// The faults that every seed has, whatever it draws.
+    pub forced: Faults,
+    /// The cluster, unless each seed is to draw its own.
+    pub shape: Option<Shape>,
+    /// How much is recorded.
+    pub tracing: Tracing,
+}
+
+/// What came of one seed.
+#[derive(Debug, Clone)]
+pub struct Report {
+    /// The seed.
+    pub seed: u64,
+    /// The cluster that it built.
+    pub shape: Shape,
+    /// The faults that it had.
+    pub faults: Faults,
+    /// What went wrong, if anything did.
+    pub failure: Option<Failure>,
+    /// The probes that it reached.
+    pub probes: Probes,
+    /// A hash of its trace, if it was traced.
+    pub digest: Hash,
+    /// How much time it simulated.
+    pub time: Duration,
+    /// How many steps it took.
+    pub steps: u64,
+}
+
+struct Run {
+    chance: Chance,
+    world: World,
+    clients: Clients,
+    nemesis: Nemesis,
+}
+
+impl Simulator {
+    /// A simulator that draws everything from its seeds, and traces nothing.
+    pub fn new(app: App, workloads: fn(&mut Chance) -> Vec<Box<dyn Workload>>) -> Self {
+        let (allowed, forced) = (Fault::all(), Faults::new());
+        Self { app, workloads, allowed, forced, shape: None, tracing: Tracing::Off }
+    }
+
+    /// Runs one seed on this thread.
+    pub fn run(&self, seed: u64) -> Report {
+        let mut chance = Chance::new(seed);
+        let drawn = Shape::draw(&mut chance.fork());
+        let shape = self.shape.clone().unwrap_or(drawn);
+        let faults = &(&Fault::mix(&mut chance.fork()) & &self.allowed) | &self.forced;
+        let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
+        let world = World::new(app, shape.clone(), chance.fork(), self.tracing);
+        let nemesis = Nemesis::new(chance.fork(), faults.clone(), &world);
+        let clients = Clients::new(chance.fork(), (self.workloads)(&mut chance.fork()));
+        let mut run = Run { chance, world, clients, nemesis };
+
+        // What goes wrong in the open often began with a false word, so the audit is held either way.
+        let played = catch(|| run.play());
+        let message = match (played, catch(|| run.world.audit())) {
+            (Ok(()), Ok(replays)) => catch(|| run.conclude(&replays)).err(),
+            (Err(message), Ok(_)) | (Ok(()), Err(message)) => Some(message),
+            (Err(later), Err(earlier)) => Some(format!("{earlier}\nand then: {later}")),
+        };
+        let (time, steps, digest) = (run.world.now(), run.world.steps, run.world.trace.digest());
+        let failure = message.map(|message| Failure { at: time, message });
+        Report { seed, shape, faults, failure, probes: run.world.probes, digest, time, steps }
+    }
+}
+
+impl Run {
+    fn play(&mut self) {
+        let storm = self.world.shape.timing.election * self.chance.between(6..=24) as u32;
+        let stormy_start = self.chance.one_in(4);
+        if stormy_start {
+            self.nemesis.rage(&mut self.world);
+        }
+        self.clients.deploy(&self.world, 0);
+        self.prepare(storm, "install the app");
+        self.clients.deploy(&self.world, 1);
+        self.prepare(storm, "activate the app");
+        self.clients.set_up(&self.world);
+        self.prepare(storm, "set the workloads up");
+
+        if self.nemesis.shut.is_empty() {
+            self.nemesis.rage(&mut self.world);
+            self.clients.plan(&self.world, self.chance.scale(24..=200), storm);
+            self.pass(storm, |_| false);
+            self.nemesis.relent(&mut self.world);
+        }
+        if !self.nemesis.shut.is_empty() {
+            return self.stay_shut();
+        }
+        self.clients.plan(&self.world, 4, ms(500));
+        self.demand("finish the clients' work", |run| run.clients.are_done());
+        self.demand("come to rest", |run| run.world.is_at_rest());
+    }
+
+    /// Waits for one stage of the set-up, and calls off a storm that does not let it end.
+    fn prepare(&mut self, storm: Duration, what: &str) {
+        if !self.pass(storm, |run| run.clients.are_done()) {
+            self.nemesis.relent(&mut self.world);
+            self.demand(what, |run| run.clients.are_done() || !run.nemesis.shut.is_empty());
+        }
+    }
+
+    /// A kernel that may have lost committed batches must not go on as if it had not.
+    fn stay_shut(&mut self) {
+        self.clients.plan(&self.world, 10, ms(2_000));
+        self.pass(Duration::from_secs(6), |_| false);
+        for (&kernel, &since) in &self.nemesis.shut {
+            let cut = self.world.judge.last_cut(kernel);
+            assert!(cut <= since, "kernel {kernel} lost most of its disks, yet went on at {cut:?}");
+            let statuses = self.world.statuses(kernel);
+            let mut reasons = statuses.iter().filter_map(|(_, status)| status.reason.as_ref());
+            assert!(reasons.any(|reason| reason.contains("shut")), "no reason in {statuses:?}");
+            self.world.probes.reach(Probe::KernelStayedShut);
+        }
+    }
+
+    /// The checks that need a cluster at rest.
+    fn conclude(&self, replays: &[Replay]) {
+        if self.nemesis.shut.is_empty() {
+            self.world.assert_histories(replays);
+            replays.iter().for_each(Replay::assert_finished);
+            self.clients.check(&self.world.app, replays);
+        }
+    }
+
+    fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        if !self.pass(PATIENCE, done) {
+            panic!("the healed cluster does not {what}{}", self.world.describe());
+        }
+    }
+
+    /// Lets time pass until something is so, or for so long at most. True if it is so.
+    fn pass(&mut self, most: Duration, done: impl Fn(&Self) -> bool) -> bool {
+        let end = self.world.now() + most;
+        while !done(self) {
+            if self.world.now() >= end {
+                return false;
+            }
+            let glance = self.world.now() + ms(100);
+            let until = end.min(glance).min(self.clients.due()).min(self.nemesis.due());
+            if let Some((ticket, reply)) = self.world.advance(until) {
+                self.clients.hear(&mut self.world, ticket, reply);
+            }
+            self.nemesis.act(&mut self.world);
+            self.clients.act(&mut self.world);
+            let spins = self.world.steps > STEPS_PER_NODE_MAX * self.world.shape.nodes;
+            assert!(!spins, "the cluster spins{}", self.world.describe());
+        }
+        true
+    }
+}
+
+impl World {
+    /// Replays the true logs, and panics if anyone was told anything else.
+    pub(crate) fn audit(&mut self) -> Vec<Replay> {
+        self.judge.audit(&self.app, &self.shape, &mut self.probes)
+    }
+
+    /// Whether nothing has been written for a while, and every replica serves the same state from
+    /// sound files.
+    fn is_at_rest(&self) -> bool {
+        let agrees = |kernel| {
+            let statuses = self.statuses(kernel);
+            statuses.iter().all(|(node, status)| {
+                status.state == ReplicaState::Serving
+                    && status.batch == self.judge.frontier(kernel)
+                    && status.history >= status.checkpoint
+                    && self.machines[node].stores[&kernel].folder().files.rotten().is_empty()
+            })
+        };
+        self.now() >= self.last_write + QUIET && self.shape.placement.kernels().all(agrees)
+    }
+
+    /// Panics unless every replica can produce the whole of the true log.
+    fn assert_histories(&self, replays: &[Replay]) {
+        for (kernel, replay) in self.shape.placement.kernels().zip(replays) {
+            for node in self.shape.placement.group(kernel) {
+                let machine = &self.machines[node];
+                let process = machine.process.as_ref().expect("every node is up in the end");
+                let store = &machine.stores[&kernel];
+                let mut history = Vec::new();
+                for name in store.list(segment::FOLDER).expect("the power is on") {
+                    let file = store.get(&name).expect("the power is on").expect("it is listed");
+                    let batches = Segment::decode(kernel, &file).and_then(|found| found.batches());
+                    history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
+                }
+                history.extend(process.node.tail(kernel));
+                history.sort_by_key(|recorded| recorded.index);
+                history.dedup();
+                let pairs = history.iter().zip(replay.history());
+                let same = pairs.take_while(|(held, true_batch)| held == true_batch).count();
+                assert!(
+                    same == history.len() && same == replay.history().len(),
+                    "promise 2: n{node}'s history of kernel {kernel} has {} batches, of which the \
+                     first {same} are among the {} committed",
+                    history.len(),
+                    replay.batch(),
+                );
+            }
+        }
+    }
+
+    fn statuses(&self, kernel: KernelId) -> Vec<(NodeId, ReplicaStatus)> {
+        let group = self.shape.placement.group(kernel).iter();
+        group.filter_map(|&node| Some((node, self.status(node, kernel)?))).collect()
+    }
+
+    /// Every replica's status, a line each.
+    fn describe(&self) -> String {
+        let mut text = format!(" (last write at {:.6}):", self.last_write.as_secs_f64());
+        for kernel in self.shape.placement.kernels() {
+            for (node, status) in self.statuses(kernel) {
+                let ReplicaStatus { state, term, batch, committed, checkpoint, history, .. } =
+                    status;
+                text += &format!(
+                    "\n  n{node} k{kernel} {state:?} term {term} leader {} batch {batch} committed \
+                     {committed}/{} checkpoint {checkpoint} history {history} rotten {:?} {}",
+                    status.leader.map_or(0, |leader| leader.0),
+                    self.judge.frontier(kernel),
+                    self.machines[&node].stores[&kernel].folder().files.rotten(),
+                    status.reason.unwrap_or_default(),
+                );
+            }
+        }
+        text
+    }
+}

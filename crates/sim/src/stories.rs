@@ -1,0 +1,220 @@
+//! Scenarios that read as stories. Each file in `stories/` is a script with what came of it, and runs
+//! under the same judge as a seed. `UPDATE_GOLDENFILES=1` writes the outcomes anew, for review.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+use std::time::Duration;
+
+use crank_kernel::{Answer, BatchIndex, KernelId, Key, Outcome, Request};
+use crank_node::{Freshness, Intervention, NodeId, Operation, Reply, Until};
+use serde_json::Value;
+
+use crate::shape::ms;
+use crate::workload::{decode, encode};
+use crate::{App, Call, Chance, Death, Disk, Shape, Tracing, World};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(goldenscript::Command)]
+enum Command {
+    /// Starts a cluster in which every node holds every kernel, and deploys Tidewater.
+    Cluster {
+        #[arg(key)]
+        nodes: u64,
+        #[arg(key)]
+        kernels: Option<u32>,
+    },
+    /// Node, actor, method and argument. Waits for the answer.
+    Call(Node, String, String, Value, #[arg(key = "key")] Option<String>),
+    /// Node, actor, view and the member of its result to show. Waits for the answer.
+    Read(Node, String, String, String, #[arg(key = "stale", optional)] bool),
+    Kill(Vec<Node>),
+    PowerOff(Vec<Node>),
+    Start(Vec<Node>),
+    /// Cuts a node off from all others.
+    Isolate(Node),
+    Reconnect(Node),
+    /// Stops a node and its steady clock.
+    Suspend(Node),
+    Resume(Node),
+    Wipe(Vec<Node>),
+    BackUp(Node),
+    Restore(Node),
+    Clock(Node, #[arg(key = "hours")] i64),
+    Diverge(Node),
+    Repair(Node),
+    Vouch(Vec<Node>),
+    /// Lets so many seconds pass.
+    Wait(u64),
+    /// Shows the replicas of kernel 0.
+    Status,
+}
+
+/// `n1`, `n2` and so on.
+#[derive(Clone, Copy)]
+struct Node(NodeId);
+
+struct Stage {
+    app: App,
+    world: World,
+    backups: BTreeMap<NodeId, Disk>,
+    keys: u64,
+}
+
+impl goldenscript::Runner for Stage {
+    type Command = Command;
+
+    fn run(
+        &mut self,
+        command: &Command,
+        _: &goldenscript::Context,
+    ) -> Result<String, Box<dyn Error>> {
+        let world = &mut self.world;
+        let ids = |nodes: &[Node]| nodes.iter().map(|node| node.0).collect::<Vec<_>>().into_iter();
+        match command {
+            Command::Cluster { nodes, kernels } => self.found(*nodes, kernels.unwrap_or(1)),
+            Command::Call(node, actor, method, argument, key) => {
+                return Ok(self.call(*node, call(actor, method, argument.clone()), key.clone()));
+            }
+            Command::Read(node, actor, view, member, stale) => {
+                return Ok(self.read(*node, &call(actor, view, Value::Null), member, *stale));
+            }
+            Command::Kill(nodes) => ids(nodes).for_each(|node| world.stop(node, Death::Killed)),
+            Command::PowerOff(nodes) => ids(nodes).for_each(|id| world.stop(id, Death::PowerLoss)),
+            Command::Start(nodes) => ids(nodes).for_each(|node| world.start(node)),
+            Command::Isolate(node) => world.cut(&links(world, node.0)),
+            Command::Reconnect(node) => world.mend(&links(world, node.0)),
+            Command::Suspend(node) => world.pause(node.0, true),
+            Command::Resume(node) => world.resume(node.0),
+            Command::Wipe(nodes) => ids(nodes).for_each(|id| world.swap_disk(id, Disk::default())),
+            Command::BackUp(node) => drop(self.backups.insert(node.0, world.copy_disk(node.0))),
+            Command::Restore(node) => world.swap_disk(node.0, self.backups[&node.0].clone()),
+            Command::Clock(node, hours) => world.set_clock(node.0, hours * 3_600_000),
+            Command::Diverge(node) => world.intervene(node.0, KernelId(0), Intervention::Diverge),
+            Command::Repair(node) => world.intervene(node.0, KernelId(0), Intervention::Repair),
+            Command::Vouch(nodes) => {
+                ids(nodes).for_each(|id| world.intervene(id, KernelId(0), Intervention::Vouch));
+            }
+            Command::Wait(seconds) => self.wait(Duration::from_secs(*seconds)),
+            Command::Status => return Ok(self.status()),
+        }
+        Ok(String::new())
+    }
+
+    fn end_script(&mut self) -> Result<(), Box<dyn Error>> {
+        self.world.audit();
+        Ok(())
+    }
+}
+
+impl Stage {
+    fn found(&mut self, nodes: u64, kernels: u32) {
+        self.world = world(&self.app, Shape::new(nodes, kernels, nodes as usize));
+        self.wait(ms(3_000));
+        for command in self.app.deploy() {
+            for kernel in self.world.shape.placement.kernels() {
+                let reply = self.ask(Node(NodeId(1)), kernel, Operation::Command(command.clone()));
+                assert!(matches!(reply, Reply::Done(_)), "the deploy fails: {reply:?}");
+            }
+        }
+    }
+
+    fn call(&mut self, node: Node, call: Call, key: Option<String>) -> String {
+        self.keys += 1;
+        let key = Key::Text(key.unwrap_or_else(|| self.keys.to_string()));
+        let (kernel, Call { actor, method, argument }) = (self.home(&call), call);
+        let title = format!("{actor} {method}");
+        let argument = encode(&argument);
+        let request = Request { principal: String::new(), key, actor, method, argument };
+        let reply = self.ask(node, kernel, Operation::Call(request, Until::Finished));
+        format!("{title}: {}", spell(reply, None))
+    }
+
+    fn read(&mut self, node: Node, view: &Call, member: &str, stale: bool) -> String {
+        let freshness =
+            if stale { Freshness::AtLeast(BatchIndex(0)) } else { Freshness::Linearizable };
+        let reply = self.ask(node, self.home(view), Operation::Read(view.view(), freshness));
+        format!("{} {member} at n{}: {}", view.actor, node.0, spell(reply, Some(member)))
+    }
+
+    fn status(&self) -> String {
+        let line = |node| match self.world.status(node, KernelId(0)) {
+            None => format!("n{node} is down\n"),
+            Some(status) => {
+                let leads = if status.leader == Some(node) { ", leads" } else { "" };
+                let reason = status.reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+                format!("n{node} {:?}{leads}{reason}\n", status.state)
+            }
+        };
+        self.world.shape.node_ids().map(line).collect()
+    }
+
+    fn home(&self, call: &Call) -> KernelId {
+        self.app.home(&call.actor, self.world.shape.settings.kernels)
+    }
+
+    fn ask(&mut self, node: Node, kernel: KernelId, operation: Operation) -> Reply {
+        self.world.ask(node.0, kernel, operation, PATIENCE).expect("the node is up");
+        let answer = self.world.advance(self.world.now() + PATIENCE * 2);
+        answer.and_then(|(_, reply)| reply).expect("every operation is answered")
+    }
+
+    fn wait(&mut self, time: Duration) {
+        assert!(self.world.advance(self.world.now() + time).is_none(), "nobody is waiting");
+    }
+}
+
+impl std::str::FromStr for Node {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.trim_start_matches('n').parse().map(|number| Self(NodeId(number)))
+    }
+}
+
+fn world(app: &App, shape: Shape) -> World {
+    World::new(app.clone(), shape, Chance::new(0), Tracing::Off)
+}
+
+fn call(actor: &str, method: &str, argument: Value) -> Call {
+    let (actor_type, id) = actor.split_once('/').expect("an actor is type/id");
+    Call::new(actor_type, id, method, argument)
+}
+
+fn links(world: &World, node: NodeId) -> BTreeSet<(NodeId, NodeId)> {
+    let others = world.shape.node_ids().filter(|&other| other != node);
+    others.flat_map(|other| [(node, other), (other, node)]).collect()
+}
+
+fn spell(reply: Reply, member: Option<&str>) -> String {
+    let show = |result: &[u8]| match (decode(result), member) {
+        (Value::Null, _) => "done".to_owned(),
+        (value, Some(member)) => value[member].to_string(),
+        (value, None) => value.to_string(),
+    };
+    match reply {
+        Reply::Finished(finished) => match finished.outcome {
+            Outcome::Returned(result) => show(&result),
+            Outcome::Failed(failure) => format!("failed: {failure}"),
+            Outcome::Stalled(failure) => format!("stalled: {failure}"),
+        },
+        Reply::Read(Answer::View(Ok(result)), _) => show(&result),
+        Reply::Read(Answer::View(Err(failure)), _) => format!("failed: {failure}"),
+        Reply::Refused(problem) => format!("refused ({:?})", problem.code),
+        Reply::Unknown(_) => "unknown".to_owned(),
+        other => format!("{other:?}"),
+    }
+}
+
+#[test]
+fn every_story_ends_as_it_is_told() -> std::io::Result<()> {
+    let app = App::new(crank_forge::app("tidewater")).abridged();
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/stories"))? {
+        let (app, world) = (app.clone(), world(&app, Shape::new(1, 1, 1)));
+        goldenscript::run(
+            &mut Stage { app, world, backups: BTreeMap::new(), keys: 0 },
+            file?.path(),
+        )?;
+    }
+    Ok(())
+}

@@ -1,0 +1,400 @@
+//! Machines, the network between them, and time.
+//!
+//! This file is the server's part: it hands each node its events, and carries out the node's effects
+//! after a delay that the seed draws. `controls.rs` is how faults get in.
+
+mod clocks;
+mod controls;
+mod log;
+mod machine;
+mod network;
+mod store;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+use crank_node::archive::Order;
+use crank_node::{Effect, Event, NodeId, Operation, Remark, ReplicaStatus, Reply, Run, Ticket};
+
+use crate::agenda::Agenda;
+use crate::judge::Judge;
+use crate::probe::{Probe, Site};
+use crate::trace::Trace;
+use crate::{App, Chance, Probes, Shape, Tracing};
+pub(crate) use clocks::true_time;
+pub use controls::{Death, Disk};
+pub(crate) use machine::{Machine, Room};
+pub(crate) use network::Weather;
+use network::{Letter, Network};
+
+/// How long a node usually takes to get to an event. Those that come meanwhile share its poll.
+const REACTION: Duration = Duration::from_micros(60);
+
+/// How often the judge looks at what each replica says of itself.
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(40);
+
+/// A cluster and all that surrounds it, with a judge looking on.
+pub struct World {
+    pub(crate) shape: Shape,
+    pub(crate) app: App,
+    pub(crate) judge: Judge,
+    pub(crate) probes: Probes,
+    pub(crate) machines: BTreeMap<NodeId, Machine>,
+    pub(crate) network: Network,
+    pub(crate) trace: Trace,
+    /// When anything was last written to any disk.
+    pub(crate) last_write: Duration,
+    /// How many steps have been taken.
+    pub(crate) steps: u64,
+    now: Duration,
+    chance: Chance,
+    agenda: Agenda<Step>,
+    replies: VecDeque<(Ticket, Option<Reply>)>,
+}
+
+enum Step {
+    Arrive(Letter),
+    Alarm {
+        dead: NodeId,
+        peer: NodeId,
+    },
+    /// Work of the process with that boot number, which ends with it.
+    Chore(NodeId, u64, Chore),
+    Inspect,
+}
+
+enum Chore {
+    Wake,
+    /// A sync ends that began when so many writes were waiting.
+    Sync(usize),
+    Run(Box<Run>),
+    Archive(KernelId),
+    Tick,
+}
+
+impl World {
+    /// A new cluster whose nodes have all just started.
+    pub fn new(app: App, shape: Shape, mut chance: Chance, tracing: Tracing) -> Self {
+        let machines = shape.node_ids().map(|id| (id, Machine::new(id, &shape, &mut chance)));
+        let mut world = Self {
+            machines: machines.collect(),
+            network: Network::new(chance.fork(), shape.pace.message),
+            judge: Judge::new(&shape),
+            probes: Probes::default(),
+            trace: Trace::new(tracing),
+            last_write: Duration::ZERO,
+            steps: 0,
+            now: Duration::ZERO,
+            agenda: Agenda::new(),
+            replies: VecDeque::new(),
+            chance,
+            shape,
+            app,
+        };
+        world.agenda.add(INSPECTION_INTERVAL, Step::Inspect);
+        world.shape.node_ids().for_each(|node| world.start(node));
+        world
+    }
+
+    /// The true time since the run began.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Lets time pass until `until`, or until a client's operation ends: with a reply, or with none
+    /// because its node died.
+    pub fn advance(&mut self, until: Duration) -> Option<(Ticket, Option<Reply>)> {
+        while self.replies.is_empty() {
+            let Some((due, step)) = self.agenda.take(until) else {
+                self.now = self.now.max(until);
+                break;
+            };
+            self.now = due;
+            self.steps += 1;
+            self.step(step);
+        }
+        self.replies.pop_front()
+    }
+
+    /// Hands a node an operation, unless it is down.
+    pub fn ask(
+        &mut self,
+        node: NodeId,
+        kernel: KernelId,
+        operation: Operation,
+        patience: Duration,
+    ) -> Option<Ticket> {
+        self.machines[&node].process.as_ref()?;
+        let ticket = self.judge.clients.asked(self.now, node, kernel, operation.clone());
+        self.tell(format_args!("n{node} k{kernel} asked #{} {operation:?}", ticket.0));
+        self.post(node, Event::Client { ticket, kernel, operation, patience });
+        Some(ticket)
+    }
+
+    /// What a replica says of itself, unless its node is down.
+    pub fn status(&self, node: NodeId, kernel: KernelId) -> Option<ReplicaStatus> {
+        self.machines[&node].statuses().into_iter().find(|status| status.kernel == kernel)
+    }
+
+    /// The node that leads a kernel in the highest term, as far as the nodes that are up know.
+    pub fn leader(&self, kernel: KernelId) -> Option<NodeId> {
+        let claims = self.shape.placement.group(kernel).iter().filter_map(|&node| {
+            let status = self.status(node, kernel)?;
+            (status.leader == Some(node)).then_some((status.term, node))
+        });
+        claims.max().map(|(_, node)| node)
+    }
+
+    /// Adds a line to the run's story.
+    pub(crate) fn tell(&mut self, text: fmt::Arguments<'_>) {
+        self.trace.story(self.now, text);
+    }
+
+    fn step(&mut self, step: Step) {
+        match step {
+            Step::Arrive(Letter { from, to, message }) => {
+                self.post(to, Event::Message(from, message));
+            }
+            Step::Alarm { dead, peer } => self.post(peer, Event::PeerLost(dead)),
+            Step::Chore(node, boot, chore) => {
+                let machine = &self.machines[&node];
+                if machine.boots == boot && machine.process.is_some() {
+                    self.carry_out(node, chore);
+                }
+            }
+            Step::Inspect => {
+                for machine in self.machines.values() {
+                    self.judge.inspect(self.now, machine, &mut self.probes);
+                }
+                self.agenda.add(self.now + INSPECTION_INTERVAL, Step::Inspect);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: NodeId, chore: Chore) {
+        match chore {
+            Chore::Wake => self.take_turn(node),
+            Chore::Sync(writes) => self.finish_sync(node, writes),
+            Chore::Run(run) => self.post(node, Event::Ran(run.perform())),
+            Chore::Archive(kernel) => self.work_archive(node, kernel),
+            Chore::Tick => {
+                for kernel in self.kernels_of(node) {
+                    self.order(node, kernel, Order::Tick);
+                }
+                self.later(node, self.shape.archive_tick, Chore::Tick);
+            }
+        }
+    }
+
+    /// Puts an event in a node's inbox. It is lost if the node is down.
+    pub(crate) fn post(&mut self, node: NodeId, event: Event) {
+        let Some(process) = &mut self.machine(node).process else { return };
+        process.inbox.push_back(event);
+        self.wake_soon(node);
+    }
+
+    fn wake_soon(&mut self, node: NodeId) {
+        let reaction = self.chance.about(REACTION);
+        self.wake_by(node, self.now + reaction);
+    }
+
+    fn wake_by(&mut self, node: NodeId, time: Duration) {
+        let Some(process) = &mut self.machine(node).process else { return };
+        if time < process.wake_at && !process.paused {
+            process.wake_at = time;
+            self.later(node, time - self.now, Chore::Wake);
+        }
+    }
+
+    /// One round of the server's loop: handle, poll, carry out.
+    fn take_turn(&mut self, node: NodeId) {
+        let machine = self.machines.get_mut(&node).expect("chores are for machines that exist");
+        let Some(process) = &mut machine.process else { return };
+        if process.wake_at != self.now {
+            return;
+        }
+        process.wake_at = Duration::MAX;
+        let clocks = machine.clocks.read(self.now);
+        // A server polls when its queue is empty for a moment, which may be before all has come.
+        let events = if self.chance.one_in(4) { self.chance.scale(1..=64) } else { u64::MAX };
+        for event in (0..events).map_while(|_| process.inbox.pop_front()) {
+            match &event {
+                Event::Message(from, message) => {
+                    self.trace.detail(self.now, format_args!("n{node} <- n{from} {message}"));
+                }
+                _ => self.trace.detail(self.now, format_args!("n{node} <- {event:?}")),
+            }
+            self.judge.handling(node, clocks.steady, &event);
+            process.node.handle(clocks, event);
+        }
+        let mut effects = Vec::new();
+        process.node.poll(clocks, &mut effects);
+        self.judge.polled(node, clocks.steady);
+
+        let deadline = machine.clocks.when(self.now, process.node.deadline());
+        let wake_at = if process.inbox.is_empty() { deadline } else { self.now };
+        self.wake_by(node, wake_at.max(self.now + REACTION));
+        for effect in effects {
+            if self.is_up(node) {
+                self.effect(node, effect);
+            }
+        }
+    }
+
+    fn effect(&mut self, node: NodeId, effect: Effect) {
+        match &effect {
+            Effect::Reply(..) | Effect::Remark(..) => {}
+            Effect::Send(to, message) => {
+                self.trace.detail(self.now, format_args!("n{node} -> n{to} {message}"));
+            }
+            Effect::Write(write) => {
+                self.trace.detail(self.now, format_args!("n{node} -> {}", log::Outline(write)));
+            }
+            _ => self.trace.detail(self.now, format_args!("n{node} -> {effect:?}")),
+        }
+        match effect {
+            Effect::Send(to, message) => self.send(Letter { from: node, to, message }),
+            Effect::Reply(ticket, reply) => {
+                self.tell(format_args!("n{node} answers #{} {reply:?}", ticket.0));
+                self.judge.answered(self.now, node, ticket, &reply, &mut self.probes);
+                self.replies.push_back((ticket, Some(reply)));
+            }
+            Effect::Write(write) => {
+                self.judge.writing(self.now, node, &write, &mut self.probes);
+                self.last_write = self.now;
+                self.machine(node).log.unsynced.push_back(write);
+                if !self.trips(node, Probe::CrashAtWrite) {
+                    self.begin_sync(node);
+                }
+            }
+            Effect::Run(run) => {
+                let time = self.chance.about(self.machines[&node].pace.run);
+                self.later(node, time, Chore::Run(Box::new(run)));
+            }
+            Effect::Archive(kernel, order) => {
+                self.judge.ordered(self.now, node, kernel, &order);
+                self.order(node, kernel, order);
+            }
+            Effect::Remark(kernel, remark) => {
+                self.tell(format_args!("n{node} k{kernel} {remark}"));
+                self.probes.remark(Site::Node, remark.name());
+                let wrong = self.machines[&node].clocks.error_ms.abs() > 60_000;
+                let leads = matches!(remark, Remark::Elected { .. });
+                self.probes.reach_if(wrong && leads, Probe::WrongClockLed);
+            }
+        }
+    }
+
+    fn send(&mut self, mut letter: Letter) {
+        assert_ne!(letter.from, letter.to, "a node sends to itself: {:?}", letter.message);
+        if self.shape.encodes {
+            let bytes = postcard::to_allocvec(&letter.message).expect("every message encodes");
+            letter.message = postcard::from_bytes(&bytes).expect("what was encoded decodes");
+        }
+        let [arrival, again] = self.network.arrivals(self.now, &letter);
+        if let Some(again) = again {
+            self.agenda.add(again, Step::Arrive(letter.clone()));
+        }
+        if let Some(arrival) = arrival {
+            self.agenda.add(arrival, Step::Arrive(letter));
+        }
+    }
+
+    fn begin_sync(&mut self, node: NodeId) {
+        let machine = self.machine(node);
+        let (writes, usual) = (machine.log.unsynced.len(), machine.pace.sync);
+        let Some(process) = &mut machine.process else { return };
+        if writes > 0 && !process.syncing && machine.room != Room::None {
+            process.syncing = true;
+            let time = self.chance.about(usual);
+            self.later(node, time, Chore::Sync(writes));
+        }
+    }
+
+    fn finish_sync(&mut self, node: NodeId, writes: usize) {
+        let last = self.machines[&node].log.unsynced[writes - 1].id;
+        self.make_durable(node, writes);
+        if !self.trips(node, Probe::CrashAfterSync) {
+            self.process(node).syncing = false;
+            self.post(node, Event::Written(last));
+            self.begin_sync(node);
+        }
+    }
+
+    fn make_durable(&mut self, node: NodeId, writes: usize) {
+        for _ in 0..writes {
+            let write = self.machine(node).log.sync_one().expect("no more than are waiting");
+            self.judge.synced(node, &write);
+        }
+    }
+
+    fn order(&mut self, node: NodeId, kernel: KernelId, order: Order) {
+        let orders = &mut self.archivist(node, kernel).orders;
+        orders.push_back(order);
+        if orders.len() == 1 {
+            self.schedule_archive(node, kernel);
+        }
+    }
+
+    fn schedule_archive(&mut self, node: NodeId, kernel: KernelId) {
+        let usual = self.machines[&node].pace.archive;
+        let usual = match self.archivist(node, kernel).orders.front() {
+            None => return,
+            // These come at their own pace, so an archive that was slow with them would never catch up.
+            Some(Order::Tick | Order::Peer(..)) => self.shape.pace.archive / 8,
+            Some(_) => usual,
+        };
+        let time = self.chance.about(usual);
+        self.later(node, time, Chore::Archive(kernel));
+    }
+
+    fn work_archive(&mut self, node: NodeId, kernel: KernelId) {
+        let store = self.machines[&node].stores[&kernel].clone();
+        let changes = store.folder().changes;
+        store.folder().tripwire = self.machines[&node].tripwire;
+        let archivist = self.archivist(node, kernel);
+        let order = archivist.orders.pop_front().expect("an archive at work has an order");
+        let handled = archivist.archive.handle(order);
+        if store.folder().changes != changes {
+            self.last_write = self.now;
+        }
+        let tripwire = store.folder().tripwire.take();
+        self.machine(node).tripwire = tripwire;
+        if tripwire == Some(0) {
+            return self.trip(node, Probe::CrashInArchive);
+        }
+
+        let handled = handled.unwrap_or_else(|error| panic!("the archive stops n{node}: {error}"));
+        for remark in handled.remarks {
+            self.tell(format_args!("n{node} k{kernel} archive: {remark}"));
+            self.probes.remark(Site::Archive, remark.name());
+        }
+        for report in handled.reports {
+            self.judge.reported(self.now, node, kernel, &report);
+            self.post(node, Event::Archive(kernel, report));
+        }
+        self.schedule_archive(node, kernel);
+    }
+
+    fn later(&mut self, node: NodeId, delay: Duration, chore: Chore) {
+        self.agenda.add(self.now + delay, Step::Chore(node, self.machines[&node].boots, chore));
+    }
+
+    pub(crate) fn kernels_of(&self, node: NodeId) -> Vec<KernelId> {
+        self.machines[&node].stores.keys().copied().collect()
+    }
+
+    pub(crate) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.get_mut(&node).expect("there is such a node")
+    }
+
+    fn process(&mut self, node: NodeId) -> &mut machine::Process {
+        self.machine(node).process.as_mut().expect("the node is up")
+    }
+
+    fn archivist(&mut self, node: NodeId, kernel: KernelId) -> &mut machine::Archivist {
+        self.process(node).archives.get_mut(&kernel).expect("the node hosts that kernel")
+    }
+}

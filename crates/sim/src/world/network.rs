@@ -1,0 +1,126 @@
+//! The wires between machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crank_node::{Message, NodeId};
+
+use crate::Chance;
+
+/// How many messages are kept to be echoed.
+const ECHOES_MAX: usize = 64;
+
+/// A message on its way.
+#[derive(Clone)]
+pub(crate) struct Letter {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub message: Message,
+}
+
+/// The odds of each mishap, for every message.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    pub reordering: f64,
+    /// That it is kept for an echo.
+    pub echo: f64,
+    /// That the news of a death does not reach a peer.
+    pub missed_alarm: f64,
+}
+
+/// Decides whether and when each message arrives. In fair weather it is like TCP: two connections
+/// for each pair of nodes, one of them for bulk, and each keeps its order.
+pub(crate) struct Network {
+    chance: Chance,
+    latency: Duration,
+    pub weather: Weather,
+    /// From whom to whom nothing passes, and for how many reasons, since partitions overlap.
+    cuts: BTreeMap<(NodeId, NodeId), u32>,
+    /// The nodes whose traffic is held up, in and out, and until when.
+    clogs: BTreeMap<NodeId, Duration>,
+    /// When the last message on each connection arrives.
+    connections: BTreeMap<(NodeId, NodeId, bool), Duration>,
+    echoes: Vec<Letter>,
+}
+
+impl Network {
+    pub fn new(chance: Chance, latency: Duration) -> Self {
+        Self {
+            chance,
+            latency,
+            weather: Weather::default(),
+            cuts: BTreeMap::new(),
+            clogs: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            echoes: Vec::new(),
+        }
+    }
+
+    /// When a message that is sent now arrives: never, once or twice.
+    pub fn arrivals(&mut self, now: Duration, letter: &Letter) -> [Option<Duration>; 2] {
+        let Letter { from, to, .. } = *letter;
+        // Even a message that is lost now may turn up later.
+        if self.chance.odds(self.weather.echo) {
+            if self.echoes.len() == ECHOES_MAX {
+                self.echoes.swap_remove(self.chance.index(ECHOES_MAX));
+            }
+            self.echoes.push(letter.clone());
+        }
+        if self.cuts.contains_key(&(from, to)) || self.chance.odds(self.weather.loss) {
+            return [None, None];
+        }
+        let clogs = [from, to].into_iter().filter_map(|node| self.clogs.get(&node).copied());
+        let mut arrival = clogs.fold(now, Duration::max) + self.chance.about(self.latency);
+        if self.chance.odds(self.weather.reordering) {
+            arrival += self.detour();
+        } else {
+            let last = self.connections.entry((from, to, letter.message.is_bulk())).or_default();
+            arrival = arrival.max(*last);
+            *last = arrival;
+        }
+        let again = self.chance.odds(self.weather.duplication).then(|| arrival + self.detour());
+        [Some(arrival), again]
+    }
+
+    /// When `peer` sees its connection close, if `dead` dies now.
+    pub fn alarm(&mut self, now: Duration, dead: NodeId, peer: NodeId) -> Option<Duration> {
+        let missed = self.chance.odds(self.weather.missed_alarm);
+        let heard = !missed && !self.cuts.contains_key(&(dead, peer));
+        heard.then(|| now + self.chance.about(self.latency))
+    }
+
+    /// A message from the past, if any was kept.
+    pub fn echo(&mut self) -> Option<Letter> {
+        (!self.echoes.is_empty()).then(|| self.chance.pick(&self.echoes))
+    }
+
+    pub fn cut(&mut self, links: &BTreeSet<(NodeId, NodeId)>) {
+        for &link in links {
+            *self.cuts.entry(link).or_default() += 1;
+        }
+    }
+
+    pub fn mend(&mut self, links: &BTreeSet<(NodeId, NodeId)>) {
+        self.cuts.retain(|link, reasons| {
+            *reasons -= u32::from(links.contains(link));
+            *reasons > 0
+        });
+    }
+
+    pub fn clog(&mut self, node: NodeId, until: Duration) {
+        self.clogs.insert(node, until);
+    }
+
+    /// Fair weather, and no cuts. What is under way still arrives when it was going to.
+    pub fn heal(&mut self) {
+        self.weather = Weather::default();
+        self.cuts.clear();
+        self.clogs.clear();
+    }
+
+    fn detour(&mut self) -> Duration {
+        self.chance.time(self.latency, self.latency + Duration::from_millis(300))
+    }
+}

@@ -1,0 +1,46 @@
+//! The seeds that every change must pass, and the proof that a seed means one run.
+
+use std::process::Command;
+use std::sync::LazyLock;
+
+use crank_sim::{App, Simulator, Tracing, tidewater};
+
+static SIMULATOR: LazyLock<Simulator> =
+    LazyLock::new(|| Simulator::new(App::new(crank_forge::app("tidewater")), tidewater::workloads));
+
+fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    let sweep = SIMULATOR.sweep(seeds, threads, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        let failure = report.failure.as_ref().expect("it failed");
+        panic!("{failure}\n    cargo xtask sim --seed {} --trace", report.seed);
+    }
+}
+
+#[test]
+fn the_first_seeds_pass() {
+    assert_all_pass(0..300);
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("../failed-seeds.txt").lines();
+    let seeds = lines.filter(|line| !line.starts_with('#')).filter_map(|line| line.split_once(' '));
+    assert_all_pass(seeds.map(|(seed, _why)| seed.parse().expect("a line begins with a seed")));
+}
+
+#[test]
+fn a_seed_gives_the_same_run_every_time_and_in_any_process() {
+    let simulator = Simulator { tracing: Tracing::Digest, ..SIMULATOR.clone() };
+    let digest = |seed| format!("seed {seed}: {}", simulator.run(seed).digest);
+    let digests: Vec<String> = (0..12).map(digest).collect();
+    assert_eq!(digest(3), digests[3], "the seeds in between have left something behind");
+    assert_ne!(simulator.run(1).digest, simulator.run(2).digest, "the digest sees nothing");
+
+    let arguments = ["--from", "0", "--seeds", "12", "--threads", "3", "--digest"];
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    for digest in digests {
+        assert!(printed.contains(&digest), "another process does not get {digest}:\n{printed}");
+    }
+}
