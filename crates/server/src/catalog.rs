@@ -1,0 +1,156 @@
+//! What the door knows of the deployed apps: enough to tell an actor's kernel from its name.
+//!
+//! Every kernel holds every app, so any of them can be asked. A type that was once seen is trusted from
+//! then on, since no upgrade may move its actors. A type that was not seen may have been deployed
+//! through another node a moment ago, so it is called unknown only on the word of a linearizable read
+//! that began after the request came. All who wait share one such read, and reads are spaced out, so a
+//! flood of misspelled types costs the kernels next to nothing.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_abi::Vats;
+use crank_kernel::{Answer, App, BatchIndex, Code, KernelId, Problem, Query};
+use crank_node::{Freshness, Operation, Placement, Reply};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::Settings;
+use crate::inbox::Inbox;
+
+/// Between the starts of two reads.
+const SPACING: Duration = Duration::from_millis(10);
+/// A kernel that has not answered in this time may be dead, so twice as many others are asked too.
+const HEDGE: Duration = Duration::from_millis(50);
+/// Long enough for an election.
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+
+/// The deployed apps, as last heard.
+pub struct Catalog {
+    inbox: Inbox,
+    /// Every kernel, those with a replica here first.
+    sources: Vec<KernelId>,
+    patience: Duration,
+    known: RwLock<Arc<Listing>>,
+    last_read: tokio::sync::Mutex<Option<Read>>,
+}
+
+/// The apps at one moment.
+#[derive(Default)]
+pub struct Listing {
+    pub apps: Vec<App>,
+    types: HashMap<String, Vats>,
+}
+
+struct Read {
+    began: Instant,
+    answered: bool,
+}
+
+impl Catalog {
+    /// A catalog that knows nothing yet.
+    pub fn new(settings: &Settings, placement: &Placement, inbox: Inbox) -> Self {
+        let mut sources: Vec<KernelId> = placement.kernels().collect();
+        let seat = |&kernel: &_| placement.group(kernel).iter().position(|&id| id == settings.me);
+        sources.sort_by_key(|kernel| seat(kernel).unwrap_or(usize::MAX));
+        let patience = PATIENCE_MAX.min(settings.request_timeout / 4);
+        Self { inbox, sources, patience, known: RwLock::default(), last_read: Default::default() }
+    }
+
+    /// What is known, without asking.
+    pub fn known(&self) -> Arc<Listing> {
+        Arc::clone(&self.known.read())
+    }
+
+    /// How a type maps to vats, for a request that came at the given moment.
+    pub async fn vats(&self, actor_type: &str, came: Instant) -> Result<Vats, Problem> {
+        if let Some(vats) = self.known().vats(actor_type) {
+            return Ok(vats);
+        }
+        let fresh = self.refresh(came).await;
+        if let Some(vats) = self.known().vats(actor_type) {
+            return Ok(vats);
+        }
+        fresh?;
+        let name: String = actor_type.chars().take(100).collect();
+        let detail =
+            format!("no deployed app has the actor type `{name}`; GET /v1/apps lists them");
+        Err(Problem::new(Code::UnknownType, detail))
+    }
+
+    /// Makes what is known at least as recent as `since`.
+    pub async fn refresh(&self, since: Instant) -> Result<(), Problem> {
+        let mut last_read = self.last_read.lock().await;
+        if last_read.as_ref().is_none_or(|read| read.began < since) {
+            if let Some(read) = &*last_read {
+                sleep_until(read.began + SPACING).await;
+            }
+            let began = Instant::now();
+            *last_read = Some(Read { began, answered: self.read().await });
+        }
+        if last_read.as_ref().is_some_and(|read| read.answered) {
+            return Ok(());
+        }
+        let detail =
+            "no kernel with a majority could say which apps are deployed; try again shortly";
+        Err(Problem::new(Code::Unavailable, detail))
+    }
+
+    /// Whether a linearizable read was answered.
+    async fn read(&self) -> bool {
+        if let Some(apps) = self.ask(Freshness::Linearizable, self.patience).await {
+            let listing = Listing::new(apps, &self.known());
+            *self.known.write() = Arc::new(listing);
+            return true;
+        }
+        // With no majority anywhere, a replica can still answer `min_batch` reads, if they get to it.
+        if self.known().apps.is_empty()
+            && let Some(apps) = self.ask(Freshness::AtLeast(BatchIndex(0)), HEDGE * 2).await
+        {
+            *self.known.write() = Arc::new(Listing::new(apps, &Listing::default()));
+        }
+        false
+    }
+
+    /// The first answer from any kernel.
+    async fn ask(&self, freshness: Freshness, patience: Duration) -> Option<Vec<App>> {
+        let ask =
+            |&kernel| self.inbox.perform(kernel, Operation::Read(Query::Apps, freshness), patience);
+        let (mut sources, mut asked) = (self.sources.iter(), FuturesUnordered::new());
+        let mut wave = 1;
+        loop {
+            asked.extend(sources.by_ref().take(wave).map(ask));
+            let answer = async {
+                loop {
+                    if let Reply::Read(Answer::Apps(apps), _) = asked.next().await? {
+                        return Some(apps);
+                    }
+                }
+            };
+            if sources.len() == 0 {
+                return answer.await;
+            }
+            if let Ok(Some(apps)) = timeout(HEDGE, answer).await {
+                return Some(apps);
+            }
+            wave *= 2;
+        }
+    }
+}
+
+impl Listing {
+    /// Midway through a deploy, one kernel lacks a type that another has, so types are never forgotten.
+    fn new(apps: Vec<App>, earlier: &Self) -> Self {
+        let mut types = earlier.types.clone();
+        let listed = apps.iter().flat_map(|app| &app.manifest.types);
+        types.extend(listed.map(|actor_type| (actor_type.name.clone(), actor_type.vats)));
+        Self { apps, types }
+    }
+
+    /// How a type maps to vats.
+    pub fn vats(&self, actor_type: &str) -> Option<Vats> {
+        self.types.get(actor_type).copied()
+    }
+}

@@ -1,0 +1,178 @@
+//! The thread that owns the node.
+//!
+//! Each round takes in all the mail that has come, polls once, and hands out the effects. So the
+//! busier the node, the more a round carries, and each round costs at most one wake-up of the log and
+//! one system call for each peer.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crank_kernel::{Code, KernelId, Problem, Time};
+use crank_node::{
+    Config, Effect, Event, Instant, Node, NodeId, Now, Operation, Reply, Run, SavedLog, Ticket,
+};
+use rustc_hash::FxHashMap;
+
+use crate::archives::Archives;
+use crate::inbox::{Errand, Mail, ReplyTo};
+use crate::log_writer::LogWriter;
+use crate::metrics::Metrics;
+use crate::peer::{Channel, Peers};
+use crate::pool::Pool;
+
+/// Mail that keeps coming must not keep the node from ever being polled.
+const MAIL_PER_ROUND_MAX: usize = 4096;
+/// The node bounds how many operations are in progress. This bounds their size.
+const OPERATION_BYTES_MAX: usize = 256 << 20;
+
+/// Those who carry out the node's effects.
+pub struct Hands {
+    pub log: LogWriter,
+    /// Holds at most one run for each replica, since a run owns its kernel.
+    pub runs: Arc<Pool<Run>>,
+    pub archives: Archives,
+    pub peers: Arc<Peers>,
+}
+
+/// The node and its loop.
+pub struct Driver {
+    node: Node,
+    started: std::time::Instant,
+    hands: Hands,
+    metrics: Arc<Metrics>,
+    /// The operations in progress. Tickets are ours, so no client can choose their hashes.
+    waiting: FxHashMap<Ticket, Waiting>,
+    waiting_bytes: usize,
+    next_ticket: u64,
+    /// Empty between rounds, and kept for their capacity.
+    unflushed: Vec<(NodeId, Channel)>,
+    replies: Vec<(Ticket, Reply)>,
+}
+
+struct Waiting {
+    kernel: KernelId,
+    reply_to: ReplyTo,
+    bytes: usize,
+    is_read: bool,
+}
+
+impl Driver {
+    /// Starts the node on a thread of its own.
+    pub fn start(
+        config: Config,
+        logs: BTreeMap<KernelId, SavedLog>,
+        mail: mpsc::Receiver<Mail>,
+        hands: Hands,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<()> {
+        let live = move || {
+            let started = std::time::Instant::now();
+            let driver = Self {
+                node: Node::new(config, logs, now(started)),
+                started,
+                hands,
+                metrics,
+                waiting: FxHashMap::default(),
+                waiting_bytes: 0,
+                next_ticket: 0,
+                unflushed: Vec::new(),
+                replies: Vec::new(),
+            };
+            driver.run(&mail)
+        };
+        std::thread::Builder::new().name("node".to_owned()).spawn(live).map(drop)
+    }
+
+    fn run(mut self, mail: &mpsc::Receiver<Mail>) {
+        let mut effects = Vec::new();
+        loop {
+            let sleep = self.node.deadline() - Instant(self.started.elapsed());
+            let first = mail.recv_timeout(sleep).ok();
+            let now = now(self.started);
+            for letter in first.into_iter().chain(mail.try_iter()).take(MAIL_PER_ROUND_MAX) {
+                self.open(now, letter);
+            }
+            self.node.poll(now, &mut effects);
+            self.carry_out(&mut effects);
+            self.metrics.rounds.add(1);
+        }
+    }
+
+    fn open(&mut self, now: Now, letter: Mail) {
+        match letter {
+            Mail::Event(event) => self.node.handle(now, event),
+            Mail::Messages(from, messages, _allowance) => {
+                for message in messages {
+                    self.node.handle(now, Event::Message(from, message));
+                }
+            }
+            Mail::Errands(errands, _allowance) => {
+                errands.into_iter().for_each(|errand| self.begin(now, errand));
+            }
+            Mail::Inspect(look, _allowance) => look(&self.node),
+        }
+    }
+
+    fn begin(&mut self, now: Now, errand: Errand) {
+        let bytes = errand.bytes();
+        let Errand { kernel, operation, patience, reply_to } = errand;
+        if self.waiting_bytes + bytes > OPERATION_BYTES_MAX {
+            let detail = "this node has too many requests in progress; try again shortly";
+            return reply_to.send(kernel, Reply::Refused(Problem::new(Code::Overloaded, detail)));
+        }
+        let ticket = Ticket(self.next_ticket);
+        self.next_ticket += 1;
+        self.waiting_bytes += bytes;
+        let is_read = matches!(operation, Operation::Read(..));
+        self.waiting.insert(ticket, Waiting { kernel, reply_to, bytes, is_read });
+        self.node.handle(now, Event::Client { ticket, kernel, operation, patience });
+    }
+
+    fn end(&mut self, ticket: Ticket, reply: Reply) {
+        let waiting = self.waiting.remove(&ticket).expect("an operation has exactly one reply");
+        self.waiting_bytes -= waiting.bytes;
+        let reply = match reply {
+            // Whatever became of a read, it had no effect.
+            Reply::Unknown(problem) if waiting.is_read => Reply::Refused(problem),
+            reply => reply,
+        };
+        waiting.reply_to.send(waiting.kernel, reply);
+    }
+
+    /// What takes longest is set going first: the sync, then the network, and replies last.
+    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
+        let mut writes = Vec::new();
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Write(write) => writes.push(write),
+                Effect::Run(run) => self.hands.runs.submit(run),
+                Effect::Send(to, message) => {
+                    self.unflushed.push((to, self.hands.peers.send(to, message)));
+                }
+                Effect::Reply(ticket, reply) => self.replies.push((ticket, reply)),
+                Effect::Archive(kernel, order) => self.hands.archives.order(kernel, order),
+                Effect::Remark(kernel, remark) => {
+                    self.metrics.remark(kernel, remark.name(), remark.level(), &remark);
+                }
+            }
+        }
+        if !writes.is_empty() {
+            self.hands.log.write(writes);
+        }
+        self.unflushed.sort_unstable();
+        self.unflushed.dedup();
+        for (to, channel) in self.unflushed.drain(..) {
+            self.hands.peers.flush(to, channel);
+        }
+        let mut replies = std::mem::take(&mut self.replies);
+        replies.drain(..).for_each(|(ticket, reply)| self.end(ticket, reply));
+        self.replies = replies;
+    }
+}
+
+fn now(started: std::time::Instant) -> Now {
+    let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Now { steady: Instant(started.elapsed()), wall: Time(wall.as_millis() as u64) }
+}

@@ -1,0 +1,155 @@
+//! Calls and reads, one to a request.
+
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{self, Path, State};
+use axum::http::HeaderMap;
+use crank_kernel::{ActorId, BatchIndex, Key, Query, Request, RequestId};
+use crank_node::{Freshness, Operation, Until};
+use serde::Deserialize;
+use tokio::time::Instant;
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
+
+use super::answer::{Success, interpret, interpret_state, unknown_request};
+use super::body::{self, JSON_BYTES_MAX};
+use super::error::ApiError;
+use super::{Door, Shared};
+use crate::json::Argument;
+
+const KEY_BYTES_MAX: usize = 255;
+
+/// `{type}/{id}/{method or view}`.
+type Target = Result<Path<(String, String, String)>, PathRejection>;
+
+/// What a client wants of one actor, in whichever form it asked.
+pub struct Wish {
+    pub actor: ActorId,
+    pub argument: Argument,
+    pub action: Action,
+}
+
+pub enum Action {
+    Call { method: String, key: Key, until_saved: bool },
+    Read { view: String, min_batch: Option<u64> },
+}
+
+#[derive(Deserialize)]
+pub struct ReadParameters {
+    args: Option<String>,
+    min_batch: Option<u64>,
+}
+
+/// `POST /v1/actors/{type}/{id}/{method}`
+pub async fn call(
+    State(door): Shared,
+    target: Target,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Success, ApiError> {
+    let came = Instant::now();
+    let json = body::read(body, JSON_BYTES_MAX, came + door.settings.request_timeout).await?;
+    let Path((actor_type, id, method)) = target?;
+    let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()));
+    let key = key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;
+    let action = Action::Call { method, key: key_of(key)?, until_saved: prefers_async(&headers) };
+    let argument = Argument::parse(&json).map_err(ApiError::bad_json)?;
+    grant(&door, Wish { actor: ActorId { actor_type, id }, argument, action }, came).await
+}
+
+/// `GET /v1/actors/{type}/{id}/{view}`
+pub async fn read(
+    State(door): Shared,
+    target: Target,
+    parameters: Result<extract::Query<ReadParameters>, QueryRejection>,
+) -> Result<Success, ApiError> {
+    let Path((actor_type, id, view)) = target?;
+    let extract::Query(ReadParameters { args, min_batch }) = parameters?;
+    let argument =
+        Argument::parse(args.unwrap_or_default().as_bytes()).map_err(ApiError::bad_json)?;
+    let action = Action::Read { view, min_batch };
+    grant(&door, Wish { actor: ActorId { actor_type, id }, argument, action }, Instant::now()).await
+}
+
+/// `GET /v1/requests/{request}`
+pub async fn request(
+    State(door): Shared,
+    request: Result<Path<String>, PathRejection>,
+) -> Result<Success, ApiError> {
+    let request = request?.parse::<RequestId>().ok();
+    let request = request.filter(|request| request.kernel.0 < door.settings.kernel.kernels);
+    let request = request.ok_or_else(unknown_request)?;
+    let operation = Operation::Read(Query::Request(request), Freshness::Linearizable);
+    let reply = door.inbox.perform(request.kernel, operation, door.settings.request_timeout).await;
+    interpret_state(request, reply)
+}
+
+async fn grant(door: &Door, wish: Wish, came: Instant) -> Result<Success, ApiError> {
+    let vats = door.catalog.vats(&wish.actor.actor_type, came).await?;
+    let kernel = door.kernel_of(&wish.actor, vats);
+    let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
+    interpret(kernel, door.inbox.perform(kernel, wish.into(), patience).await)
+}
+
+/// The key that a client gave or, if it gave none, a fresh one.
+pub fn key_of(text: Option<&str>) -> Result<Key, ApiError> {
+    // Not version 7: a key that took its age from this node's clock could be refused for it.
+    let Some(text) = text else { return Ok(Key::Uuid(Uuid::new_v4().into_bytes())) };
+    if text.len() > KEY_BYTES_MAX {
+        return Err(ApiError::bad_request(format!("a key may have at most {KEY_BYTES_MAX} bytes")));
+    }
+    Ok(match Uuid::try_parse(text) {
+        Ok(uuid) if text.len() == Hyphenated::LENGTH => Key::Uuid(uuid.into_bytes()),
+        _ => Key::Text(text.to_owned()),
+    })
+}
+
+fn prefers_async(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all("prefer").into_iter().filter_map(|list| list.to_str().ok());
+    let mut preferences = lists.flat_map(|list| list.split([',', ';']));
+    preferences.any(|preference| preference.trim().eq_ignore_ascii_case("respond-async"))
+}
+
+impl From<Wish> for Operation {
+    fn from(wish: Wish) -> Self {
+        let Wish { actor, argument: Argument(argument), action } = wish;
+        let principal = String::new();
+        match action {
+            Action::Call { method, key, until_saved } => Self::Call(
+                Request { principal, key, actor, method, argument },
+                if until_saved { Until::Saved } else { Until::Finished },
+            ),
+            Action::Read { view, min_batch } => Self::Read(
+                Query::View { principal, actor, view, argument },
+                min_batch.map(BatchIndex).map_or(Freshness::Linearizable, Freshness::AtLeast),
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_hyphenated_form_is_a_uuid() {
+        let uuid = Uuid::from_u128(0x0193_2c07_209c_7ab1_8f00_1234_5678_9abc);
+        let key = |text: String| key_of(Some(&text)).unwrap();
+        assert_eq!(key(uuid.to_string()), Key::Uuid(uuid.into_bytes()));
+        assert_eq!(key(uuid.to_string().to_uppercase()), Key::Uuid(uuid.into_bytes()));
+        assert_eq!(key(uuid.simple().to_string()), Key::Text(uuid.simple().to_string()));
+    }
+
+    #[test]
+    fn a_key_has_at_most_255_bytes() {
+        assert!(key_of(Some(&"k".repeat(255))).is_ok());
+        assert!(key_of(Some(&"é".repeat(128))).is_err());
+    }
+
+    #[test]
+    fn a_made_up_key_is_fresh_and_has_no_age() {
+        let Ok(Key::Uuid(bytes)) = key_of(None) else { panic!("not a UUID") };
+        assert_eq!(Uuid::from_bytes(bytes).get_version_num(), 4);
+        assert_ne!(key_of(None).unwrap(), Key::Uuid(bytes));
+    }
+}

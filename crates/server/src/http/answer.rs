@@ -1,0 +1,225 @@
+//! From the node's reply to a client's answer.
+//!
+//! A single response and a line of a stream have the same members, and both are written here, straight
+//! into the buffer that goes to the socket.
+
+use std::io::Write;
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use crank_abi::FailureKind;
+use crank_kernel::{
+    Answer, BatchIndex, Code, Finished, Hash, KernelId, Outcome, Problem, RequestId, RequestState,
+};
+use crank_node::Reply;
+
+use super::error::ApiError;
+use crate::json::{write_integer, write_json};
+
+/// A call or read that went well, or is going well so far.
+#[derive(Debug)]
+pub struct Success {
+    /// As CBOR. None while the request runs.
+    result: Option<Bytes>,
+    receipt: Receipt,
+}
+
+/// Where in the history an answer comes from.
+#[derive(Debug)]
+pub struct Receipt {
+    request: Option<RequestId>,
+    kernel: KernelId,
+    batch: BatchIndex,
+    hash: Option<Hash>,
+}
+
+/// What to tell the client of a call or a view.
+pub fn interpret(kernel: KernelId, reply: Reply) -> Result<Success, ApiError> {
+    match reply {
+        Reply::Saved(request, batch, hash) => Ok(Success::running(request, batch, Some(hash))),
+        Reply::Finished(finished) => ended(finished),
+        Reply::Read(Answer::View(result), batch) => {
+            let receipt = Receipt { request: None, kernel, batch, hash: None };
+            match result {
+                Ok(result) => Ok(Success { result: Some(result), receipt }),
+                Err(failure) if failure.kind == FailureKind::BadArgument => {
+                    Err(Problem::new(Code::BadArgument, failure.message).into())
+                }
+                Err(failure) => Err(ApiError::failed(failure, receipt)),
+            }
+        }
+        other => Err(turned_away(other)),
+    }
+}
+
+/// What to tell a client that asks after a request.
+pub fn interpret_state(request: RequestId, reply: Reply) -> Result<Success, ApiError> {
+    match reply {
+        Reply::Read(Answer::Request(state), batch) => match state {
+            RequestState::Running => Ok(Success::running(request, batch, None)),
+            RequestState::Finished(finished) => ended(finished),
+            RequestState::Absent => Err(unknown_request()),
+        },
+        other => Err(turned_away(other)),
+    }
+}
+
+/// The error for a reply that is not the success that its operation can have.
+pub fn turned_away(reply: Reply) -> ApiError {
+    match reply {
+        Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _) => problem.into(),
+        Reply::Unknown(problem) => ApiError::unknown(problem),
+        other => unreachable!("a reply to another kind of operation: {other:?}"),
+    }
+}
+
+pub fn unknown_request() -> ApiError {
+    let detail = "there is no such request, or it ended so long ago that its key was forgotten";
+    ApiError::refused(StatusCode::NOT_FOUND, "unknown_request", detail)
+}
+
+/// Appends one line of a stream, and returns its status.
+pub fn write_line(out: &mut Vec<u8>, index: u64, answer: &Result<Success, ApiError>) -> StatusCode {
+    let status = answer.as_ref().map_or_else(ApiError::status, Success::status);
+    out.extend_from_slice(b"{\"index\":");
+    write_integer(out, index);
+    out.extend_from_slice(b",\"status\":");
+    write_integer(out, status.as_u16());
+    out.push(b',');
+    match answer {
+        Ok(success) => success.write_members(out),
+        Err(error) => error.write_members(out),
+    }
+    out.extend_from_slice(b"}\n");
+    status
+}
+
+fn ended(finished: Finished) -> Result<Success, ApiError> {
+    let Finished { request, batch, hash, outcome } = finished;
+    let receipt =
+        Receipt { request: Some(request), kernel: request.kernel, batch, hash: Some(hash) };
+    match outcome {
+        Outcome::Returned(result) => Ok(Success { result: Some(result), receipt }),
+        Outcome::Failed(failure) => Err(ApiError::failed(failure, receipt)),
+        Outcome::Stalled(failure) => Err(ApiError::stalled(failure, receipt)),
+    }
+}
+
+impl Success {
+    fn running(request: RequestId, batch: BatchIndex, hash: Option<Hash>) -> Self {
+        let receipt = Receipt { request: Some(request), kernel: request.kernel, batch, hash };
+        Self { result: None, receipt }
+    }
+
+    fn status(&self) -> StatusCode {
+        if self.result.is_some() { StatusCode::OK } else { StatusCode::ACCEPTED }
+    }
+
+    fn write_members(&self, out: &mut Vec<u8>) {
+        if let Some(cbor) = &self.result {
+            out.extend_from_slice(b"\"result\":");
+            // The call has taken effect, so this must not look like a failure.
+            if write_json(out, cbor).is_err() {
+                out.extend_from_slice(b"null,\"result_cbor\":\"");
+                cbor.iter().for_each(|byte| drop(write!(out, "{byte:02x}")));
+                out.push(b'"');
+            }
+            out.push(b',');
+        }
+        self.receipt.write_members(out);
+    }
+}
+
+impl Receipt {
+    /// Appends its members of a JSON object.
+    pub fn write_members(&self, out: &mut Vec<u8>) {
+        if let Some(request) = self.request {
+            let _ = write!(out, "\"request\":\"{request}\",");
+        }
+        out.extend_from_slice(b"\"kernel\":");
+        write_integer(out, self.kernel.0);
+        out.extend_from_slice(b",\"batch\":");
+        write_integer(out, self.batch.0);
+        if let Some(hash) = self.hash {
+            let _ = write!(out, ",\"hash\":\"{hash}\"");
+        }
+    }
+}
+
+impl IntoResponse for Success {
+    fn into_response(self) -> Response {
+        let mut body = Vec::with_capacity(256);
+        body.push(b'{');
+        self.write_members(&mut body);
+        body.extend_from_slice(b"}\n");
+        (self.status(), [(header::CONTENT_TYPE, "application/json")], body).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crank_abi::Failure;
+    use crank_kernel::KeyDigest;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    const REQUEST: RequestId =
+        RequestId { kernel: KernelId(3), batch: BatchIndex(7), key: KeyDigest([0; 16]) };
+
+    fn line(reply: Reply) -> Value {
+        let mut out = Vec::new();
+        write_line(&mut out, 5, &interpret(KernelId(3), reply));
+        assert_eq!(out.iter().position(|&byte| byte == b'\n'), Some(out.len() - 1));
+        serde_json::from_slice(&out).unwrap()
+    }
+
+    fn finished(outcome: Outcome) -> Reply {
+        Reply::Finished(Finished {
+            request: REQUEST,
+            batch: BatchIndex(9),
+            hash: Hash([1; 32]),
+            outcome,
+        })
+    }
+
+    #[test]
+    fn a_result_comes_with_its_receipt() {
+        let expected = json!({
+            "index": 5, "status": 200, "result": [1],
+            "request": REQUEST.to_string(), "kernel": 3, "batch": 9, "hash": "01".repeat(32),
+        });
+        assert_eq!(line(finished(Outcome::Returned(vec![0x81, 1].into()))), expected);
+    }
+
+    #[test]
+    fn a_result_that_is_not_cbor_is_still_a_success() {
+        let line = line(finished(Outcome::Returned(vec![0x82, 1].into())));
+        assert_eq!((&line["status"], &line["result_cbor"]), (&json!(200), &json!("8201")));
+    }
+
+    #[test]
+    fn each_outcome_has_its_status() {
+        let failure = |kind| Failure::new(kind, "two\nlines");
+        let view = |kind| Reply::Read(Answer::View(Err(failure(kind))), BatchIndex(9));
+        let problem = |code| Problem::new(code, "why");
+        for (reply, status, outcome, code) in [
+            (finished(Outcome::Failed(failure(FailureKind::Error))), 422, "failed", "actor_error"),
+            (finished(Outcome::Stalled(failure(FailureKind::Trap))), 500, "stalled", "actor_trap"),
+            (view(FailureKind::Error), 422, "failed", "actor_error"),
+            (view(FailureKind::BadArgument), 400, "refused", "bad_argument"),
+            (Reply::Refused(problem(Code::KeyExpired)), 409, "refused", "key_expired"),
+            (Reply::Refused(problem(Code::Overloaded)), 429, "refused", "overloaded"),
+            (Reply::Refused(problem(Code::Timeout)), 503, "refused", "timeout"),
+            (Reply::Unknown(problem(Code::Unavailable)), 504, "unknown", "unavailable"),
+        ] {
+            let line = line(reply);
+            assert_eq!(
+                json!([line["status"], line["outcome"], line["code"]]),
+                json!([status, outcome, code])
+            );
+            assert_eq!(line["retry_after"].is_u64(), [429, 503].contains(&status));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Listing and deploying apps.
+//!
+//! A deploy installs the module on every kernel and only then activates it on any, so that no message
+//! meets a kernel that lacks its code. The door keeps no record of how far it got: both commands can be
+//! repeated, so a deploy that was cut short is finished by sending it again.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use bytes::Bytes;
+use crank_kernel::{Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem};
+use crank_node::{Operation, Reply};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
+
+use super::answer::turned_away;
+use super::error::ApiError;
+use super::{Door, Shared, body};
+
+/// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
+const BYTES_AT_ONCE: usize = 8 << 20;
+
+/// `GET /v1/apps`
+pub async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
+    let fresh = door.catalog.refresh(Instant::now()).await;
+    let known = door.catalog.known();
+    if known.apps.is_empty() {
+        fresh?;
+    }
+    let apps = known.apps.iter();
+    let apps = apps.map(|app| json!({"module": app.module.to_string(), "manifest": app.manifest}));
+    Ok(Json(json!({"kernels": door.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
+}
+
+/// `POST /v1/apps`
+pub async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiError> {
+    let deadline = Instant::now() + door.settings.request_timeout;
+    let module = Bytes::from(body::read(body, MODULE_BYTES_MAX, deadline).await?);
+    if !module.starts_with(b"\0asm") {
+        let detail = "the body is not WebAssembly; send an app's .wasm file";
+        return Err(Problem::new(Code::BadModule, detail).into());
+    }
+    let busy = || Problem::new(Code::Overloaded, "another deploy is under way; try again after it");
+    let _deploying = timeout_at(deadline, door.deploying.lock()).await.map_err(|_| busy())?;
+
+    // One kernel goes first, so that a module that all would refuse is logged by one alone.
+    let (hash, at_once) = (Hash::of(&module), BYTES_AT_ONCE / module.len());
+    let (install, activate) = (Command::Install { module }, Command::Activate { module: hash });
+    let (first, rest) = (0..1, 1..door.settings.kernel.kernels);
+    command(&door, first.clone(), &install, 1).await.map_err(turned_away)?;
+    command(&door, rest.clone(), &install, at_once).await.map_err(turned_away)?;
+    command(&door, first, &activate, 1).await.map_err(turned_away)?;
+    command(&door, rest, &activate, usize::MAX).await.map_err(|reply| match reply {
+        Reply::Refused(problem) | Reply::Unknown(problem) => unfinished(problem),
+        other => turned_away(other),
+    })?;
+
+    door.catalog.refresh(Instant::now()).await.map_err(unfinished)?;
+    let known = door.catalog.known();
+    let overtaken = || unfinished(Problem::new(Code::Unavailable, "another deploy overtook it"));
+    let app = known.apps.iter().find(|app| app.module == hash).ok_or_else(overtaken)?;
+    let (name, version) = (&app.manifest.name, &app.manifest.version);
+    tracing::info!("deployed {name} {version}, module {hash}");
+    Ok(Json(json!({"name": name, "version": version, "module": hash.to_string()})))
+}
+
+/// Has each of the kernels carry out a command. The error is the first reply that is not `Done`.
+async fn command(
+    door: &Door,
+    kernels: std::ops::Range<u32>,
+    command: &Command,
+    at_once: usize,
+) -> Result<(), Reply> {
+    let on_one = |kernel| async move {
+        let operation = Operation::Command(command.clone());
+        match door.inbox.perform(KernelId(kernel), operation, door.settings.request_timeout).await {
+            Reply::Done(_) => Ok(()),
+            other => Err(other),
+        }
+    };
+    stream::iter(kernels).map(on_one).buffer_unordered(at_once.max(1)).try_collect().await
+}
+
+fn unfinished(problem: Problem) -> ApiError {
+    let detail = format!("the app may be active on only some kernels; deploy it again ({problem})");
+    ApiError::unknown(Problem { detail, ..problem })
+}

@@ -1,0 +1,33 @@
+//! Reading a whole request body, within limits of size and time.
+
+use axum::body::Body;
+use http_body_util::BodyExt;
+use tokio::time::{Instant, timeout_at};
+
+use super::error::ApiError;
+
+/// The most JSON in one call, or in one line of a stream.
+pub const JSON_BYTES_MAX: usize = 1 << 20;
+
+/// The body, if it has at most `limit` bytes and all of them come before the deadline.
+pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec<u8>, ApiError> {
+    let (mut bytes, mut length) = (Vec::new(), 0);
+    // What is over the limit is read too, and dropped. Hanging up on a client that is still sending
+    // resets its connection, and it never sees why.
+    let ended = timeout_at(deadline, async {
+        while let Some(frame) = body.frame().await {
+            let data = frame?.into_data().unwrap_or_default();
+            length += data.len();
+            if length <= limit {
+                bytes.extend_from_slice(&data);
+            }
+        }
+        Ok::<_, axum::Error>(())
+    });
+    match ended.await {
+        _ if length > limit => Err(ApiError::too_large("the body", limit)),
+        Ok(Ok(())) => Ok(bytes),
+        Ok(Err(error)) => Err(ApiError::bad_request(format!("the body broke off: {error}"))),
+        Err(_) => Err(ApiError::bad_request("the body did not arrive in time")),
+    }
+}

@@ -1,0 +1,175 @@
+//! Every answer that is not a success: `application/problem+json`, with a code and an outcome.
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use crank_abi::{Failure, FailureKind};
+use crank_kernel::{Code, Problem};
+
+use super::answer::Receipt;
+use crate::json::{write_integer, write_string};
+
+/// The least that `Retry-After` can say. Elections and bursts are over sooner.
+const RETRY_AFTER_S: u16 = 1;
+
+/// A problem, as a client is told of it.
+#[derive(Debug)]
+pub struct ApiError(Box<Members>);
+
+#[derive(Debug)]
+struct Members {
+    status: StatusCode,
+    code: &'static str,
+    detail: String,
+    outcome: &'static str,
+    receipt: Option<Receipt>,
+}
+
+impl ApiError {
+    fn new(status: StatusCode, code: &'static str, outcome: &'static str, detail: String) -> Self {
+        Self(Box::new(Members { status, code, detail, outcome, receipt: None }))
+    }
+
+    /// This attempt has had no effect and never will.
+    pub fn refused(status: StatusCode, code: &'static str, detail: impl Into<String>) -> Self {
+        Self::new(status, code, "refused", detail.into())
+    }
+
+    pub fn bad_request(detail: impl Into<String>) -> Self {
+        Self::refused(StatusCode::BAD_REQUEST, "bad_request", detail)
+    }
+
+    pub fn bad_json(error: serde_json::Error) -> Self {
+        Self::refused(StatusCode::BAD_REQUEST, "bad_json", format!("fix the JSON: {error}"))
+    }
+
+    pub fn too_large(what: &str, limit: usize) -> Self {
+        Problem::new(Code::TooLarge, format!("{what} may have at most {limit} bytes")).into()
+    }
+
+    pub fn not_found(detail: impl Into<String>) -> Self {
+        Self::refused(StatusCode::NOT_FOUND, "not_found", detail)
+    }
+
+    pub fn unavailable(detail: impl Into<String>) -> Self {
+        Problem::new(Code::Unavailable, detail).into()
+    }
+
+    /// It may have been saved.
+    pub fn unknown(problem: Problem) -> Self {
+        Self::new(StatusCode::GATEWAY_TIMEOUT, describe(problem.code).1, "unknown", problem.detail)
+    }
+
+    /// It ran, and left no effect.
+    pub fn failed(failure: Failure, receipt: Receipt) -> Self {
+        Self::ran(StatusCode::UNPROCESSABLE_ENTITY, "failed", failure, receipt)
+    }
+
+    /// It failed midway.
+    pub fn stalled(failure: Failure, receipt: Receipt) -> Self {
+        Self::ran(StatusCode::INTERNAL_SERVER_ERROR, "stalled", failure, receipt)
+    }
+
+    fn ran(status: StatusCode, outcome: &'static str, failure: Failure, receipt: Receipt) -> Self {
+        let mut error = Self::new(status, failure_code(failure.kind), outcome, failure.message);
+        error.0.receipt = Some(receipt);
+        error
+    }
+
+    pub fn status(&self) -> StatusCode {
+        self.0.status
+    }
+
+    /// Appends the members of its JSON object, all but `status`.
+    pub fn write_members(&self, out: &mut Vec<u8>) {
+        let Members { status, code, detail, outcome, receipt } = &*self.0;
+        for (name, text) in [
+            ("\"title\":", status.canonical_reason().unwrap_or_default()),
+            (",\"code\":", code),
+            (",\"outcome\":", outcome),
+            (",\"detail\":", detail),
+        ] {
+            out.extend_from_slice(name.as_bytes());
+            write_string(out, text);
+        }
+        if self.will_pass() {
+            out.extend_from_slice(b",\"retry_after\":");
+            write_integer(out, RETRY_AFTER_S);
+        }
+        if let Some(receipt) = receipt {
+            out.push(b',');
+            receipt.write_members(out);
+        }
+    }
+
+    fn will_pass(&self) -> bool {
+        matches!(self.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut body = format!("{{\"status\":{},", self.status().as_u16()).into_bytes();
+        self.write_members(&mut body);
+        body.extend_from_slice(b"}\n");
+        let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
+        let mut response = (self.status(), content_type, body).into_response();
+        if self.will_pass() {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(RETRY_AFTER_S));
+        }
+        response
+    }
+}
+
+impl From<Problem> for ApiError {
+    fn from(problem: Problem) -> Self {
+        let (status, code) = describe(problem.code);
+        Self::refused(status, code, problem.detail)
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::bad_request(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::bad_request(rejection.body_text())
+    }
+}
+
+/// The status of a refusal, and its name. Clients depend on both.
+fn describe(code: Code) -> (StatusCode, &'static str) {
+    match code {
+        Code::BadArgument => (StatusCode::BAD_REQUEST, "bad_argument"),
+        Code::BadModule => (StatusCode::BAD_REQUEST, "bad_module"),
+        Code::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+        Code::UnknownType => (StatusCode::NOT_FOUND, "unknown_type"),
+        Code::UnknownMethod => (StatusCode::NOT_FOUND, "unknown_method"),
+        Code::KeyConflict => (StatusCode::CONFLICT, "key_conflict"),
+        Code::KeyExpired => (StatusCode::CONFLICT, "key_expired"),
+        Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+        Code::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+        Code::WrongKernel => (StatusCode::SERVICE_UNAVAILABLE, "wrong_kernel"),
+        Code::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        Code::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "timeout"),
+    }
+}
+
+fn failure_code(kind: FailureKind) -> &'static str {
+    match kind {
+        FailureKind::Error => "actor_error",
+        FailureKind::Panic => "actor_panic",
+        FailureKind::Trap => "actor_trap",
+        FailureKind::OutOfFuel => "out_of_fuel",
+        FailureKind::Violation => "violation",
+        FailureKind::BadArgument => "bad_argument",
+        FailureKind::UnknownType => "unknown_type",
+        FailureKind::UnknownMethod => "unknown_method",
+        FailureKind::Forbidden => "forbidden",
+        FailureKind::Timeout => "call_timeout",
+        FailureKind::Stalled => "callee_stalled",
+    }
+}

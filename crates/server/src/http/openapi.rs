@@ -1,0 +1,121 @@
+//! `/openapi.json`: the fixed routes from `openapi.json` beside this file, and a path for each public
+//! method and view of the deployed apps.
+
+use axum::Json;
+use axum::extract::State;
+use crank_abi::{Access, ActorType, Method, MethodKind};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::Shared;
+
+const FIXED: &str = include_str!("openapi.json");
+const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
+
+/// `GET /openapi.json`
+pub async fn describe(State(door): Shared) -> Json<Value> {
+    // The fixed routes are worth having even while no kernel can list the apps.
+    let _ = door.catalog.refresh(Instant::now()).await;
+    let known = door.catalog.known();
+    Json(document(known.apps.iter().flat_map(|app| &app.manifest.types)))
+}
+
+fn document<'a>(types: impl Iterator<Item = &'a ActorType>) -> Value {
+    let mut document: Value = serde_json::from_str(FIXED).expect("a test has parsed it");
+    document["info"]["version"] = env!("CARGO_PKG_VERSION").into();
+    for actor_type in types {
+        for method in actor_type.methods.iter().filter(|method| method.access == Access::Public) {
+            add(&mut document, &actor_type.name, method);
+        }
+    }
+    document
+}
+
+/// Adds a copy of the operation on any actor, narrowed to one method.
+fn add(document: &mut Value, actor_type: &str, method: &Method) {
+    let name = format!("{actor_type}.{}", method.name);
+    let argument = add_schema(document, &format!("{name}.argument"), &method.argument_schema);
+    let result = add_schema(document, &format!("{name}.result"), &method.result_schema);
+
+    let verb = if method.kind == MethodKind::View { "get" } else { "post" };
+    let mut operation = document["paths"][ANY_ACTOR][verb].clone();
+    match method.kind {
+        MethodKind::View => {
+            operation["parameters"][0]["content"]["application/json"]["schema"] = argument
+        }
+        MethodKind::Update => {
+            operation["requestBody"]["content"]["application/json"]["schema"] = argument
+        }
+    }
+    let answer = &mut operation["responses"]["200"]["content"]["application/json"]["schema"];
+    *answer = json!({"allOf": [answer.take(), {"properties": {"result": result}}]});
+    operation["summary"] = name.as_str().into();
+    operation["operationId"] = name.into();
+    operation["description"] = method.docs.as_str().into();
+    operation["tags"] = json!([actor_type]);
+    document["paths"][format!("/v1/actors/{actor_type}/{{id}}/{}", method.name)] =
+        json!({"parameters": [{"$ref": "#/components/parameters/id"}], verb: operation});
+}
+
+/// Files an app's schema under `name`, and returns a reference to it.
+fn add_schema(document: &mut Value, name: &str, schema: &str) -> Value {
+    let place = format!("#/components/schemas/{name}");
+    let mut schema = serde_json::from_str(schema).unwrap_or(json!({}));
+    move_references(&mut schema, &place);
+    document["components"]["schemas"][name] = schema;
+    json!({"$ref": place})
+}
+
+/// A schema refers to its own parts from its own root, which is now `place`.
+fn move_references(schema: &mut Value, place: &str) {
+    match schema {
+        Value::Object(members) => {
+            for (name, member) in members {
+                match member.as_str().and_then(|reference| reference.strip_prefix('#')) {
+                    Some(part) if name == "$ref" => *member = format!("{place}{part}").into(),
+                    _ => move_references(member, place),
+                }
+            }
+        }
+        Value::Array(items) => items.iter_mut().for_each(|item| move_references(item, place)),
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crank_abi::Vats;
+
+    use super::*;
+
+    #[test]
+    fn public_methods_are_listed_and_every_reference_leads_somewhere() {
+        let schema =
+            r##"{"items": {"$ref": "#/$defs/Leg"}, "$defs": {"Leg": {"type": "integer"}}}"##;
+        let method = |name: &str, kind, access| Method {
+            name: name.to_owned(),
+            docs: String::new(),
+            kind,
+            access,
+            argument_schema: schema.to_owned(),
+            result_schema: "not JSON".to_owned(),
+        };
+        let methods = vec![
+            method("open", MethodKind::Update, Access::Public),
+            method("hold", MethodKind::Update, Access::Internal),
+            method("balance", MethodKind::View, Access::Public),
+        ];
+        let (name, docs, state_schema) = ("firm".to_owned(), String::new(), String::new());
+        let firm = ActorType { name, docs, vats: Vats::OneEach, state_schema, methods };
+        let document = document([&firm].into_iter());
+
+        let paths = &document["paths"];
+        assert!(paths["/v1/actors/firm/{id}/open"]["post"].is_object());
+        assert!(paths["/v1/actors/firm/{id}/balance"]["get"].is_object());
+        assert!(paths["/v1/actors/firm/{id}/hold"].is_null());
+        for rest in document.to_string().split(r##""$ref":"#"##).skip(1) {
+            let (pointer, _) = rest.split_once('"').unwrap();
+            assert!(document.pointer(pointer).is_some(), "{pointer}");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! `POST /v1/batch`: many calls and reads on one request, which may last for as long as both ends like.
+//!
+//! One task for each stream reads lines and writes answers. All the lines of a chunk go to the node as
+//! one piece of mail, and all the answers that are ready go out as one chunk, so under load a line costs
+//! little more than its parsing. The task stops reading when too many lines are unanswered or too many
+//! answers unread, and TCP passes that on to the client.
+
+use std::borrow::Cow;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use crank_kernel::ActorId;
+use http_body_util::BodyExt;
+use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::actors::{Action, Wish, key_of};
+use super::answer::{Success, interpret, write_line};
+use super::body::JSON_BYTES_MAX;
+use super::error::ApiError;
+use super::lines::{Lines, TooLong};
+use super::{Door, Shared};
+use crate::inbox::{Errand, LineReply, ReplyTo};
+use crate::json::Argument;
+
+/// Lines that may be unanswered. Those for a dead kernel linger, and must leave room for the others.
+const UNANSWERED_MAX: usize = 32 << 10;
+/// Answers that the client may leave unread. This is also how much a client that reads nothing until
+/// it has sent everything can get back.
+const UNREAD_BYTES_MAX: usize = 32 << 20;
+/// Lines or replies handled at a go, so that the first of a large chunk do not wait for the last.
+const STRIDE: usize = 512;
+
+/// One line of a request.
+#[derive(Deserialize)]
+// A misspelled `key` must not pass for a call without one.
+#[serde(deny_unknown_fields)]
+struct Line<'a> {
+    #[serde(rename = "type")]
+    actor_type: String,
+    id: String,
+    method: Option<String>,
+    view: Option<String>,
+    #[serde(default)]
+    args: Argument,
+    #[serde(borrow)]
+    key: Option<Text<'a>>,
+    #[serde(rename = "async", default)]
+    until_saved: bool,
+    min_batch: Option<u64>,
+}
+
+/// Serde borrows a `Cow` only where it is a whole field, which inside an `Option` it is not.
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+struct Stream {
+    door: Arc<Door>,
+    lines: Lines,
+    /// When the last chunk was read.
+    came: Instant,
+    next_index: u64,
+    unanswered: usize,
+    reply_to: mpsc::UnboundedSender<LineReply>,
+    unread: Vec<u8>,
+}
+
+/// Starts a stream.
+pub async fn open(State(door): Shared, body: Body) -> Response {
+    let (reply_to, replies) = mpsc::unbounded_channel();
+    let (chunks, mut written) = mpsc::channel(1);
+    let (lines, came) = (Lines::new(JSON_BYTES_MAX), Instant::now());
+    let stream =
+        Stream { door, lines, came, next_index: 0, unanswered: 0, reply_to, unread: Vec::new() };
+    tokio::spawn(stream.run(body, replies, chunks));
+    let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
+    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(written)).into_response()
+}
+
+impl Stream {
+    async fn run(
+        mut self,
+        mut body: Body,
+        mut replies: mpsc::UnboundedReceiver<LineReply>,
+        chunks: mpsc::Sender<Result<Bytes, Infallible>>,
+    ) {
+        let door = Arc::clone(&self.door);
+        let mut closing = std::pin::pin!(door.closing());
+        let (mut reading, mut ready) = (true, Vec::new());
+        while reading || !self.lines.is_hungry() || self.unanswered > 0 || !self.unread.is_empty() {
+            let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < UNREAD_BYTES_MAX;
+            tokio::select! {
+                // Finishing work comes before taking on more.
+                biased;
+                Ok(slot) = chunks.reserve(), if !self.unread.is_empty() => {
+                    slot.send(Ok(std::mem::take(&mut self.unread).into()));
+                }
+                _ = replies.recv_many(&mut ready, STRIDE) => {
+                    self.unanswered -= ready.len();
+                    self.unread.reserve(ready.len() * 256);
+                    for LineReply { index, kernel, reply } in ready.drain(..) {
+                        self.answer(index, &interpret(kernel, reply));
+                    }
+                }
+                () = chunks.closed() => return,
+                () = tokio::task::consume_budget(), if has_room && !self.lines.is_hungry() => {
+                    self.submit().await;
+                }
+                () = &mut closing, if reading => reading = false,
+                frame = body.frame(), if has_room && reading && self.lines.is_hungry() => {
+                    reading = matches!(frame, Some(Ok(_)));
+                    self.came = Instant::now();
+                    match frame {
+                        Some(Ok(frame)) => self.lines.feed(frame.into_data().unwrap_or_default()),
+                        // The last line needs no newline, unless the body broke off.
+                        None => self.lines.feed(Bytes::from_static(b"\n")),
+                        Some(Err(_)) => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// Starts the next lines.
+    async fn submit(&mut self) {
+        let (known, mut errands) = (self.door.catalog.known(), Vec::new());
+        for _ in 0..STRIDE {
+            let Some(wish) = self.lines.next(parse) else { break };
+            let index = self.next_index;
+            self.next_index += 1;
+            let routed = async {
+                let wish: Wish = wish?;
+                let vats = match known.vats(&wish.actor.actor_type) {
+                    Some(vats) => vats,
+                    None => self.door.catalog.vats(&wish.actor.actor_type, self.came).await?,
+                };
+                Ok((self.door.kernel_of(&wish.actor, vats), wish))
+            };
+            match routed.await {
+                Ok((kernel, wish)) => errands.push(Errand {
+                    kernel,
+                    operation: wish.into(),
+                    patience: self.door.settings.request_timeout,
+                    reply_to: ReplyTo::Line(self.reply_to.clone(), index),
+                }),
+                Err(error) => self.answer(index, &Err(error)),
+            }
+        }
+        if !errands.is_empty() {
+            self.unanswered += errands.len();
+            self.door.inbox.submit(errands).await;
+        }
+    }
+
+    fn answer(&mut self, index: u64, answer: &Result<Success, ApiError>) {
+        self.door.metrics.answer(write_line(&mut self.unread, index, answer));
+    }
+}
+
+fn parse(line: Result<&[u8], TooLong>) -> Result<Wish, ApiError> {
+    let line = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
+    let line: Line<'_> = serde_json::from_slice(line).map_err(ApiError::bad_json)?;
+    let action = match (line.method, line.view) {
+        (Some(method), None) => {
+            let key = key_of(line.key.as_ref().map(|Text(key)| &**key))?;
+            Action::Call { method, key, until_saved: line.until_saved }
+        }
+        (None, Some(view)) => Action::Read { view, min_batch: line.min_batch },
+        _ => return Err(ApiError::bad_request("a line needs either `method` or `view`")),
+    };
+    let actor = ActorId { actor_type: line.actor_type, id: line.id };
+    Ok(Wish { actor, argument: line.args, action })
+}

@@ -1,0 +1,28 @@
+//! Clients speak JSON and actors speak CBOR. Values are translated at the door, in one pass.
+//!
+//! An idempotency key is bound to its argument's bytes, so the CBOR that goes in is canonical: two
+//! bodies that decode to the same value give the same bytes, whatever their spacing, escapes or order
+//! of keys. The CBOR that comes out was written by an actor, so nothing about it is taken on trust.
+
+mod from_cbor;
+mod to_cbor;
+
+pub use from_cbor::write_json;
+pub use to_cbor::Argument;
+
+/// How deeply arrays and objects may nest. Both translations recurse, and so do most decoders in
+/// actors, whose stacks are small.
+const DEPTH_MAX: usize = 64;
+
+/// Appends text as a JSON string.
+pub fn write_string(out: &mut Vec<u8>, text: &str) {
+    serde_json::to_writer(out, text).expect("a Vec takes any write");
+}
+
+/// Appends an integer.
+pub fn write_integer(out: &mut Vec<u8>, integer: impl itoa::Integer) {
+    out.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,36 @@
+//! Threads, sockets and HTTP: the thin shell around a [`Node`](crank_node::Node).
+//!
+//! Everything that decides anything is in the node. This crate brings it events and the time, and
+//! carries out its effects:
+//!
+//! ```text
+//!   clients ─▶ http ──┐             ┌─▶ log_writer   one thread, one sync for all that is queued
+//!                     ├─▶ inbox ─▶ driver ─▶ runs    a pool; a kernel is in one run at a time
+//!   peers ───▶ peer ──┘     ▲       ├─▶ archives     a pool; each kernel's orders in turn
+//!                           │       └─▶ peers' sockets, and clients' replies
+//!                           └── what the three on the right have done
+//! ```
+//!
+//! Sockets are read on a Tokio runtime. Nothing on the driver's thread ever blocks but its sleep.
+//!
+//! The process is crash-only: a panic on any thread, or a disk that fails, ends it at once, since a
+//! node that has lost a thread would otherwise go on voting for work that it no longer does. A clean
+//! stop only saves the cluster time.
+
+mod archives;
+mod catalog;
+mod desk;
+mod driver;
+mod http;
+mod inbox;
+mod json;
+mod listen;
+mod log_writer;
+mod metrics;
+mod peer;
+mod pool;
+mod server;
+mod settings;
+
+pub use server::{StartError, serve};
+pub use settings::{Settings, Shape, Threads};

@@ -1,0 +1,42 @@
+//! Listening sockets.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+/// Connections that may wait to be accepted: a whole cluster's clients can come back at once.
+const BACKLOG: u32 = 4096;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Listens on `host:port`, on the first of the host's addresses that will do.
+pub async fn bind(address: &str) -> io::Result<TcpListener> {
+    let mut listener = Err(io::Error::other("the host name has no address"));
+    for address in lookup_host(address).await? {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+        listener = socket.and_then(|socket| {
+            // Lets a restarted node have its port while the last run's connections linger.
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        });
+        if !matches!(&listener, Err(error) if error.kind() != io::ErrorKind::AddrInUse) {
+            break;
+        }
+    }
+    listener
+}
+
+/// The next connection. A failure, such as running out of descriptors, is waited out.
+pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The thread that writes the log.
+//!
+//! It takes all the writes that have queued up during the last sync, over all kernels, and syncs them
+//! as one. The queue is bounded by the node: a leader has only so many batches in flight, and sends a
+//! follower only so much that is not yet acknowledged.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use crank_node::{Event, Write};
+use crank_storage::{Log, LogError, Space};
+use tokio::sync::oneshot;
+
+use crate::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::server::fail;
+
+/// Between looks at the free space, and between tries at a write that found none.
+const SPACE_PAUSE: Duration = Duration::from_millis(250);
+
+/// Hands work to the log's thread.
+#[derive(Clone)]
+pub struct LogWriter(mpsc::Sender<Job>);
+
+enum Job {
+    Write(Vec<Write>),
+    Close(oneshot::Sender<()>),
+}
+
+struct Writer {
+    log: Log,
+    space: Space,
+    inbox: Inbox,
+    metrics: Arc<Metrics>,
+    /// Taken from the queue, and not yet synced.
+    pending: Vec<Write>,
+    /// What the node was last told.
+    full: bool,
+}
+
+impl LogWriter {
+    /// Starts the thread.
+    pub fn start(log: Log, space: Space, inbox: Inbox, metrics: Arc<Metrics>) -> io::Result<Self> {
+        let (sender, jobs) = mpsc::channel();
+        let writer = Writer { log, space, inbox, metrics, pending: Vec::new(), full: false };
+        std::thread::Builder::new().name("log".to_owned()).spawn(move || writer.run(&jobs))?;
+        Ok(Self(sender))
+    }
+
+    /// Queues writes. After [`close`](Self::close) they are dropped, and so never acknowledged.
+    pub fn write(&self, writes: Vec<Write>) {
+        let _ = self.0.send(Job::Write(writes));
+    }
+
+    /// Closes the log.
+    pub async fn close(&self) {
+        let (done, closed) = oneshot::channel();
+        let _ = self.0.send(Job::Close(done));
+        let _ = closed.await;
+    }
+}
+
+impl Writer {
+    fn run(mut self, jobs: &mpsc::Receiver<Job>) {
+        let (mut short, mut looked) = (self.space.is_short(), Instant::now());
+        loop {
+            for job in jobs.recv_timeout(SPACE_PAUSE).into_iter().chain(jobs.try_iter()) {
+                match job {
+                    Job::Write(writes) => self.pending.extend(writes),
+                    Job::Close(done) => return self.close(done),
+                }
+            }
+            let stuck = !self.sync();
+            if looked.elapsed() >= SPACE_PAUSE {
+                (short, looked) = (self.space.is_short(), Instant::now());
+            }
+            self.report_space(stuck || short);
+            if stuck {
+                std::thread::sleep(SPACE_PAUSE);
+            }
+        }
+    }
+
+    /// Whether there was room for what is pending.
+    fn sync(&mut self) -> bool {
+        let Some(last) = self.pending.last() else { return true };
+        let began = Instant::now();
+        match self.log.write(&self.pending) {
+            Ok(()) => self.inbox.report(Event::Written(last.id)),
+            Err(LogError::Full) => return false,
+            // After a failed sync the system may drop the pages and report the next one as good.
+            Err(error) => fail(format_args!("the log cannot be written: {error}")),
+        }
+        self.metrics.log_syncs.add(1);
+        self.metrics.log_writes.add(self.pending.len() as u64);
+        self.metrics.log_microseconds.add(began.elapsed().as_micros() as u64);
+        self.pending.clear();
+        true
+    }
+
+    fn report_space(&mut self, full: bool) {
+        if std::mem::replace(&mut self.full, full) == full {
+            return;
+        }
+        if full {
+            tracing::error!("the disk is short of room: refusing input until some is freed");
+        } else {
+            tracing::info!("the disk has room again");
+        }
+        self.inbox.report(Event::DiskFull(full));
+    }
+
+    fn close(self, done: oneshot::Sender<()>) {
+        if let Err(error) = self.log.close() {
+            tracing::warn!("the log did not close cleanly: {error}");
+        }
+        let _ = done.send(());
+    }
+}

@@ -1,0 +1,183 @@
+//! One open socket to a peer.
+//!
+//! Whoever has frames to send writes them to the socket itself, without blocking, so the usual send
+//! wakes no thread. Only what the socket will not take is left to the connection's own task.
+
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::Notify;
+use tokio::time::MissedTickBehavior;
+
+use super::frame::{self, PAYLOAD_BYTES_MAX};
+use super::{Frame, PeerError};
+
+/// A queue this long takes no more frames. A peer so far behind is better served by a later retry.
+const QUEUE_BYTES_MAX: usize = 16 << 20;
+/// A buffer that a burst has grown past this is given back once it is empty.
+const BUFFER_BYTES_KEPT: usize = 1 << 20;
+const READ_BYTES: usize = 32 << 10;
+
+/// A connection that sent nothing for one beat sends a ping.
+const BEAT: Duration = Duration::from_secs(1);
+/// One that heard nothing for this many is dead, whatever TCP thinks. Counting beats and not time
+/// keeps a process that was paused from blaming its peers.
+const SILENT_BEATS_MAX: u32 = 4;
+
+/// Frames that wait for the socket.
+#[derive(Default)]
+pub struct Queue(BytesMut);
+
+/// The sending side of a socket, and the watch on its silence.
+pub struct Connection {
+    socket: OwnedWriteHalf,
+    outbox: Mutex<Outbox>,
+    /// Rung when `Outbox::stalled` is set.
+    stall: Notify,
+    silent_beats: AtomicU32,
+}
+
+#[derive(Default)]
+struct Outbox {
+    queue: Queue,
+    /// The socket was full or broken, and the connection's task is seeing to it.
+    stalled: bool,
+    sent_this_beat: bool,
+    retired: bool,
+}
+
+impl Queue {
+    /// Whether the frame was taken.
+    pub fn push(&mut self, frame: &Frame) -> bool {
+        self.0.len() < QUEUE_BYTES_MAX
+            && frame::append(&mut self.0, frame)
+                .inspect_err(|error| tracing::error!("cannot send to a peer: {error}"))
+                .is_ok()
+    }
+}
+
+impl Connection {
+    /// A connection that will begin by sending `queue`.
+    pub fn new(socket: OwnedWriteHalf, queue: Queue) -> Self {
+        let outbox = Mutex::new(Outbox { queue, ..Outbox::default() });
+        Self { socket, outbox, stall: Notify::new(), silent_beats: AtomicU32::new(0) }
+    }
+
+    /// Queues a frame until the next flush. Whether it was taken.
+    pub fn push(&self, frame: &Frame) -> bool {
+        self.outbox.lock().queue.push(frame)
+    }
+
+    /// Hands all that is queued to the socket, in one system call. Never blocks.
+    pub fn flush(&self) {
+        let mut outbox = self.outbox.lock();
+        if !outbox.stalled {
+            // An error here recurs when the task tries again, and that is where it is reported.
+            let _ = self.write(&mut outbox);
+            if outbox.stalled {
+                self.stall.notify_one();
+            }
+        }
+    }
+
+    /// Stops the pings. What is under way still arrives, and then both ends close it for silence.
+    pub fn retire(&self) {
+        self.outbox.lock().retired = true;
+        self.flush();
+    }
+
+    /// Keeps the connection going, passing on the frames of each read with their size, until it ends.
+    pub async fn serve<F: Future<Output = ()>>(
+        &self,
+        socket: OwnedReadHalf,
+        receive: impl Fn(Vec<Frame>, usize) -> F,
+    ) -> PeerError {
+        self.flush();
+        let Err(error) = tokio::select! {
+            ended = self.read(socket, receive) => ended,
+            ended = self.clear_stalls() => ended,
+            ended = self.beat() => ended,
+        };
+        error
+    }
+
+    fn write(&self, outbox: &mut Outbox) -> io::Result<()> {
+        let Queue(bytes) = &mut outbox.queue;
+        let queued = bytes.len();
+        if queued == 0 {
+            return Ok(());
+        }
+        outbox.sent_this_beat = true;
+        outbox.stalled = true;
+        match self.socket.try_write(bytes) {
+            Ok(written) => bytes.advance(written),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+        outbox.stalled = !bytes.is_empty();
+        if bytes.is_empty() && queued + bytes.capacity() > BUFFER_BYTES_KEPT {
+            *bytes = BytesMut::new();
+        }
+        Ok(())
+    }
+
+    async fn read<F: Future<Output = ()>>(
+        &self,
+        mut socket: OwnedReadHalf,
+        receive: impl Fn(Vec<Frame>, usize) -> F,
+    ) -> Result<Never, PeerError> {
+        let mut input = BytesMut::new();
+        loop {
+            input.reserve(READ_BYTES);
+            if socket.read_buf(&mut input).await? == 0 {
+                return Err(PeerError::Closed);
+            }
+            self.silent_beats.store(0, Relaxed);
+            let buffered = input.len();
+            let mut frames = Vec::new();
+            while let Some(frame) = frame::take(&mut input, PAYLOAD_BYTES_MAX)? {
+                frames.push(frame);
+            }
+            let taken = buffered - input.len();
+            if taken > BUFFER_BYTES_KEPT {
+                input = BytesMut::from(&input[..]);
+            }
+            receive(frames, taken).await;
+        }
+    }
+
+    async fn clear_stalls(&self) -> Result<Never, PeerError> {
+        loop {
+            self.stall.notified().await;
+            while self.outbox.lock().stalled {
+                self.socket.writable().await?;
+                self.write(&mut self.outbox.lock())?;
+            }
+        }
+    }
+
+    async fn beat(&self) -> Result<Never, PeerError> {
+        let mut beats = tokio::time::interval(BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            beats.tick().await;
+            if self.silent_beats.fetch_add(1, Relaxed) >= SILENT_BEATS_MAX {
+                return Err(PeerError::Silent);
+            }
+            let mut outbox = self.outbox.lock();
+            if !outbox.sent_this_beat && !outbox.retired {
+                outbox.queue.push(&Frame::Ping);
+            }
+            drop(outbox);
+            self.flush();
+            self.outbox.lock().sent_this_beat = false;
+        }
+    }
+}
+
+type Never = std::convert::Infallible;

@@ -1,0 +1,307 @@
+//! The network between nodes.
+//!
+//! It promises as little as the node needs: a message arrives undamaged or not at all. There are two
+//! [`Channel`]s to each peer, each one TCP connection for all kernels, dialled only when there is
+//! something to send. Beside the node's messages, they carry [`Question`]s for a peer's [`Desk`].
+
+mod connection;
+mod frame;
+mod handshake;
+mod link;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crank_node::{Event, Message, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+use self::handshake::Hello;
+use self::link::{Link, Origin, Pushed};
+use crate::Settings;
+use crate::desk::{Desk, Question, Response};
+use crate::inbox::Inbox;
+use crate::listen::accept;
+use crate::metrics::Metrics;
+
+/// TCP sends a lost SYN again after a second, and then after longer and longer. Starting afresh
+/// finds a healed network sooner.
+const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+/// Between dials to a peer that does not answer. One that comes back usually dials us first.
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// Callers that have yet to say who they are. One more is hung up on.
+const HANDSHAKES_MAX: usize = 1024;
+/// Peers' questions that are being answered. One more is dropped.
+const QUESTIONS_MAX: usize = 256;
+/// Between log lines about callers that were turned away.
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(1);
+
+/// Large transfers have a connection of their own, so that no heartbeat waits behind one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Channel {
+    Urgent,
+    Bulk,
+}
+
+/// All that passes after the handshake.
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Message(Message),
+    Ping,
+    Question(u64, Question),
+    Response(u64, Response),
+}
+
+/// Why there is no connection.
+#[derive(Debug, thiserror::Error)]
+enum PeerError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Frame(#[from] frame::FrameError),
+    #[error("{0}")]
+    Stranger(String),
+    #[error("it closed the connection")]
+    Closed,
+    #[error("it does not answer")]
+    Silent,
+}
+
+/// Every other node.
+pub struct Peers {
+    hello: Hello,
+    peers: BTreeMap<NodeId, Peer>,
+    inbox: Inbox,
+    desk: Arc<Desk>,
+    metrics: Arc<Metrics>,
+    runtime: Handle,
+    /// Our own questions that are still open. Bounded by the HTTP requests that wait for them.
+    asked: Mutex<BTreeMap<u64, oneshot::Sender<Response>>>,
+    next_question: AtomicU64,
+    answering: Arc<Semaphore>,
+    last_complaint: Mutex<Option<Instant>>,
+}
+
+struct Peer {
+    address: String,
+    /// By [`Channel`].
+    links: [Link; 2],
+}
+
+/// A question's place in [`Peers::asked`], given up however the asker stops waiting.
+struct Asked<'a>(&'a Peers, u64);
+
+impl Peers {
+    /// Starts taking calls on `listener`. Dials no one yet.
+    pub fn start(
+        settings: &Settings,
+        boot: u64,
+        listener: TcpListener,
+        inbox: Inbox,
+        desk: Arc<Desk>,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        let peer = |address: &String| Peer { address: address.clone(), links: Default::default() };
+        let (shape, node) = (settings.shape(), settings.me);
+        let peers = Arc::new(Self {
+            hello: Hello { shape, node, boot, channel: Channel::Urgent },
+            peers: settings.peers.iter().map(|(&id, address)| (id, peer(address))).collect(),
+            inbox,
+            desk,
+            metrics,
+            runtime: Handle::current(),
+            asked: Mutex::default(),
+            // So that a response meant for an earlier run of this node matches nothing.
+            next_question: AtomicU64::new(boot),
+            answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
+            last_complaint: Mutex::default(),
+        });
+        tokio::spawn(Arc::clone(&peers).listen(listener));
+        peers
+    }
+
+    /// Queues a message, or drops it. It leaves when the channel that is returned is flushed.
+    pub fn send(self: &Arc<Self>, to: NodeId, message: Message) -> Channel {
+        let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Urgent };
+        self.push(to, channel, &Frame::Message(message));
+        channel
+    }
+
+    /// Sends all that is queued on one channel, in one system call. Never blocks.
+    pub fn flush(&self, to: NodeId, channel: Channel) {
+        self.link(to, channel).flush();
+    }
+
+    /// Puts a question to a node, which may be this one. Nothing if no response comes in time.
+    pub async fn ask(
+        self: &Arc<Self>,
+        node: NodeId,
+        question: Question,
+        patience: Duration,
+    ) -> Option<Response> {
+        if node == self.hello.node {
+            return Some(self.desk.respond(question).await);
+        }
+        let asked = Asked(self, self.next_question.fetch_add(1, Relaxed));
+        let (respond, response) = oneshot::channel();
+        self.asked.lock().insert(asked.1, respond);
+        self.push(node, Channel::Urgent, &Frame::Question(asked.1, question));
+        self.flush(node, Channel::Urgent);
+        timeout(patience, response).await.ok()?.ok()
+    }
+
+    fn link(&self, peer: NodeId, channel: Channel) -> &Link {
+        &self.peers[&peer].links[channel as usize]
+    }
+
+    fn push(self: &Arc<Self>, to: NodeId, channel: Channel, frame: &Frame) {
+        match self.link(to, channel).push(frame) {
+            Pushed::Queued => {}
+            Pushed::NeedsDial => drop(self.runtime.spawn(Arc::clone(self).dial(to, channel))),
+            Pushed::Dropped => self.metrics.peer_messages_dropped.add(1),
+        }
+    }
+
+    async fn dial(self: Arc<Self>, peer: NodeId, channel: Channel) {
+        let (link, address) = (self.link(peer, channel), &self.peers[&peer].address);
+        if link.is_failing() {
+            sleep(REDIAL_PAUSE).await;
+        }
+        if !link.is_dialling() {
+            return;
+        }
+        let call = async {
+            let mut stream = within(CONNECT_LIMIT, TcpStream::connect(address)).await?;
+            let ours = Hello { channel, ..self.hello.clone() };
+            let theirs = within(HANDSHAKE_LIMIT, handshake::call(&mut stream, &ours, peer)).await?;
+            Ok::<_, PeerError>((stream, theirs.boot))
+        };
+        match call.await {
+            Ok((stream, boot)) => {
+                let origin = Origin { boot, dialled_by_lower_id: self.hello.node < peer };
+                self.serve(stream, peer, channel, origin).await;
+            }
+            Err(error) if link.abandon_dial() => {
+                if link.note_failure(&error.to_string()) {
+                    tracing::warn!("cannot reach node {peer} at {address} ({channel:?}): {error}");
+                }
+                if matches!(error, PeerError::Io(io) if io.kind() == io::ErrorKind::ConnectionRefused)
+                {
+                    self.report_lost(peer, channel);
+                }
+            }
+            Err(_) => {}
+        }
+    }
+
+    async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        loop {
+            let (mut stream, caller) = accept(&listener).await;
+            let Ok(handshaking) = Arc::clone(&handshakes).try_acquire_owned() else { continue };
+            let peers = Arc::clone(&self);
+            tokio::spawn(async move {
+                let greeted = within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &peers.hello));
+                let greeted = greeted.await;
+                drop(handshaking);
+                match greeted {
+                    Ok(Hello { node, boot, channel, .. }) => {
+                        let origin = Origin { boot, dialled_by_lower_id: node < peers.hello.node };
+                        peers.serve(stream, node, channel, origin).await;
+                    }
+                    Err(error) => peers.complain(caller, &error),
+                }
+            });
+        }
+    }
+
+    fn complain(&self, caller: std::net::SocketAddr, error: &PeerError) {
+        self.metrics.peer_connections_refused.add(1);
+        // A port scan or a health check hangs up without a word, which is nobody's mistake.
+        if matches!(error, PeerError::Io(_)) {
+            return;
+        }
+        let mut last = self.last_complaint.lock();
+        if last.is_none_or(|last| last.elapsed() >= COMPLAINT_PAUSE) {
+            *last = Some(Instant::now());
+            tracing::warn!("turned away {caller} on the peer port: {error}");
+        }
+    }
+
+    async fn serve(
+        self: &Arc<Self>,
+        stream: TcpStream,
+        peer: NodeId,
+        channel: Channel,
+        origin: Origin,
+    ) {
+        let link = self.link(peer, channel);
+        let (reading, writing) = stream.into_split();
+        let connection = link.adopt(writing, origin);
+        tracing::info!("connected to node {peer} ({channel:?})");
+        let receive = |frames, bytes| self.receive(peer, frames, bytes);
+        let error = connection.serve(reading, receive).await;
+        if link.closed(&connection) {
+            tracing::warn!("lost node {peer} ({channel:?}): {error}");
+            self.report_lost(peer, channel);
+        }
+    }
+
+    /// A bulk connection says little of a peer: it can be choked by its own traffic.
+    fn report_lost(&self, peer: NodeId, channel: Channel) {
+        if channel == Channel::Urgent {
+            self.inbox.report(Event::PeerLost(peer));
+        }
+    }
+
+    async fn receive(self: &Arc<Self>, from: NodeId, frames: Vec<Frame>, bytes: usize) {
+        let mut messages = Vec::with_capacity(frames.len());
+        for frame in frames {
+            match frame {
+                Frame::Message(message) => messages.push(message),
+                Frame::Ping => {}
+                Frame::Question(id, question) => self.respond(from, id, question),
+                Frame::Response(id, response) => {
+                    if let Some(asker) = self.asked.lock().remove(&id) {
+                        let _ = asker.send(response);
+                    }
+                }
+            }
+        }
+        if !messages.is_empty() {
+            self.inbox.deliver(from, messages, bytes).await;
+        }
+    }
+
+    fn respond(self: &Arc<Self>, to: NodeId, id: u64, question: Question) {
+        let Ok(answering) = Arc::clone(&self.answering).try_acquire_owned() else { return };
+        let peers = Arc::clone(self);
+        tokio::spawn(async move {
+            let response = peers.desk.respond(question).await;
+            peers.push(to, Channel::Urgent, &Frame::Response(id, response));
+            peers.flush(to, Channel::Urgent);
+            drop(answering);
+        });
+    }
+}
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        self.0.asked.lock().remove(&self.1);
+    }
+}
+
+async fn within<T, E: Into<PeerError>>(
+    limit: Duration,
+    step: impl Future<Output = Result<T, E>>,
+) -> Result<T, PeerError> {
+    timeout(limit, step).await.map_err(|_| PeerError::Silent)?.map_err(Into::into)
+}
