@@ -1,0 +1,87 @@
+//! `crank call` and `crank read`.
+
+use anyhow::Result;
+use crank_client::Request;
+use crank_client::api::Outcome;
+use crank_kernel::ActorId;
+use serde_json::value::RawValue;
+
+use crate::remote::Remote;
+use crate::report::Report;
+
+#[derive(clap::Args)]
+pub struct Call {
+    #[arg(value_name = "TYPE/ID", value_parser = actor)]
+    actor: ActorId,
+    method: String,
+    /// The argument [default: null]
+    #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
+    argument: Option<Box<RawValue>>,
+    /// The idempotency key [default: a fresh one]
+    #[arg(long)]
+    key: Option<String>,
+    /// Return once the call is saved, with its request id in place of its result
+    #[arg(long = "async")]
+    until_saved: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Args)]
+pub struct Read {
+    #[arg(value_name = "TYPE/ID", value_parser = actor)]
+    actor: ActorId,
+    view: String,
+    /// The argument [default: null]
+    #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
+    argument: Option<Box<RawValue>>,
+    /// Let any replica answer that has reached this batch [default: a linearizable read]
+    #[arg(long, value_name = "BATCH")]
+    min_batch: Option<u64>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Call {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let mut request = Request::call(&self.actor.actor_type, self.actor.id, &self.method);
+        if let Some(key) = self.key {
+            request = request.key(key);
+        }
+        if self.until_saved {
+            request = request.until_saved();
+        }
+        send(&self.remote, request.args(&self.argument)?, report).await
+    }
+}
+
+impl Read {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let mut request = Request::view(&self.actor.actor_type, self.actor.id, &self.view);
+        if let Some(batch) = self.min_batch {
+            request = request.min_batch(batch);
+        }
+        send(&self.remote, request.args(&self.argument)?, report).await
+    }
+}
+
+async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
+    let answer = remote.client().await?.send(&request).await.map_err(|error| {
+        match request.idempotency_key().filter(|_| error.outcome() == Outcome::Unknown) {
+            Some(key) => anyhow::Error::new(error).context(format!("call again with --key {key}")),
+            None => error.into(),
+        }
+    })?;
+    let words = answer.result.as_deref().map(RawValue::get).or(answer.request.as_deref());
+    report.result(&answer, words.unwrap_or_default());
+    Ok(())
+}
+
+fn actor(text: &str) -> Result<ActorId, &'static str> {
+    let (actor_type, id) = text.split_once('/').ok_or("an actor is TYPE/ID, such as firm/f1")?;
+    Ok(ActorId::new(actor_type, id))
+}
+
+fn json(text: &str) -> serde_json::Result<Box<RawValue>> {
+    serde_json::from_str(text)
+}

@@ -1,0 +1,90 @@
+//! `crank node --config FILE`: a TOML file whose keys are the names of the flags.
+//!
+//! Its values become the flags' defaults, so flags win over the environment, the environment wins over
+//! the file, and all three are checked by the same parser.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Command;
+use toml::{Table, Value};
+
+use crate::report::Usage;
+
+/// The parser, with the defaults of whichever file these arguments name.
+pub fn apply(parser: Command, arguments: impl IntoIterator<Item = OsString>) -> Result<Command> {
+    let glance = parser.clone().ignore_errors(true).try_get_matches_from(arguments).ok();
+    let node = glance.as_ref().and_then(|matches| matches.subcommand_matches("node"));
+    let Some(path) = node.and_then(|node| node.get_one::<PathBuf>("config")) else {
+        return Ok(parser);
+    };
+    let defaults = std::fs::read_to_string(path).map_err(|error| error.to_string());
+    let parser = defaults.and_then(|text| with_defaults(parser, &text));
+    Ok(parser.map_err(|why| Usage(format!("{}: {why}", path.display())))?)
+}
+
+fn with_defaults(mut parser: Command, toml: &str) -> Result<Command, String> {
+    for (key, value) in toml.parse::<Table>().map_err(|error| error.to_string())? {
+        let id = key.replace('-', "_");
+        let node = parser.find_subcommand("node").expect("it was just matched");
+        if !node.get_arguments().any(|flag| flag.get_id() == &id) {
+            return Err(format!("`{key}` is not a flag of `crank node`"));
+        }
+        parser = parser.mut_subcommand("node", |node| {
+            node.mut_arg(id, |flag| flag.required(false).default_value(as_flag(&value)))
+        });
+    }
+    Ok(parser)
+}
+
+fn as_flag(value: &Value) -> String {
+    match value {
+        Value::String(text) => text.clone(),
+        Value::Array(items) => items.iter().map(as_flag).collect::<Vec<_>>().join(","),
+        Value::Table(table) => {
+            let pairs = table.iter().map(|(key, value)| format!("{key}={}", as_flag(value)));
+            pairs.collect::<Vec<_>>().join(",")
+        }
+        Value::Integer(number) => number.to_string(),
+        Value::Float(number) => number.to_string(),
+        Value::Boolean(switch) => switch.to_string(),
+        Value::Datetime(moment) => moment.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{CommandFactory, FromArgMatches};
+    use crank_node::NodeId;
+
+    use super::*;
+    use crate::Crank;
+
+    #[test]
+    fn a_file_stands_in_for_flags_and_yields_to_them() {
+        let file = r#"
+            id = 1
+            kernels = 8
+            data-dir = "data"
+            allow_faults = true
+            election-ms = 1234
+            peers = { 1 = "a:7501", 2 = "b:7501", 3 = "c:7501" }
+        "#;
+        let parser = with_defaults(Crank::command(), file).unwrap();
+        let matches = parser.get_matches_from(["crank", "node", "--id", "2"]);
+        let crate::Command::Node(node) = Crank::from_arg_matches(&matches).unwrap().command else {
+            panic!("another command")
+        };
+        let settings = node.settings().unwrap();
+        assert_eq!((settings.me, settings.peer_listen.as_str()), (NodeId(2), "b:7501"));
+        assert_eq!((settings.kernel.kernels, settings.replicas), (8, 3));
+        assert_eq!(settings.timing.election.as_millis(), 1234);
+        assert!(settings.allow_faults);
+    }
+
+    #[test]
+    fn a_misspelled_key_is_an_error() {
+        assert!(with_defaults(Crank::command(), "kernals = 8").unwrap_err().contains("kernals"));
+    }
+}

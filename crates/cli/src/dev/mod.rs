@@ -1,0 +1,185 @@
+//! `crank dev`: a cluster on this machine, one process a node.
+//!
+//! ```text
+//! DIR/plan.json      the cluster's shape and ports, so that the same DIR resumes
+//! DIR/cluster.json   for scripts; there only while the cluster serves
+//! DIR/node-1/        a node's data
+//! DIR/node-1.log     and its log
+//! ```
+//!
+//! It is no supervisor: a node that dies stays down, since killing nodes is what it is for.
+
+mod children;
+mod plan;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use crank_client::api::{Cluster, Kernel, ReplicaState};
+use crank_client::{Client, Config, Endpoint};
+use serde::Serialize;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::children::Children;
+use self::plan::{Launch, Plan};
+use crate::deploy::read_module;
+use crate::report::{Report, Usage};
+use crate::status::trouble;
+use crate::tuning::Tuning;
+
+const POLL_PAUSE: Duration = Duration::from_millis(25);
+/// Between lines about a cluster that does not serve yet. Recovery has no limit that we could know.
+const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+const DEPLOY_LIMIT: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many nodes [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    nodes: Option<u16>,
+    /// How many kernels [default: 4]
+    #[arg(long, value_name = "K")]
+    kernels: Option<u32>,
+    /// Replicas of each kernel: 1, 3 or 5 [default: 3, or 1 on fewer nodes]
+    #[arg(long, value_name = "R")]
+    replicas: Option<usize>,
+    /// Where the cluster keeps everything. The same folder resumes it
+    #[arg(long, default_value = ".crank")]
+    dir: PathBuf,
+    /// The first node's HTTP port. The others follow it, and peer ports start 100 higher. 0 picks
+    /// free ones [default: 7401, or those of the last run]
+    #[arg(long, value_name = "P")]
+    port: Option<u16>,
+    /// An app to deploy once the cluster serves
+    #[arg(long, value_name = "FILE")]
+    app: Option<PathBuf>,
+    /// TLS and tokens. Not available yet
+    #[arg(long)]
+    secure: bool,
+    /// Let `crank fault` inject faults
+    #[arg(long)]
+    allow_faults: bool,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Options {
+    pub async fn run(self, report: Report) -> Result<()> {
+        if self.secure {
+            bail!(Usage(
+                "--secure is not available yet: this build has no TLS or tokens".to_owned()
+            ));
+        }
+        self.tuning.timing()?;
+        let module = self.app.as_deref().map(read_module).transpose()?;
+        let (dir, _lock) = claim(&self.dir)?;
+        let description = dir.join("cluster.json");
+        let _ = fs::remove_file(&description);
+        let plan = Plan::for_run(&dir, &self)?;
+        let launches = plan.launches(&dir, &self)?;
+
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut children = Children::default();
+        let ended = tokio::select! {
+            failed = live(&mut children, launches, module, &description, report) => failed,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        };
+        children.stop().await;
+        ended
+    }
+}
+
+/// Starts the cluster and watches it. Returns only if it cannot be started.
+async fn live(
+    children: &mut Children,
+    mut launches: Vec<Launch>,
+    module: Option<Vec<u8>>,
+    description: &Path,
+    report: Report,
+) -> Result<()> {
+    for launch in &mut launches {
+        launch.pid = children.start(launch)?;
+    }
+    let url = &launches[0].url;
+    tokio::select! {
+        ready = prepare(url, module) => ready?,
+        exit = children.next_exit() => bail!("{exit}"),
+    }
+    let cluster = json!({"token": null, "ca_cert": null, "nodes": launches});
+    write_json(description, &cluster)?;
+
+    let mut words = format!("The cluster serves. {} describes it.\n\n", description.display());
+    for Launch { id, pid, url, log, .. } in &launches {
+        words += &format!("  node {id}  {url}  pid {pid}  {}\n", log.display());
+    }
+    report.result(&cluster, format!("{words}\nTry `crank status --url {url}`. Ctrl-C stops it."));
+    loop {
+        let exit = children.next_exit().await;
+        eprintln!("{exit}\nIt stays down. Its `command` in cluster.json starts it again.");
+    }
+}
+
+/// Waits until the cluster serves, and deploys the app.
+async fn prepare(url: &str, module: Option<Vec<u8>>) -> Result<()> {
+    let node: Endpoint = url.parse()?;
+    let mut said = Instant::now();
+    while let Some(obstacle) = obstacle(&node).await {
+        if said.elapsed() >= PROGRESS_PAUSE {
+            eprintln!("waiting: {obstacle}");
+            said = Instant::now();
+        }
+        sleep(POLL_PAUSE).await;
+    }
+    if let Some(module) = module {
+        let client = Client::connect(Config::new(url)?.timeout(DEPLOY_LIMIT)).await?;
+        client.deploy(module).await.context("cannot deploy the app")?;
+    }
+    Ok(())
+}
+
+/// What keeps the cluster from serving. A halted replica does not: it waits for an operator.
+async fn obstacle(node: &Endpoint) -> Option<String> {
+    let response = timeout(PROGRESS_PAUSE, node.get("/v1/cluster")).await.ok().and_then(Result::ok);
+    let Some(cluster) = response.and_then(|response| response.json::<Cluster>().ok()) else {
+        return Some(format!("{node} does not answer"));
+    };
+    let down = cluster.nodes.iter().find(|node| !node.up);
+    let in_kernel = |kernel: &Kernel| {
+        let mut behind = kernel.replicas.iter().filter(|it| it.state == ReplicaState::CatchingUp);
+        let leaderless =
+            || kernel.leader.is_none().then(|| format!("kernel {} has no leader", kernel.id));
+        behind.find_map(|replica| trouble(kernel.id, replica)).or_else(leaderless)
+    };
+    let down = down.map(|node| format!("node {} does not answer", node.id));
+    down.or_else(|| cluster.kernels.iter().find_map(in_kernel))
+}
+
+/// Makes the folder ours for as long as the file is open, and returns its absolute path.
+fn claim(dir: &Path) -> Result<(PathBuf, File)> {
+    let open = || {
+        fs::create_dir_all(dir)?;
+        std::io::Result::Ok((std::path::absolute(dir)?, File::open(dir)?))
+    };
+    let (dir, lock) = open().with_context(|| format!("cannot use {}", dir.display()))?;
+    if lock.try_lock().is_err() {
+        bail!("{} is in use by another `crank dev`", dir.display());
+    }
+    Ok((dir, lock))
+}
+
+/// Whoever sees the file sees all of it.
+fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let (draft, text) = (path.with_extension("draft"), serde_json::to_string_pretty(value)? + "\n");
+    let write = || {
+        fs::write(&draft, text)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,169 @@
+//! A local cluster's shape and ports: chosen at its first run, and remembered.
+
+use std::fmt::Display;
+use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use anyhow::{Context, Result, bail};
+use crank_node::NodeId;
+use crank_server::Shape;
+use serde::{Deserialize, Serialize};
+
+use super::{Options, write_json};
+use crate::node::default_replicas;
+use crate::report::Usage;
+
+const DEFAULT_PORT: u16 = 7401;
+/// Below the ports that systems give to outgoing connections, one of which could otherwise take the
+/// port of a node that is down.
+const FREE_PORTS: Range<u16> = 10_000..30_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    cluster: String,
+    nodes: u16,
+    kernels: u32,
+    replicas: usize,
+    key_window_ms: Option<NonZeroU64>,
+    /// The first node's HTTP port.
+    port: u16,
+}
+
+/// One node, as `cluster.json` lists it.
+#[derive(Serialize)]
+pub struct Launch {
+    pub id: u16,
+    pub pid: u32,
+    pub url: String,
+    pub peer: String,
+    pub data_dir: PathBuf,
+    pub log: PathBuf,
+    pub command: Vec<String>,
+}
+
+impl Plan {
+    /// The plan that is in the folder, or else a new one. Its ports were free a moment ago.
+    pub fn for_run(dir: &Path, options: &Options) -> Result<Self> {
+        let path = dir.join("plan.json");
+        let mut plan = match fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes).map_err(anyhow::Error::from),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::new(options)),
+            Err(error) => Err(error.into()),
+        }
+        .with_context(|| format!("cannot read {}", path.display()))?;
+        plan.check(dir, options)?;
+        plan.port = options.port.filter(|&port| port != 0).unwrap_or(plan.port);
+        match plan.port {
+            0 => plan.pick_ports()?,
+            _ => plan.try_ports()?,
+        }
+        write_json(&path, &plan)?;
+        Ok(plan)
+    }
+
+    /// How to start each node.
+    pub fn launches(&self, dir: &Path, options: &Options) -> Result<Vec<Launch>> {
+        let program = env::current_exe().context("cannot find this program's own path")?;
+        let http = |id: u16| format!("127.0.0.1:{}", self.port + (id - 1));
+        let peer = |id: u16| format!("127.0.0.1:{}", self.port + self.peer_offset() + (id - 1));
+        let url = |id| format!("http://{}", http(id));
+        let list = |of: &dyn Fn(u16) -> String| {
+            (1..=self.nodes).map(|id| format!("{id}={}", of(id))).collect::<Vec<_>>().join(",")
+        };
+        let mut tuning = options.tuning.clone();
+        tuning.key_window_ms = self.key_window_ms;
+
+        let launch = |id: u16| {
+            let data_dir = dir.join(format!("node-{id}"));
+            let mut command = vec![program.display().to_string(), "node".to_owned()];
+            for (flag, value) in [
+                ("--id", id.to_string()),
+                ("--cluster", self.cluster.clone()),
+                ("--kernels", self.kernels.to_string()),
+                ("--replicas", self.replicas.to_string()),
+                ("--data-dir", data_dir.display().to_string()),
+                ("--http", http(id)),
+                ("--peers", list(&peer)),
+                ("--urls", list(&url)),
+            ] {
+                command.extend([flag.to_owned(), value]);
+            }
+            command.extend(options.allow_faults.then(|| "--allow-faults".to_owned()));
+            command.extend(tuning.flags());
+            let log = data_dir.with_extension("log");
+            Launch { id, pid: 0, url: url(id), peer: peer(id), data_dir, log, command }
+        };
+        Ok((1..=self.nodes).map(launch).collect())
+    }
+
+    fn new(options: &Options) -> Self {
+        let nodes = options.nodes.unwrap_or(3);
+        Self {
+            // So that no node or disk of one local cluster can pass for another's.
+            cluster: format!("dev-{:08x}", rand::random::<u32>()),
+            nodes,
+            kernels: options.kernels.unwrap_or(4),
+            replicas: options.replicas.unwrap_or(default_replicas(nodes.into())),
+            key_window_ms: options.tuning.key_window_ms,
+            port: options.port.unwrap_or(DEFAULT_PORT),
+        }
+    }
+
+    fn check(&self, dir: &Path, options: &Options) -> Result<()> {
+        let mut kernel = crank_kernel::Settings::new(self.kernels);
+        kernel.key_window_ms = self.key_window_ms.map_or(kernel.key_window_ms, u64::from);
+        let key_window_ms = options.tuning.key_window_ms.map(u64::from);
+        unchanged(dir, "--nodes", self.nodes, options.nodes)?;
+        unchanged(dir, "--kernels", self.kernels, options.kernels)?;
+        unchanged(dir, "--replicas", self.replicas, options.replicas)?;
+        unchanged(dir, "--key-window-ms", kernel.key_window_ms, key_window_ms)?;
+        let nodes = (1..=self.nodes).map(|id| NodeId(id.into())).collect();
+        let shape = Shape { name: self.cluster.clone(), nodes, replicas: self.replicas, kernel };
+        Ok(shape.check().map_err(Usage)?)
+    }
+
+    fn peer_offset(&self) -> u16 {
+        self.nodes.max(100)
+    }
+
+    fn pick_ports(&mut self) -> Result<()> {
+        for _ in 0..100 {
+            self.port = rand::random_range(FREE_PORTS);
+            if self.try_ports().is_ok() {
+                return Ok(());
+            }
+        }
+        bail!("found no free ports in {FREE_PORTS:?}")
+    }
+
+    fn try_ports(&self) -> Result<()> {
+        let offsets = (0..self.nodes).flat_map(|node| [node, self.peer_offset() + node]);
+        for offset in offsets {
+            let too_high = || Usage(format!("--port {} leaves no room for the rest", self.port));
+            let port = self.port.checked_add(offset).ok_or_else(too_high)?;
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(|| {
+                format!("cannot use port {port}; stop what holds it, or choose another --port")
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn unchanged<T: PartialEq + Display>(
+    dir: &Path,
+    flag: &str,
+    was: T,
+    given: Option<T>,
+) -> Result<()> {
+    match given {
+        Some(given) if given != was => bail!(
+            "{} holds a cluster with {flag} {was}, which cannot become {given}; \
+             leave the flag out to resume it, or choose another --dir",
+            dir.display()
+        ),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,117 @@
+//! `crank`: runs, uses and audits Crankworks clusters. `docs/running.md` is its guide.
+
+mod actors;
+mod config_file;
+mod deploy;
+mod dev;
+mod export;
+mod intervene;
+mod node;
+mod progress;
+mod remote;
+mod replay;
+mod report;
+mod status;
+mod tuning;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use crate::report::Report;
+
+/// Requests are allocated on one thread and freed on another, which the system's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs, uses and audits Crankworks clusters.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Exit status: 0 good, 1 the operation or check failed, 2 bad usage."
+)]
+struct Crank {
+    #[command(subcommand)]
+    command: Command,
+    /// Report as JSON, failures included
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a local cluster, one process a node, until interrupted
+    Dev(dev::Options),
+    /// Run one node
+    Node(node::Options),
+    /// Install or upgrade an app
+    Deploy(deploy::Options),
+    /// Call an actor's method
+    Call(actors::Call),
+    /// Read an actor's view
+    Read(actors::Read),
+    /// Show the nodes, kernels and replicas
+    Status(status::Options),
+    /// Work with a cluster's history
+    #[command(subcommand)]
+    History(History),
+    /// Run an exported history again, offline, and check every hash
+    Replay(replay::Options),
+    /// Rebuild a halted replica from its peers
+    Repair(intervene::Replica),
+    /// Reopen a kernel that has lost too many disks, giving up what only they held
+    Vouch(intervene::Vouch),
+    /// Inject a fault, on nodes that run with --allow-faults
+    #[command(subcommand)]
+    Fault(Fault),
+}
+
+#[derive(Subcommand)]
+enum History {
+    /// Copy every kernel's history up to now
+    Export(export::Options),
+}
+
+#[derive(Subcommand)]
+enum Fault {
+    /// Silently alter a replica's next state write
+    Diverge(intervene::Replica),
+}
+
+fn main() -> ExitCode {
+    let parser = match config_file::apply(Crank::command(), std::env::args_os()) {
+        Ok(parser) => parser,
+        Err(error) => return Report { json: false }.failure(&error),
+    };
+    let crank = Crank::from_arg_matches(&parser.get_matches()).unwrap_or_else(|error| error.exit());
+    let report = Report { json: crank.json };
+    crank.command.run(report).map_or_else(|error| report.failure(&error), |()| ExitCode::SUCCESS)
+}
+
+impl Command {
+    fn run(self, report: Report) -> Result<()> {
+        match self {
+            Self::Dev(options) => block_on(options.run(report)),
+            Self::Node(options) => options.run(),
+            Self::Deploy(options) => block_on(options.run(report)),
+            Self::Call(call) => block_on(call.run(report)),
+            Self::Read(read) => block_on(read.run(report)),
+            Self::Status(options) => block_on(options.run(report)),
+            Self::History(History::Export(options)) => options.run(report),
+            Self::Replay(options) => options.run(report),
+            Self::Repair(replica) => block_on(replica.repair(report)),
+            Self::Vouch(vouch) => block_on(vouch.run(report)),
+            Self::Fault(Fault::Diverge(replica)) => block_on(replica.diverge(report)),
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+#[test]
+fn the_commands_are_well_formed() {
+    Crank::command().debug_assert();
+}

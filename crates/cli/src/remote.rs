@@ -1,0 +1,52 @@
+//! The flags of every command that talks to a cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use crank_client::api::Problem;
+use crank_client::{Client, Config, Endpoint, Error, Method, TransportError};
+use serde::de::DeserializeOwned;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct Remote {
+    /// Any node, or several with commas between them
+    #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401", value_parser = Config::new)]
+    url: Config,
+    /// A bearer token. No node asks for one yet, so it is not sent
+    #[arg(long, env = "CRANK_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// How long to keep trying
+    #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS", default_value_t = 15_000)]
+    timeout_ms: u64,
+}
+
+impl Remote {
+    /// A client that finds leaders and retries.
+    pub async fn client(&self) -> Result<Client> {
+        Ok(Client::connect(self.url.clone().timeout(self.timeout())).await?)
+    }
+
+    /// Sends an operator's request once, to the first node that takes a connection. Unlike the
+    /// client, this needs no kernel to be serving.
+    pub async fn ask<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T> {
+        let exchange = async |node: &Endpoint| {
+            tokio::time::timeout(self.timeout(), node.exchange(method.clone(), path, &[], "")).await
+        };
+        let mut unreachable = None;
+        for node in &self.url.nodes {
+            match exchange(node).await.map_err(|_| anyhow::anyhow!("{node} did not answer"))? {
+                Err(error @ TransportError::Connect(..)) => unreachable = Some(error),
+                response => {
+                    let answer = response.map_err(Problem::from).and_then(|it| it.json());
+                    return Ok(answer.map_err(Error::from)?);
+                }
+            }
+        }
+        Err(Error::from(Problem::from(unreachable.expect("a URL names at least one node"))).into())
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+}

@@ -1,0 +1,52 @@
+//! How a command ends: what it prints, for people or for programs, and its exit status.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use serde_json::json;
+
+/// Prints results.
+#[derive(Clone, Copy)]
+pub struct Report {
+    pub json: bool,
+}
+
+/// The command line makes no sense. Exit status 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Usage(pub String);
+
+/// A check has failed, and its result is already printed. Exit status 1.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CheckFailed(pub String);
+
+impl Report {
+    /// Prints one of the two forms of a result.
+    pub fn result(self, json: &impl Serialize, words: impl Display) {
+        let text = match self.json {
+            true => serde_json::to_string(json).expect("reports are plain data"),
+            false => words.to_string(),
+        };
+        // A reader that has gone, as `head` does, is no reason to panic.
+        let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
+    }
+
+    /// Says why a command failed.
+    pub fn failure(self, error: &anyhow::Error) -> ExitCode {
+        eprintln!("error: {error:#}");
+        if self.json && !error.is::<CheckFailed>() {
+            let mut failure = json!({});
+            if let Some(error) = error.downcast_ref::<crank_client::Error>() {
+                failure = json!(error.problem);
+                failure["outcome"] = json!(error.outcome());
+            }
+            failure["ok"] = false.into();
+            failure["error"] = format!("{error:#}").into();
+            self.result(&failure, "");
+        }
+        ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+    }
+}

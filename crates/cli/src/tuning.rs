@@ -1,0 +1,118 @@
+//! The flags that `crank node` and `crank dev` share. None is needed for a right answer.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::time::Duration;
+
+use crank_node::{Limits, Timing};
+use crank_server::Threads;
+use serde::Serialize;
+
+use crate::report::Usage;
+
+/// Whatever is not given keeps the default of the part that uses it.
+#[derive(Clone, clap::Args, Serialize)]
+#[command(next_help_heading = "Tuning (docs/running.md gives the defaults)")]
+#[serde(rename_all = "kebab-case")]
+pub struct Tuning {
+    /// Between a leader's heartbeats
+    #[arg(long, env = "CRANK_HEARTBEAT_MS", value_name = "MS")]
+    heartbeat_ms: Option<NonZeroU64>,
+    /// Silence from a leader that starts an election
+    #[arg(long, env = "CRANK_ELECTION_MS", value_name = "MS")]
+    election_ms: Option<NonZeroU64>,
+    /// The longest that a client's request waits
+    #[arg(long, env = "CRANK_REQUEST_TIMEOUT_MS", value_name = "MS")]
+    request_timeout_ms: Option<NonZeroU64>,
+    /// How long an idempotency key is kept. The same on all nodes, and fixed at the first start
+    #[arg(long, env = "CRANK_KEY_WINDOW_MS", value_name = "MS")]
+    pub key_window_ms: Option<NonZeroU64>,
+    /// Client operations in progress at one node
+    #[arg(long, env = "CRANK_OPERATIONS", value_name = "N")]
+    operations: Option<NonZeroUsize>,
+    /// Requests that one kernel lets wait for their turn
+    #[arg(long, env = "CRANK_QUEUED_REQUESTS", value_name = "N")]
+    queued_requests: Option<NonZeroUsize>,
+    /// Batches of one kernel that are cut but have not passed the gate
+    #[arg(long, env = "CRANK_BATCHES_IN_FLIGHT", value_name = "N")]
+    batches_in_flight: Option<NonZeroU64>,
+    /// A batch takes no more inputs once it is this large
+    #[arg(long, env = "CRANK_BATCH_BYTES", value_name = "BYTES")]
+    batch_bytes: Option<NonZeroUsize>,
+    /// Each batch's fuel budget
+    #[arg(long, env = "CRANK_BATCH_FUEL", value_name = "FUEL")]
+    batch_fuel: Option<NonZeroU64>,
+    /// Take a checkpoint once the batches since the last are this large
+    #[arg(long, env = "CRANK_CHECKPOINT_BYTES", value_name = "BYTES")]
+    checkpoint_bytes: Option<NonZeroU64>,
+    /// Take a checkpoint once the batches since the last have spent this much
+    #[arg(long, env = "CRANK_CHECKPOINT_FUEL", value_name = "FUEL")]
+    checkpoint_fuel: Option<NonZeroU64>,
+    /// Threads for sockets and HTTP
+    #[arg(long, env = "CRANK_IO_THREADS", value_name = "N")]
+    io_threads: Option<NonZeroUsize>,
+    /// Threads for kernels
+    #[arg(long, env = "CRANK_RUN_THREADS", value_name = "N")]
+    run_threads: Option<NonZeroUsize>,
+    /// Threads for checkpoints and history
+    #[arg(long, env = "CRANK_ARCHIVE_THREADS", value_name = "N")]
+    archive_threads: Option<NonZeroUsize>,
+}
+
+impl Tuning {
+    pub fn timing(&self) -> Result<Timing, Usage> {
+        let mut timing = Timing::default();
+        set(&mut timing.heartbeat, duration(self.heartbeat_ms));
+        set(&mut timing.election, duration(self.election_ms));
+        if timing.election < timing.heartbeat * 2 {
+            return Err(Usage("--election-ms must be at least twice --heartbeat-ms".to_owned()));
+        }
+        Ok(timing)
+    }
+
+    pub fn request_timeout(&self) -> Duration {
+        duration(self.request_timeout_ms).unwrap_or(Duration::from_secs(10))
+    }
+
+    pub fn kernel(&self, kernels: u32) -> crank_kernel::Settings {
+        let mut settings = crank_kernel::Settings::new(kernels);
+        set(&mut settings.key_window_ms, self.key_window_ms);
+        settings
+    }
+
+    pub fn limits(&self) -> Limits {
+        let mut limits = Limits::default();
+        set(&mut limits.operations, self.operations);
+        set(&mut limits.queued_requests, self.queued_requests);
+        set(&mut limits.batches_in_flight, self.batches_in_flight);
+        set(&mut limits.batch_bytes, self.batch_bytes);
+        set(&mut limits.batch_fuel, self.batch_fuel);
+        set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);
+        set(&mut limits.checkpoint_fuel, self.checkpoint_fuel);
+        limits
+    }
+
+    pub fn threads(&self) -> Threads {
+        let mut threads = Threads::default();
+        set(&mut threads.io, self.io_threads);
+        set(&mut threads.runs, self.run_threads);
+        set(&mut threads.archives, self.archive_threads);
+        threads
+    }
+
+    /// The flags that were given, to pass on to another process.
+    pub fn flags(&self) -> Vec<String> {
+        let serde_json::Value::Object(flags) = serde_json::json!(self) else { unreachable!() };
+        let given = flags.into_iter().filter(|(_, value)| !value.is_null());
+        given.flat_map(|(name, value)| [format!("--{name}"), value.to_string()]).collect()
+    }
+}
+
+fn set<T>(setting: &mut T, flag: Option<impl Into<T>>) {
+    if let Some(value) = flag {
+        *setting = value.into();
+    }
+}
+
+fn duration(milliseconds: Option<NonZeroU64>) -> Option<Duration> {
+    milliseconds.map(|milliseconds| Duration::from_millis(milliseconds.get()))
+}
