@@ -198,3 +198,6 @@ impl Part for Actors {
         self.shelves.iter().for_each(|shelf| shelf.list(listing));
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -47,6 +47,7 @@ pub(crate) enum Section {
     Warnings = 18,
     DeadLetters = 19,
     Stalled = 20,
+    BusyVats = 21,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

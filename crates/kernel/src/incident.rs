@@ -12,6 +12,8 @@ use crate::{ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, Time};
 
 /// How many incidents one answer lists.
 const LISTED_MAX: usize = 100;
+/// A dead letter does not keep a larger argument, so that all of them together stay small.
+const DEAD_ARGUMENT_BYTES_MAX: usize = 16 << 10;
 
 /// A method of an actor, with its argument.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,10 +43,11 @@ pub struct Incident {
     /// When.
     pub time: Time,
     /// What failed. Nothing if it was a call whose caller had ended without waiting for it.
+    /// A dead letter's argument is left empty if it is over 16 KiB.
     pub invocation: Option<Invocation>,
     /// How.
     pub failure: Failure,
-    /// The undo calls that were made.
+    /// The undo calls that a stalled task made.
     pub undos: Vec<Invocation>,
 }
 
@@ -63,7 +66,13 @@ impl Incidents {
         })
     }
 
-    pub fn add_dead_letter(&mut self, incident: Incident) {
+    pub fn add_dead_letter(&mut self, mut incident: Incident) {
+        incident.undos = Vec::new();
+        if let Some(invocation) = &mut incident.invocation
+            && invocation.argument.len() > DEAD_ARGUMENT_BYTES_MAX
+        {
+            invocation.argument = Bytes::new();
+        }
         self.dead_letters.insert(incident.number, Arc::new(incident));
         if self.dead_letters.len() > DEAD_LETTERS_MAX
             && let Some(&oldest) = self.dead_letters.first()

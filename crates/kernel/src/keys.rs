@@ -277,3 +277,6 @@ impl Part for Keys {
         self.open.list(listing);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,6 +10,7 @@ mod chain;
 mod changes;
 mod checkpoint;
 mod commit;
+mod congestion;
 mod crank;
 mod door;
 mod effects;
@@ -29,6 +30,8 @@ mod reader;
 mod root;
 mod rotation;
 mod rules;
+#[cfg(test)]
+mod shadow;
 mod slots;
 mod state;
 mod stored;

@@ -4,7 +4,8 @@
 //! instead, in three stages:
 //!
 //! 1. A vat over its backlog limit is *busy*. Kernels that send to it are told so, on their stream,
-//!    and keep further messages for it in their outboxes. A flood thus piles up where it is made.
+//!    and one that goes on flooding it is told to keep the rest in its outbox. A flood thus piles
+//!    up where it is made.
 //! 2. A client's request is refused if its first crank would feed a busy vat or a swamped kernel.
 //! 3. A vat whose own messages pile up far beyond that is *parked*: it gets no cranks until half of
 //!    them have gone.
@@ -15,12 +16,12 @@ use std::mem;
 
 use crank_abi::VatId;
 
-use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::checkpoint::{Delta, Listing, Part, Saved};
+use crate::congestion::{Congestion, Load};
 use crate::message::{Message, Sender};
 use crate::queue::Queue;
 use crate::slots::Slots;
 use crate::stream::{Frame, Streams};
-use crate::table::Table;
 use crate::{Fault, KernelId, Packet, ParkedVat, Quotas, TURN_FUEL};
 
 /// In an outbox a turn is this many small messages, or as many KiB.
@@ -35,8 +36,7 @@ pub(crate) struct Mail {
     run_queue: Queue,
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
-    /// Which peers were told that which of our vats is busy.
-    warnings: Table<(VatId, KernelId), ()>,
+    congestion: Congestion,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
     unsettled: BTreeMap<VatId, u64>,
     /// Derived from the run queue.
@@ -71,7 +71,7 @@ impl Mail {
             run_queue,
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
-            warnings: Table::restore(Section::Warnings, saved)?,
+            congestion: Congestion::restore(quotas.vat_backlog, saved)?,
             unsettled,
             queued_requests,
             runaway: false,
@@ -107,14 +107,18 @@ impl Mail {
         let Some(frames) = self.streams.receive(packet) else { return };
         for frame in frames {
             match frame {
-                Frame::Busy(vat) => self.queue(peer).suspend(vat),
-                Frame::Clear(vat) => self.queue(peer).resume(vat),
+                Frame::Load(vat, load) => {
+                    self.congestion.heard(vat, load);
+                    match load {
+                        Load::Full => self.queue(peer).suspend(vat),
+                        Load::Busy | Load::Clear => self.queue(peer).resume(vat),
+                    }
+                }
                 Frame::Message(message) => {
-                    let vat = message.lane.to;
-                    if self.run_queue.push(message) >= self.quotas.vat_backlog
-                        && self.warnings.insert((vat, peer), ()).is_none()
-                    {
-                        self.streams.send(peer, Frame::Busy(vat));
+                    let (vat, weight) = (message.lane.to, message.weight());
+                    let backlog = self.run_queue.push(message);
+                    if let Some(load) = self.congestion.arrived(vat, peer, weight, backlog) {
+                        self.streams.send(peer, Frame::Load(vat, load));
                     }
                 }
             }
@@ -136,12 +140,12 @@ impl Mail {
         if mem::take(&mut self.runaway) {
             self.run_queue.suspend(vat);
         }
-        if self.warnings.len() > 0 && backlog <= self.quotas.vat_backlog / 2 {
-            let warnings = self.warnings.range((vat, KernelId(0))..=(vat, KernelId(u32::MAX)));
-            for peer in warnings.map(|((_, peer), ())| *peer).collect::<Vec<_>>() {
-                self.warnings.remove(&(vat, peer));
-                self.streams.send(peer, Frame::Clear(vat));
-            }
+        let from = match message.lane.from {
+            Sender::Vat(sender) => self.slots.owner(sender),
+            Sender::Client(_) | Sender::Clock => self.id,
+        };
+        for (peer, load) in self.congestion.delivered(vat, from, message.weight(), backlog) {
+            self.streams.send(peer, Frame::Load(vat, load));
         }
     }
 
@@ -157,12 +161,18 @@ impl Mail {
     /// Why new work for a vat should be turned away, if it should.
     pub fn overload(&self, vat: VatId) -> Option<&'static str> {
         let kernel = self.slots.owner(vat);
-        let queue = if kernel == self.id { &self.run_queue } else { self.outboxes.get(&kernel)? };
-        if queue.is_suspended(vat) || queue.backlog(vat) >= self.quotas.vat_backlog {
+        if kernel == self.id {
+            let full = self.run_queue.backlog(vat) >= self.quotas.vat_backlog;
+            return (full || self.run_queue.is_suspended(vat)).then_some("vat");
+        }
+        let outbox = self.outboxes.get(&kernel);
+        let (for_vat, for_kernel) =
+            outbox.map_or((0, 0), |outbox| (outbox.backlog(vat), outbox.spread_backlog()));
+        if self.congestion.is_busy(vat) || for_vat >= self.quotas.vat_backlog {
             return Some("vat");
         }
-        let backlog = queue.spread_backlog() + self.streams.unacknowledged_by(kernel);
-        (kernel != self.id && backlog >= self.quotas.kernel_backlog).then_some("kernel")
+        let backlog = for_kernel + self.streams.unacknowledged_by(kernel);
+        (backlog >= self.quotas.kernel_backlog).then_some("kernel")
     }
 
     /// Why this kernel should queue no more requests at all, if it should not.
@@ -239,13 +249,16 @@ impl Part for Mail {
         self.run_queue.checkpoint(delta);
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
-        self.warnings.checkpoint(delta);
+        self.congestion.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
         self.run_queue.list(listing);
         self.outboxes.values().for_each(|outbox| outbox.list(listing));
         self.streams.list(listing);
-        self.warnings.list(listing);
+        self.congestion.list(listing);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -291,3 +291,6 @@ impl Part for Queue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

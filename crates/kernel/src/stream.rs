@@ -10,6 +10,7 @@ use crank_abi::{Caller, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::congestion::Load;
 use crate::encoding::append;
 use crate::message::{Body, Manner, Message, Sender, Start};
 use crate::slots::Slots;
@@ -20,17 +21,15 @@ use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, RULES, StreamPosi
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Message(Message),
-    /// This vat is over its backlog limit: keep what you have for it, and admit nothing that feeds it.
-    Busy(VatId),
-    /// It has caught up.
-    Clear(VatId),
+    /// News of one of the sender's vats.
+    Load(VatId, Load),
 }
 
 impl Frame {
     fn len(&self) -> u64 {
         match self {
             Self::Message(message) => message.letter.len() as u64,
-            Self::Busy(_) | Self::Clear(_) => 0,
+            Self::Load(..) => 0,
         }
     }
 }
@@ -98,7 +97,8 @@ impl Streams {
         let mut position = self.position(peer);
         let addressed = packet.to == self.id && peer != self.id && peer.0 < self.slots.kernels;
         let last = packet.first.checked_add(packet.count.into())?.saturating_sub(1);
-        if !addressed || packet.ack > position.sent || (packet.first == 0 && packet.count > 0) {
+        let has_left = position.sent - self.owed.get(&peer).map_or(0, |owed| owed.frames);
+        if !addressed || packet.ack > has_left || (packet.first == 0 && packet.count > 0) {
             return None;
         }
         let is_next = packet.first <= position.received + 1 && position.received < last;
@@ -207,7 +207,7 @@ impl Streams {
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame) -> bool {
         let message = match frame {
-            Frame::Busy(vat) | Frame::Clear(vat) => return self.slots.owner(*vat) == peer,
+            Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
             Frame::Message(message) => message,
         };
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)

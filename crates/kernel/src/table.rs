@@ -105,3 +105,6 @@ impl<K: Field + Ord, V: Field> Part for Table<K, V> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

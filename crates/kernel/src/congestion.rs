@@ -1,0 +1,111 @@
+//! What kernels tell each other about vats that cannot keep up.
+//!
+//! The news travels as frames of the stream, so it is logged, ordered and never lost. There are two
+//! levels, because a busy vat must close the door on every kernel, but may hold back only the
+//! traffic that is swamping it: others' settlements are halfway through, and need their turn.
+
+use crank_abi::VatId;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::table::Table;
+use crate::{Fault, KernelId};
+
+/// How a vat stands, as told to one peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Load {
+    /// It has caught up.
+    Clear,
+    /// It is over its backlog limit: admit no request that feeds it.
+    Busy,
+    /// It is busy, and your share still grows: keep what you have for it in your outbox.
+    Full,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Warning {
+    load: Load,
+    /// By how much the peer's share of the backlog has grown since it was first warned.
+    grown: u64,
+}
+
+pub(crate) struct Congestion {
+    limit: u64,
+    /// What peers were told of our vats. Only a busy vat costs any bookkeeping.
+    warnings: Table<(VatId, KernelId), Warning>,
+    /// What we were told of theirs.
+    busy: Table<VatId, ()>,
+}
+
+impl Congestion {
+    pub fn restore(limit: u64, saved: &mut Saved) -> Result<Self, Fault> {
+        let warnings = Table::restore(Section::Warnings, saved)?;
+        Ok(Self { limit, warnings, busy: Table::restore(Section::BusyVats, saved)? })
+    }
+
+    /// A peer's message has raised a vat's backlog. Returns what to tell that peer.
+    pub fn arrived(
+        &mut self,
+        vat: VatId,
+        peer: KernelId,
+        weight: u64,
+        backlog: u64,
+    ) -> Option<Load> {
+        let before = self.warnings.get(&(vat, peer)).copied();
+        let after = match before {
+            None if backlog < self.limit => return None,
+            None => Warning { load: Load::Busy, grown: 0 },
+            Some(Warning { load, grown }) => {
+                let grown = grown + weight;
+                Warning { load: if grown >= self.limit / 2 { Load::Full } else { load }, grown }
+            }
+        };
+        self.warnings.insert((vat, peer), after);
+        (before.map(|warning| warning.load) != Some(after.load)).then_some(after.load)
+    }
+
+    /// A message from the given kernel has been delivered. Returns what to tell whom.
+    pub fn delivered(
+        &mut self,
+        vat: VatId,
+        from: KernelId,
+        weight: u64,
+        backlog: u64,
+    ) -> Vec<(KernelId, Load)> {
+        if backlog <= self.limit / 2 {
+            let warned = self.warnings.range((vat, KernelId(0))..=(vat, KernelId(u32::MAX)));
+            let news: Vec<_> = warned.map(|((_, peer), _)| (*peer, Load::Clear)).collect();
+            for (peer, _) in &news {
+                self.warnings.remove(&(vat, *peer));
+            }
+            return news;
+        }
+        let Some(&before) = self.warnings.get(&(vat, from)) else { return Vec::new() };
+        let grown = before.grown.saturating_sub(weight);
+        let load = if grown <= self.limit / 4 { Load::Busy } else { before.load };
+        self.warnings.insert((vat, from), Warning { load, grown });
+        (load != before.load).then_some((from, load)).into_iter().collect()
+    }
+
+    /// A peer has told us of one of its vats.
+    pub fn heard(&mut self, vat: VatId, load: Load) {
+        self.busy.set(&vat, (load != Load::Clear).then_some(()));
+    }
+
+    /// Whether another kernel's vat was busy when we last heard.
+    pub fn is_busy(&self, vat: VatId) -> bool {
+        self.busy.contains(&vat)
+    }
+}
+
+impl Part for Congestion {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.warnings.checkpoint(delta);
+        self.busy.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        self.warnings.list(listing);
+        self.busy.list(listing);
+    }
+}

@@ -1,0 +1,88 @@
+use bytes::Bytes;
+
+use super::*;
+use crate::shadow::Shadow;
+
+const WINDOW_MS: u64 = 1000;
+
+fn keys() -> Keys {
+    Keys::restore(WINDOW_MS, &mut Saved::default()).unwrap()
+}
+
+/// Neighbours share their first 32 bits, so that every look-up meets a false match in the index.
+fn digest(number: u64) -> KeyDigest {
+    KeyDigest((u128::from(number / 2) << 96 | u128::from(number)).to_be_bytes())
+}
+
+fn known(number: u64, batch: u64) -> Known {
+    let outcome = Outcome::Returned(Bytes::from(vec![(number / 7) as u8; 16]));
+    let ended = Some((BatchIndex(batch), Hash::of(&batch.to_le_bytes()), outcome));
+    Known { fingerprint: number, admitted: BatchIndex(batch - 1), ended }
+}
+
+/// Runs the given keys to their end in one batch, whose time is its index.
+fn run(keys: &mut Keys, batch: u64, numbers: impl Iterator<Item = u64>, made: Option<Time>) {
+    for number in numbers {
+        let Known { fingerprint, admitted, ended } = known(number, batch);
+        keys.admit(Claim { digest: digest(number), fingerprint, made }, admitted);
+        assert_eq!(keys.end(digest(number), BatchIndex(batch), ended.unwrap().2), Some(admitted));
+    }
+    keys.finish_batch(Time(batch), Hash::of(&batch.to_le_bytes())).unwrap();
+}
+
+#[test]
+fn a_key_gives_its_first_answer_for_exactly_the_window_also_after_a_restore() {
+    let (mut keys, mut shadow) = (keys(), Shadow::default());
+    for batch in 1..3000 {
+        run(&mut keys, batch, batch * 5..batch * 5 + 5, None);
+        if batch % 97 == 0 {
+            shadow.follow(&mut keys);
+            keys = Keys::restore(WINDOW_MS, &mut shadow.saved()).unwrap();
+        }
+        for age in [0, 1, WINDOW_MS, WINDOW_MS + 1].into_iter().filter(|age| *age < batch) {
+            let number = (batch - age) * 5 + batch % 5;
+            let expected = (age <= WINDOW_MS).then(|| known(number, batch - age));
+            assert_eq!(keys.find(digest(number), Time(batch)).unwrap(), expected);
+        }
+    }
+    assert!(
+        keys.index.len() < 3000 && keys.pages.len() < 70,
+        "old keys must give back their memory"
+    );
+}
+
+#[test]
+fn a_key_from_the_future_is_kept_for_the_window_past_its_own_time() {
+    let mut keys = keys();
+    run(&mut keys, 1, 0..1, Some(Time(900)));
+    run(&mut keys, 1900, 0..0, None);
+    assert_eq!(keys.find(digest(0), Time(1900)).unwrap(), Some(known(0, 1)));
+    assert_eq!(keys.find(digest(0), Time(1901)).unwrap(), None);
+}
+
+#[test]
+fn a_running_key_never_expires() {
+    let mut keys = keys();
+    keys.admit(Claim { digest: digest(0), fingerprint: 0, made: None }, BatchIndex(1));
+    run(&mut keys, 1_000_000, 0..0, None);
+    assert_eq!(keys.find(digest(0), Time(1_000_000)).unwrap().unwrap().ended, None);
+}
+
+#[test]
+fn a_key_that_is_used_again_after_its_window_outlives_its_old_page() {
+    let mut keys = keys();
+    run(&mut keys, 1, 0..1000, None);
+    for batch in 2000..2020 {
+        run(&mut keys, batch, (batch == 2000).then_some(999).into_iter(), None);
+        assert_eq!(keys.find(digest(999), Time(batch)).unwrap(), Some(known(999, 2000)));
+    }
+}
+
+#[test]
+fn a_full_page_is_written_once() {
+    let (mut keys, mut shadow) = (keys(), Shadow::default());
+    run(&mut keys, 1, 0..10_000, None);
+    assert!(shadow.follow(&mut keys).len() > 50);
+    run(&mut keys, 2, 10_000..10_001, None);
+    assert!(shadow.follow(&mut keys).len() <= 2);
+}
