@@ -1,0 +1,231 @@
+//! Tidewater on kernels in one thread, with books of its own to check every answer against.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use crank_abi::Manifest;
+use crank_kernel::{
+    ActorId, Answer, BATCH_FUEL, Batch, Command, Hash, Input, Kernel, KernelId, Key, Notice,
+    Outcome, Query, Request, Sandbox, Settings, Time,
+};
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::{Value, json};
+
+const OPENING_CASH: i64 = 1 << 40;
+const OPENING_SHARES: i64 = 1 << 30;
+const PRICE: i64 = 10;
+
+/// What the kernels have spent.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Spent {
+    /// This thread's CPU time inside `Kernel::run`.
+    pub cpu: Duration,
+    pub deliveries: u64,
+    pub fuel: u64,
+}
+
+/// A contract, and the firms between which it moves `S0`.
+pub struct Contract {
+    pub id: String,
+    pub buyer: String,
+    pub seller: String,
+}
+
+pub struct Exchange {
+    pub kernels: Vec<Kernel>,
+    /// Packets for this kernel are dropped.
+    pub cut_off: Option<usize>,
+    pub spent: Spent,
+    manifest: Manifest,
+    inboxes: Vec<Vec<Input>>,
+    now: Time,
+    requests: u128,
+    /// How many shares each firm has bought, less those that it has sold.
+    bought: BTreeMap<String, i64>,
+}
+
+impl Exchange {
+    pub fn new(settings: &Settings, sandbox: &Sandbox, module: &Bytes) -> Result<Self> {
+        let deploy = [
+            Command::Install { module: module.clone() },
+            Command::Activate { module: Hash::of(module) },
+        ];
+        let batch = Batch { inputs: deploy.map(Input::Command).into(), ..Batch::default() };
+        let mut kernels = Vec::new();
+        for id in (0..settings.kernels).map(KernelId) {
+            let mut kernel = Kernel::new(id, settings.clone(), sandbox.clone());
+            kernel.run(&batch)?;
+            kernels.push(kernel);
+        }
+        let Answer::Apps(mut apps) = kernels[0].query(&Query::Apps)? else { bail!("no answer") };
+        Ok(Self {
+            manifest: apps.pop().context("Tidewater was refused")?.manifest,
+            inboxes: vec![Vec::new(); kernels.len()],
+            kernels,
+            cut_off: None,
+            spent: Spent::default(),
+            now: Time(1_800_000_000_000),
+            requests: 0,
+            bought: BTreeMap::new(),
+        })
+    }
+
+    /// The first ids with the given prefix whose actors live on the given kernel.
+    pub fn ids_on(
+        &self,
+        kernel: usize,
+        actor_type: &str,
+        prefix: &str,
+        count: usize,
+    ) -> Vec<String> {
+        let ids = (0..).map(|number| format!("{prefix}{number}"));
+        ids.filter(|id| self.home(&ActorId::new(actor_type, id)) == kernel).take(count).collect()
+    }
+
+    pub fn open_firm(&mut self, id: &str, symbols: usize) -> Result<()> {
+        let holdings: BTreeMap<_, _> =
+            (0..symbols).map(|symbol| (format!("S{symbol}"), OPENING_SHARES)).collect();
+        self.call("firm", id, "open", &json!({"cash": OPENING_CASH, "holdings": holdings}))?;
+        self.bought.insert(id.into(), 0);
+        self.expect(1, &Value::Null)
+    }
+
+    pub fn open_contracts(&mut self, contracts: impl Iterator<Item = Contract>) -> Result<()> {
+        let mut contracts = contracts.peekable();
+        while contracts.peek().is_some() {
+            let mut count = 0;
+            for Contract { id, buyer, seller } in contracts.by_ref().take(1000) {
+                let terms = json!({"buyer": buyer, "seller": seller, "symbol": "S0"});
+                self.call("contract", &id, "open", &terms)?;
+                count += 1;
+            }
+            self.expect(count, &Value::Null)?;
+            self.checkpoint();
+        }
+        Ok(())
+    }
+
+    /// Asks for a trade of one share, without waiting for it.
+    pub fn ask_to_settle(&mut self, contract: &str) -> Result<()> {
+        self.call("contract", contract, "settle", &json!({"price": PRICE, "qty": 1}))
+    }
+
+    /// Settles a share on each of the contracts, side by side.
+    pub fn settle(&mut self, contracts: impl Iterator<Item = Contract>) -> Result<()> {
+        let mut count = 0;
+        for Contract { id, buyer, seller } in contracts {
+            self.ask_to_settle(&id)?;
+            *self.bought.entry(buyer).or_default() += 1;
+            *self.bought.entry(seller).or_default() -= 1;
+            count += 1;
+        }
+        self.expect(count, &json!({"status": "settled"}))
+    }
+
+    /// Sends a firm notices, and waits until they are delivered.
+    pub fn flood(&mut self, firm: &str, count: u64, spin: u64) -> Result<()> {
+        self.call("drill", "d0", "flood", &json!({"firm": firm, "count": count, "spin": spin}))?;
+        self.expect(1, &json!({"sent": count}))
+    }
+
+    /// Takes a checkpoint of every kernel and drops it, so that changes do not pile up.
+    pub fn checkpoint(&mut self) {
+        self.kernels.iter_mut().for_each(|kernel| drop(kernel.checkpoint()));
+    }
+
+    pub fn balance(&self, firm: &str) -> Result<Value> {
+        let actor = ActorId::new("firm", firm);
+        let kernel = &self.kernels[self.home(&actor)];
+        let (principal, view, argument) = (String::new(), "balance".into(), cbor(&Value::Null)?);
+        match kernel.query(&Query::View { principal, actor, view, argument })? {
+            Answer::View(Ok(balance)) => Ok(serde_cbor_2::from_slice(&balance)?),
+            other => bail!("firm/{firm} has no balance: {other:?}"),
+        }
+    }
+
+    /// Checks every firm's cash and shares against the trades that were settled.
+    pub fn check_books(&self) -> Result<()> {
+        for (firm, bought) in &self.bought {
+            let balance = self.balance(firm)?;
+            let right = balance["cash"] == OPENING_CASH - bought * PRICE
+                && balance["holdings"]["S0"] == OPENING_SHARES + bought
+                && balance["notices_out_of_order"] == 0;
+            ensure!(right, "firm/{firm} bought {bought} shares, but has {balance}");
+        }
+        Ok(())
+    }
+
+    /// Runs until nothing is left to do, by when so many requests must have given this result.
+    pub fn expect(&mut self, count: usize, result: &Value) -> Result<()> {
+        let (result, mut answered, mut busy) = (cbor(result)?, 0, true);
+        while std::mem::take(&mut busy) {
+            for kernel in 0..self.kernels.len() {
+                if self.inboxes[kernel].is_empty() && !self.kernels[kernel].pressure().runnable {
+                    continue;
+                }
+                busy = true;
+                for notice in self.run_batch(kernel)? {
+                    match notice {
+                        Notice::Saved(..) => {}
+                        Notice::Finished(end)
+                            if end.outcome == Outcome::Returned(result.clone()) =>
+                        {
+                            answered += 1;
+                        }
+                        other => bail!("a wrong answer: {other:?}"),
+                    }
+                }
+            }
+        }
+        ensure!(answered == count, "{answered} of {count} requests were answered");
+        Ok(())
+    }
+
+    fn run_batch(&mut self, kernel: usize) -> Result<Vec<Notice>> {
+        self.now.0 += 1;
+        let inputs = std::mem::take(&mut self.inboxes[kernel]);
+        let batch = Batch { time: self.now, fuel: BATCH_FUEL, seed: 1, checkpoint: false, inputs };
+        let start = cpu_time();
+        let outputs = self.kernels[kernel].run(&batch)?;
+        self.spent.cpu += cpu_time() - start;
+        self.spent.deliveries += outputs.deliveries;
+        self.spent.fuel += outputs.fuel_used;
+        for packet in outputs.packets {
+            let to = packet.to.0 as usize;
+            if self.cut_off != Some(to) {
+                self.inboxes[to].push(Input::Packet(packet));
+            }
+        }
+        Ok(outputs.notices)
+    }
+
+    fn call(&mut self, actor_type: &str, id: &str, method: &str, argument: &Value) -> Result<()> {
+        self.requests += 1;
+        let actor = ActorId::new(actor_type, id);
+        let home = self.home(&actor);
+        self.inboxes[home].push(Input::Request(Request {
+            principal: String::new(),
+            key: Key::Uuid(self.requests.to_be_bytes()),
+            actor,
+            method: method.into(),
+            argument: cbor(argument)?,
+        }));
+        Ok(())
+    }
+
+    fn home(&self, actor: &ActorId) -> usize {
+        let vats = self.manifest.actor_type(&actor.actor_type).expect("a type of Tidewater").vats;
+        vats.vat_of(actor.address()).slot().home(self.kernels.len() as u32) as usize
+    }
+}
+
+fn cbor(value: &Value) -> Result<Bytes> {
+    Ok(serde_cbor_2::to_vec(value)?.into())
+}
+
+/// The CPU time of this thread, which other work on the machine disturbs less than the clock.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}

@@ -1,0 +1,224 @@
+//! What a delivery costs: Tidewater's real actors, through the kernel and the sandbox, on one thread.
+//!
+//! Times are CPU time inside `Kernel::run`, so they include metering, idempotency keys, hashing and
+//! the tracking of changes. They leave out consensus, the disk and the sealing of checkpoints.
+//! Every answer is checked, and so are all the firms' books at the end.
+
+mod exchange;
+
+use std::mem;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::{Parser, ValueEnum};
+use crank_kernel::{Optimize, RootSum, Sandbox, Settings};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+
+use crate::exchange::{Contract, Exchange, Spent, cpu_time};
+
+/// How many settlements are under way at once.
+const IN_FLIGHT: usize = 50;
+
+/// Prints what deliveries, settlements, idle actors, keys and checkpoints cost in a kernel.
+#[derive(Parser)]
+struct Options {
+    /// What to measure. Without any, everything, each in a process of its own.
+    workload: Option<Workload>,
+    /// How many settlements each figure rests on.
+    #[arg(long, default_value_t = 50_000)]
+    settlements: usize,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Workload {
+    /// Settlements among 1,000 actors.
+    Small,
+    /// The same on four kernels, so that most messages cross a stream.
+    Streams,
+    /// Settlements among 2,000,000 contracts and 30,000 firms, and the memory of a contract.
+    Large,
+    /// A firm with 2,000 symbols and 10,000 open holds, against one with a symbol and no holds.
+    BigFirm,
+    /// One-way notices to one firm, cheap and costly.
+    Flood,
+    /// The memory of a kept idempotency key.
+    Keys,
+    /// Checkpoints with 50,000 waiting tasks.
+    Checkpoint,
+}
+
+fn main() -> Result<()> {
+    let Options { workload, settlements } = Options::parse();
+    let Some(workload) = workload else {
+        // Memory that one workload has freed would hide what the next one needs.
+        for name in Workload::value_variants().iter().filter_map(Workload::to_possible_value) {
+            let mut child = std::process::Command::new(std::env::current_exe()?);
+            child.args([name.get_name(), "--settlements", &settlements.to_string()]);
+            ensure!(child.status()?.success(), "the workload {} failed", name.get_name());
+        }
+        return Ok(());
+    };
+    let sandbox = Sandbox::new(Optimize::Speed)?;
+    let bench = Bench { sandbox, module: crank_forge::app("tidewater").into(), settlements };
+    match workload {
+        Workload::Small => bench.market("1,000 actors", 1, 100, 900),
+        Workload::Streams => bench.market("1,000 actors on 4 kernels", 4, 100, 900),
+        Workload::Large => bench.market("2,030,000 actors", 1, 30_000, 2_000_000),
+        Workload::BigFirm => {
+            bench.one_firm("a firm with 1 symbol, no holds", 1, 0)?;
+            bench.one_firm("2,000 symbols, 10,000 holds", 2000, 10_000)
+        }
+        Workload::Flood => bench.flood(),
+        Workload::Keys => {
+            bench.keys(1)?;
+            bench.keys(IN_FLIGHT)
+        }
+        Workload::Checkpoint => bench.checkpoint(),
+    }
+}
+
+struct Bench {
+    sandbox: Sandbox,
+    module: Bytes,
+    settlements: usize,
+}
+
+impl Bench {
+    fn exchange(&self, settings: &Settings) -> Result<Exchange> {
+        Exchange::new(settings, &self.sandbox, &self.module)
+    }
+
+    fn market(&self, name: &str, kernels: u32, firms: usize, contracts: usize) -> Result<()> {
+        // The window is short, so that keys are dropped as fast as they come, as they are in service.
+        let mut exchange =
+            self.exchange(&Settings { key_window_ms: 50, ..Settings::new(kernels) })?;
+        (0..firms).try_for_each(|firm| exchange.open_firm(&format!("f{firm}"), 1))?;
+        let contract = |number: usize| Contract {
+            id: format!("c{number}"),
+            buyer: format!("f{}", number % firms),
+            seller: format!("f{}", (number + 1 + number / firms) % firms),
+        };
+        let before = resident_bytes()?;
+        exchange.open_contracts((0..contracts).map(contract))?;
+        let each = resident_bytes()?.saturating_sub(before) / contracts;
+        let mut random = SmallRng::seed_from_u64(1);
+        self.time_settlements(name, &mut exchange, || contract(random.random_range(0..contracts)))?;
+        if contracts >= 1_000_000 {
+            println!("{:<34}{each:6} B of memory", "an idle contract");
+        }
+        Ok(())
+    }
+
+    fn one_firm(&self, name: &str, symbols: usize, holds: usize) -> Result<()> {
+        let (mut exchange, [firm, other]) = self.with_waiting_tasks(symbols, holds)?;
+        let ids = exchange.ids_on(0, "contract", "c", 900);
+        let contract =
+            |id: &String| Contract { id: id.clone(), buyer: firm.clone(), seller: other.clone() };
+        exchange.open_contracts(ids.iter().map(contract))?;
+        let mut ids = ids.iter().cycle();
+        self.time_settlements(name, &mut exchange, || contract(ids.next().expect("it cycles")))
+    }
+
+    /// Two firms on kernel 0. The first has holds that stay open, since their seller is cut off.
+    fn with_waiting_tasks(&self, symbols: usize, holds: usize) -> Result<(Exchange, [String; 2])> {
+        let mut settings = Settings::new(2);
+        settings.quotas.vat_backlog = u64::MAX;
+        let mut exchange = self.exchange(&settings)?;
+        exchange.cut_off = Some(1);
+        let firms = exchange.ids_on(0, "firm", "f", 2);
+        firms.iter().try_for_each(|firm| exchange.open_firm(firm, symbols))?;
+        let (buyer, seller) = (firms[0].clone(), exchange.ids_on(1, "firm", "f", 1).remove(0));
+        let ids = exchange.ids_on(0, "contract", "stuck", holds);
+        let contract =
+            |id: &String| Contract { id: id.clone(), buyer: buyer.clone(), seller: seller.clone() };
+        exchange.open_contracts(ids.iter().map(contract))?;
+        ids.iter().try_for_each(|id| exchange.ask_to_settle(id))?;
+        exchange.expect(0, &Value::Null)?;
+        ensure!(exchange.balance(&buyer)?["open_holds"] == holds, "the holds were not made");
+        Ok((exchange, [buyer, firms[1].clone()]))
+    }
+
+    fn time_settlements(
+        &self,
+        name: &str,
+        exchange: &mut Exchange,
+        mut pick: impl FnMut() -> Contract,
+    ) -> Result<()> {
+        exchange.spent = Spent::default();
+        let rounds = self.settlements.div_ceil(IN_FLIGHT);
+        for round in 0..rounds {
+            exchange.settle((0..IN_FLIGHT).map(|_| pick()))?;
+            if round % 200 == 0 {
+                exchange.checkpoint();
+            }
+        }
+        let (spent, settlements) = (exchange.spent, rounds * IN_FLIGHT);
+        ensure!(spent.deliveries == 9 * settlements as u64, "a settlement is nine deliveries");
+        let each_us = spent.cpu.as_secs_f64() * 1e6 / settlements as f64;
+        println!("{}, {each_us:.1} us a settlement", report(name, spent));
+        exchange.check_books()
+    }
+
+    fn flood(&self) -> Result<()> {
+        let mut exchange = self.exchange(&Settings::new(1))?;
+        exchange.open_firm("f0", 1)?;
+        let count = 10 * self.settlements as u64;
+        for (name, count, spin) in [("a notice", count, 0), ("with 100,000 turns", 1000, 100_000)] {
+            exchange.spent = Spent::default();
+            exchange.flood("f0", count, spin)?;
+            println!("{}", report(name, exchange.spent));
+        }
+        ensure!(exchange.balance("f0")?["notices"] == count + 1000, "notices were lost");
+        exchange.check_books()
+    }
+
+    /// A receipt holds its batch's hash, so a key costs less the more of them end in one batch.
+    fn keys(&self, per_batch: usize) -> Result<()> {
+        let mut exchange = self.exchange(&Settings::new(1))?;
+        ["f0", "f1"].iter().try_for_each(|firm| exchange.open_firm(firm, 1))?;
+        let contract = || Contract { id: "c0".into(), buyer: "f0".into(), seller: "f1".into() };
+        exchange.open_contracts([contract()].into_iter())?;
+        exchange.settle((0..per_batch).map(|_| contract()))?;
+        let (before, batches) = (resident_bytes()?, 2 * self.settlements / per_batch);
+        for _ in 0..batches {
+            exchange.settle((0..per_batch).map(|_| contract()))?;
+        }
+        let each = resident_bytes()?.saturating_sub(before) / (batches * per_batch).max(1);
+        println!("{:<34}{each:6} B of memory", format!("a kept key, {per_batch} to a batch"));
+        exchange.check_books()?;
+        mem::forget(exchange);
+        Ok(())
+    }
+
+    fn checkpoint(&self) -> Result<()> {
+        let (mut exchange, _) = self.with_waiting_tasks(1, 50_000)?;
+        let start = cpu_time();
+        let delta = exchange.kernels[0].checkpoint();
+        let taken = cpu_time();
+        let records = delta.seal(&mut RootSum::default());
+        let bytes: usize = records.iter().flat_map(|record| &record.value).map(Bytes::len).sum();
+        println!(
+            "{:<34}{:6.1?} on the loop; {:.0?} to seal {} records, {} B a task",
+            "a checkpoint of 50,000 new tasks",
+            taken - start,
+            cpu_time() - taken,
+            records.len(),
+            bytes / 50_000,
+        );
+        Ok(())
+    }
+}
+
+fn report(name: &str, Spent { cpu, deliveries, fuel }: Spent) -> String {
+    let each_us = cpu.as_secs_f64() * 1e6 / deliveries as f64;
+    format!("{name:<34}{each_us:6.2} us and {} fuel a delivery", fuel / deliveries)
+}
+
+fn resident_bytes() -> Result<usize> {
+    let statm =
+        std::fs::read_to_string("/proc/self/statm").context("memory is measured on Linux")?;
+    let pages: usize = statm.split(' ').nth(1).context("statm is too short")?.parse()?;
+    Ok(pages * rustix::param::page_size())
+}
