@@ -49,6 +49,7 @@ pub type ConfirmedRound = (u64, BatchIndex);
 struct Unsynced {
     write: WriteId,
     ready: u64,
+    term: u64,
     messages: Vec<(NodeId, RaftMessage)>,
 }
 
@@ -57,6 +58,7 @@ pub struct Consensus {
     /// To be written, if anything is.
     changes: Option<Changes>,
     unsynced: VecDeque<Unsynced>,
+    synced_term: u64,
     outgoing: Vec<(NodeId, RaftMessage)>,
     confirmed: Vec<ConfirmedRound>,
 }
@@ -83,7 +85,7 @@ impl Consensus {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raw = RawNode::new(&config, store, &silent).expect("the configuration is constant");
         let (unsynced, outgoing, confirmed) = Default::default();
-        Self { raw, changes: None, unsynced, outgoing, confirmed }
+        Self { raw, changes: None, unsynced, synced_term: memory.term, outgoing, confirmed }
     }
 
     pub fn term(&self) -> u64 {
@@ -126,8 +128,10 @@ impl Consensus {
         message.is_plausible(self.term(), self.last().index)
     }
 
+    /// Whether the term and the whole log are durable.
     pub fn is_synced(&self) -> bool {
-        self.raw.raft.raft_log.persisted == self.raw.raft.raft_log.last_index()
+        let log = &self.raw.raft.raft_log;
+        self.synced_term == self.term() && log.persisted == log.last_index()
     }
 
     pub fn memory(&self) -> Memory {
@@ -262,9 +266,14 @@ impl Consensus {
             let number = ready.number();
             let snapshots = self.snapshots_sent();
             self.raw.advance_append_async(ready);
-            self.raw.advance_apply();
+            self.mark_applied();
             match awaited {
-                Some(write) => self.unsynced.push_back(Unsynced { write, ready: number, messages }),
+                Some(write) => self.unsynced.push_back(Unsynced {
+                    write,
+                    ready: number,
+                    term: self.term(),
+                    messages,
+                }),
                 None => {
                     self.raw.on_persist_ready(number);
                     self.outgoing.extend(messages);
@@ -282,7 +291,15 @@ impl Consensus {
         while let Some(synced) = self.unsynced.pop_front_if(|next| next.write <= write) {
             self.raw.on_persist_ready(synced.ready);
             self.outgoing.extend(synced.messages);
+            self.synced_term = synced.term;
         }
+        self.mark_applied();
+    }
+
+    /// raft-rs wants to know what was applied, and insists that it be synced, a snapshot too.
+    fn mark_applied(&mut self) {
+        let log = &self.raw.raft.raft_log;
+        self.raw.advance_apply_to(log.committed.min(log.persisted));
     }
 
     pub fn take_outgoing(&mut self) -> Vec<(NodeId, RaftMessage)> {

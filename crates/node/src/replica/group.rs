@@ -59,6 +59,7 @@ impl Replica {
         }
         match message.verb {
             Verb::TakeOver if !self.executor.has_kernel() || !self.may_campaign(cx) => return,
+            Verb::TakeOver if !self.consensus.is_synced() => return,
             Verb::AskVote { last, .. } if !self.rejoin.may_vote_for(last) => {
                 return cx.remark(self.id, Remark::VoteWithheld(from));
             }
@@ -150,7 +151,9 @@ impl Replica {
                 }
                 Directive::Join { term } => {
                     cx.remark(self.id, Remark::Joined);
-                    self.consensus.abstain_through(term);
+                    // A replica with no peers leads before its new term is synced, so its last boot
+                    // may have led in a term that the disk never saw.
+                    self.consensus.abstain_through(term + u64::from(self.peers.is_empty()));
                     self.office.vacant(cx);
                 }
                 Directive::MarkWhole => (self.label.disk, self.label_changed) = (Disk::Whole, true),
