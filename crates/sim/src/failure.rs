@@ -1,6 +1,6 @@
 //! From a panic to a report.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
@@ -18,11 +18,12 @@ pub struct Failure {
 thread_local! {
     /// Set while this thread is inside [`catch`]: the last panic's words.
     static CAUGHT: RefCell<Option<String>> = const { RefCell::new(None) };
+    static ALOUD: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Does some work and, if it panics, returns the message instead of printing it. With
-/// `RUST_BACKTRACE` set, it is printed as well.
-pub(crate) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+/// Does some work and, if it panics, returns the message instead of printing it. If `aloud`, it is
+/// printed as well, with a backtrace if one is asked for.
+pub(crate) fn catch<T>(aloud: bool, work: impl FnOnce() -> T) -> Result<T, String> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -32,12 +33,13 @@ pub(crate) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, String> {
                 let words = info.payload_as_str().unwrap_or("a panic");
                 caught.as_mut().map(|message| *message = format!("{words} ({place})"))
             });
-            if caught.is_none() || std::env::var("RUST_BACKTRACE").is_ok_and(|wish| wish != "0") {
+            if caught.is_none() || ALOUD.get() {
                 usual(info);
             }
         }));
     });
     CAUGHT.set(Some(String::new()));
+    ALOUD.set(aloud);
     let result = panic::catch_unwind(AssertUnwindSafe(work));
     let message = CAUGHT.take().unwrap_or_default();
     result.map_err(|_| message)

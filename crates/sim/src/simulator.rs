@@ -89,9 +89,10 @@ impl Simulator {
         let mut run = Run { chance, world, clients, nemesis };
 
         // What goes wrong in the open often began with a false word, so the audit is held either way.
-        let played = catch(|| run.play());
-        let message = match (played, catch(|| run.world.audit())) {
-            (Ok(()), Ok(replays)) => catch(|| run.conclude(&replays)).err(),
+        let aloud = matches!(self.tracing, Tracing::Story | Tracing::Everything);
+        let played = catch(aloud, || run.play());
+        let message = match (played, catch(aloud, || run.world.audit())) {
+            (Ok(()), Ok(replays)) => catch(aloud, || run.conclude(&replays)).err(),
             (Err(message), Ok(_)) | (Ok(()), Err(message)) => Some(message),
             (Err(later), Err(earlier)) => Some(format!("{earlier}\nand then: {later}")),
         };
