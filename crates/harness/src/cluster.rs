@@ -1,0 +1,247 @@
+//! The processes of a local cluster, and what can be done to them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use crank_client::{Client, Config};
+use rustix::process::Signal;
+use serde::Deserialize;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::pen::Pen;
+use crate::{PATIENCE, Setup};
+
+/// How much of each log is shown when a test fails.
+const LOG_LINES_SHOWN: usize = 25;
+
+/// A running cluster. Nodes are named by their ids.
+pub struct Cluster {
+    pub(crate) client: Client,
+    pub(crate) runtime: Runtime,
+    nodes: BTreeMap<u64, Node>,
+    setup: Setup,
+    dev: u32,
+    pen: Pen,
+}
+
+/// One node, as `cluster.json` describes it.
+#[derive(Debug, Clone, Deserialize)]
+pub struct Node {
+    /// Its number.
+    pub id: u64,
+    /// Its process, when it last had one.
+    pub pid: u32,
+    /// Where it serves clients.
+    pub url: String,
+    /// Where it listens for its peers.
+    pub peer: String,
+    /// Its data folder.
+    pub data_dir: PathBuf,
+    /// What starts it again.
+    pub command: Vec<String>,
+    #[serde(skip)]
+    state: State,
+}
+
+/// What we last made of a node.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Running,
+    Paused,
+    Down,
+}
+
+impl Cluster {
+    pub(crate) fn start(setup: Setup) -> Result<Self> {
+        let mut pen = Pen::new(&setup.parent)?;
+        let (dev, nodes) = run_dev(&mut pen, &setup, &["--port", "0"])?;
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let config = Config::new(&urls(&nodes))?.timeout(PATIENCE);
+        let client = runtime.block_on(Client::connect(config))?;
+        Ok(Self { client, runtime, nodes, setup, dev, pen })
+    }
+
+    /// The folder that holds the nodes' data and logs. Other files may be put there too.
+    pub fn folder(&self) -> &Path {
+        self.pen.folder()
+    }
+
+    /// Every node's URL, with commas between them.
+    pub fn urls(&self) -> String {
+        urls(&self.nodes)
+    }
+
+    /// Every node.
+    pub fn all(&self) -> Vec<u64> {
+        self.nodes.keys().copied().collect()
+    }
+
+    /// The nodes that have been neither paused nor stopped.
+    pub fn running(&self) -> Vec<u64> {
+        self.nodes
+            .values()
+            .filter(|node| node.state == State::Running)
+            .map(|node| node.id)
+            .collect()
+    }
+
+    /// One node.
+    pub fn node(&self, id: u64) -> &Node {
+        &self.nodes[&id]
+    }
+
+    /// Kills nodes with `SIGKILL`, all at once, and waits until they are gone.
+    pub fn kill(&mut self, nodes: &[u64]) -> Result<()> {
+        self.end(nodes, Signal::KILL)
+    }
+
+    /// Asks nodes to shut down, and waits until they have.
+    pub fn terminate(&mut self, nodes: &[u64]) -> Result<()> {
+        self.end(nodes, Signal::TERM)
+    }
+
+    /// Freezes nodes. Their connections stay open.
+    pub fn pause(&mut self, nodes: &[u64]) -> Result<()> {
+        self.signal(nodes, Signal::STOP, State::Paused)
+    }
+
+    /// Wakes paused nodes.
+    pub fn resume(&mut self, nodes: &[u64]) -> Result<()> {
+        self.signal(nodes, Signal::CONT, State::Running)
+    }
+
+    /// Starts nodes that are down, without waiting for them to serve.
+    pub fn restart(&mut self, nodes: &[u64]) -> Result<()> {
+        for id in nodes {
+            let node = self.nodes.get_mut(id).context("no such node")?;
+            ensure!(node.state == State::Down, "node {id} is not down");
+            let log = self.pen.folder().join(format!("node-{id}.log"));
+            node.pid =
+                self.pen.spawn(Command::new(&node.command[0]).args(&node.command[1..]), &log)?;
+            node.state = State::Running;
+        }
+        Ok(())
+    }
+
+    /// Deletes the data of a node that is down.
+    pub fn wipe(&mut self, id: u64) -> Result<()> {
+        ensure!(self.node(id).state == State::Down, "node {id} is not down");
+        Ok(fs::remove_dir_all(&self.node(id).data_dir)?)
+    }
+
+    /// Shuts every node down, and has a new `crank dev` resume the folder.
+    pub fn reopen(&mut self) -> Result<()> {
+        self.terminate(&self.running())?;
+        self.pen.signal(self.dev, Signal::TERM)?;
+        poll("crank dev to end", || Ok((!self.pen.holds(self.dev)).then_some(())))?;
+        (self.dev, self.nodes) = run_dev(&mut self.pen, &self.setup, &[])?;
+        Ok(())
+    }
+
+    /// A `crank` command that talks to this cluster and cannot outlive it.
+    pub fn crank(&self) -> Command {
+        let mut command = Command::new(&self.setup.crank);
+        self.enclose(&mut command).env("CRANK_URL", self.urls());
+        command
+    }
+
+    /// Keeps any command from outliving the cluster.
+    pub fn enclose<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        self.pen.enclose(command)
+    }
+
+    /// Runs a command line to its end.
+    pub fn run(&self, words: &[String]) -> Result<Output> {
+        Ok(self.enclose(Command::new(&words[0]).args(&words[1..])).output()?)
+    }
+
+    /// Fails if a node has ended although nobody stopped it.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for Node { id, pid, state, .. } in self.nodes.values() {
+            let alive = *state == State::Down || self.pen.holds(*pid);
+            ensure!(alive, "node {id} has ended by itself{}", log_tails(self.pen.folder()));
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, nodes: &[u64], signal: Signal) -> Result<()> {
+        self.signal(nodes, signal, State::Down)?;
+        let ended = || Ok(nodes.iter().all(|id| !self.pen.holds(self.nodes[id].pid)).then_some(()));
+        poll("nodes to end", ended)
+    }
+
+    fn signal(&mut self, nodes: &[u64], signal: Signal, state: State) -> Result<()> {
+        for id in nodes {
+            let node = self.nodes.get_mut(id).context("no such node")?;
+            self.pen
+                .signal(node.pid, signal)
+                .with_context(|| format!("cannot signal node {id}"))?;
+            node.state = state;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", log_tails(self.folder()));
+        }
+    }
+}
+
+/// Starts `crank dev`, and waits until it says that the cluster serves.
+fn run_dev(pen: &mut Pen, setup: &Setup, flags: &[&str]) -> Result<(u32, BTreeMap<u64, Node>)> {
+    #[derive(Deserialize)]
+    struct Description {
+        nodes: Vec<Node>,
+    }
+
+    let folder = pen.folder().to_owned();
+    let description = folder.join("cluster.json");
+    let _ = fs::remove_file(&description);
+    let mut command = Command::new(&setup.crank);
+    command.args(setup.arguments()).args(flags).arg("--dir").arg(&folder);
+    let dev = pen.spawn(&mut command, &folder.join("dev.log"))?;
+    let json = poll("the cluster to serve", || {
+        ensure!(pen.holds(dev), "crank dev has ended");
+        Ok(fs::read(&description).ok())
+    });
+    let json = json.map_err(|error| anyhow::anyhow!("{error}{}", log_tails(&folder)))?;
+    let Description { nodes } = serde_json::from_slice(&json)?;
+    Ok((dev, nodes.into_iter().map(|node| (node.id, node)).collect()))
+}
+
+/// Asks until there is an answer, or [`PATIENCE`] runs out.
+pub(crate) fn poll<T>(what: &str, mut ask: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        if let Some(answer) = ask()? {
+            return Ok(answer);
+        }
+        ensure!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} for {what}");
+        std::thread::sleep((start.elapsed() / 8).clamp(Duration::from_millis(2), PATIENCE / 1000));
+    }
+}
+
+fn urls(nodes: &BTreeMap<u64, Node>) -> String {
+    nodes.values().map(|node| node.url.as_str()).collect::<Vec<_>>().join(",")
+}
+
+fn log_tails(folder: &Path) -> String {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut logs: Vec<_> = files.filter(|path| path.extension() == Some("log".as_ref())).collect();
+    logs.sort();
+    let tail = |log: &PathBuf| {
+        let text = fs::read_to_string(log).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        let last = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+        format!("\n--- {}\n{}", log.display(), last.join("\n"))
+    };
+    logs.iter().map(tail).collect()
+}

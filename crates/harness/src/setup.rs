@@ -1,0 +1,57 @@
+//! What cluster to start.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::Cluster;
+
+/// The options of a `crank dev`: three nodes, with three replicas of four kernels, unless changed.
+#[derive(Debug, Clone)]
+pub struct Setup {
+    pub(crate) crank: PathBuf,
+    pub(crate) parent: PathBuf,
+    shape: (u32, u32, u32),
+    flags: Vec<OsString>,
+}
+
+impl Setup {
+    /// Uses the given `crank` program, and the system's folder for temporary files.
+    pub fn new(crank: impl Into<PathBuf>) -> Self {
+        let parent = std::env::temp_dir();
+        Self { crank: crank.into(), parent, shape: (3, 4, 3), flags: Vec::new() }
+    }
+
+    /// Sets how many nodes, kernels, and replicas of each kernel there are.
+    pub fn shape(self, nodes: u32, kernels: u32, replicas: u32) -> Self {
+        Self { shape: (nodes, kernels, replicas), ..self }
+    }
+
+    /// Deploys a module.
+    pub fn app(self, module: impl Into<PathBuf>) -> Self {
+        self.flags(["--app".into(), module.into()])
+    }
+
+    /// Adds to the command line.
+    pub fn flags(mut self, flags: impl IntoIterator<Item = impl Into<OsString>>) -> Self {
+        self.flags.extend(flags.into_iter().map(Into::into));
+        self
+    }
+
+    /// Makes the cluster's folder inside this one. A temporary folder may be in memory.
+    pub fn inside(self, parent: impl Into<PathBuf>) -> Self {
+        Self { parent: parent.into(), ..self }
+    }
+
+    /// Starts the cluster on free ports, and waits until it serves.
+    pub fn start(self) -> Result<Cluster> {
+        Cluster::start(self)
+    }
+
+    pub(crate) fn arguments(&self) -> Vec<OsString> {
+        let (nodes, kernels, replicas) = self.shape;
+        let shape = format!("dev --nodes {nodes} --kernels {kernels} --replicas {replicas}");
+        shape.split(' ').map(Into::into).chain(self.flags.iter().cloned()).collect()
+    }
+}
