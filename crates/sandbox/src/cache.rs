@@ -105,6 +105,7 @@ mod tests {
     }
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "it is about threads")]
     fn threads_that_load_one_module_at_once_share_one_compilation() {
         let sandbox = Sandbox::new(Optimize::None).unwrap();
         let barrier = Barrier::new(8);

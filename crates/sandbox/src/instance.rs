@@ -11,7 +11,9 @@ use crate::image::{ImageReader, ImageWriter, WORD_BYTES};
 use crate::imports::{Ended, Link, Memories};
 use crate::ledger::{self, Ledger, Verdict};
 use crate::module::Compiled;
-use crate::rules::{CARD_FUEL, GROWN_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, TRAP_FUEL, bytes_fuel};
+use crate::rules::{
+    CARD_FUEL, GROWN_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
+};
 use crate::{End, Fault, Host, Image, Run};
 
 /// A buffer that one large run has stretched is cut back to this.
@@ -84,6 +86,7 @@ impl Instance {
 
         // What follows the guest's last instruction is charged for, but cannot fail the run.
         let afterwards = cards * CARD_FUEL
+            + (self.memory_bytes / PAGE_BYTES) as u64 * PAGE_FUEL
             + if trapped { TRAP_FUEL } else { 0 }
             + if self.has_grown() { GROWN_FUEL } else { 0 }
             + if let End::Waiting(image) = &end { bytes_fuel(image.0.len()) } else { 0 };

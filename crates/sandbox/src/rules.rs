@@ -1,7 +1,8 @@
 //! The limits and prices that decide how a run ends.
 //!
 //! These are rules of the log: a history replays only under the numbers that it was made with.
-//! One unit of fuel is one WebAssembly instruction, and the other prices are set to match its time.
+//! One unit of fuel is one WebAssembly instruction, and the other prices are set to match its time,
+//! taken as a fifth of a nanosecond. `benches/costs.rs` prints the two side by side.
 
 /// The largest module, debugging sections included.
 pub const MAX_MODULE_BYTES: usize = 16 << 20;
@@ -49,9 +50,11 @@ pub const BULK_FUEL: u64 = 16;
 /// The price of an `ask` or a `take`, before its bytes and the host's own work.
 pub const CROSSING_FUEL: u64 = 100;
 /// The price of putting back one card of memory.
-pub const CARD_FUEL: u64 = 32;
+pub const CARD_FUEL: u64 = 128;
+/// The price of searching one page's marks, which every run pays for all of its memory.
+pub const PAGE_FUEL: u64 = 12;
 /// The price of a trap, which goes through the operating system.
-pub const TRAP_FUEL: u64 = 20_000;
+pub const TRAP_FUEL: u64 = 40_000;
 /// The price of ending with grown memory. Memory cannot shrink, so the instance must be replaced.
 pub const GROWN_FUEL: u64 = 200_000;
 

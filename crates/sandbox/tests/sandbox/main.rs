@@ -1,5 +1,7 @@
 //! The sandbox from outside, with guests written by hand to break it.
 
+#![expect(clippy::disallowed_methods, reason = "these tests are about threads too")]
+
 mod growth;
 mod guest;
 mod isolation;

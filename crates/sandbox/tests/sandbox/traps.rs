@@ -38,11 +38,12 @@ fn fuel_is_exact() {
         "(loop (br_if 0 (local.tee $length (call $less (local.get $length)))))",
     );
     // Each turn: 4 instructions, 4 to enter the callee and 4 in it. Once: 4 to enter, and 2 more.
-    assert_eq!(guest.run(1000).run.fuel_used, 1000 * 12 + 6);
+    // Afterwards, 24 for the two pages, which is charged only as far as there is fuel.
+    assert_eq!(guest.run(1000).run.fuel_used, 1000 * 12 + 6 + 24);
     assert_eq!(guest.run_with(&[0; 1000], None, 12_006).run.end, End::Done);
     guest.run_with(&[0; 1000], None, 12_005).assert_failed(OutOfFuel, "");
     guest.run_with(&[0], None, 0).assert_failed(OutOfFuel, "");
-    assert_eq!(guest.run_with(&[0], None, u64::MAX).run.fuel_used, 18);
+    assert_eq!(guest.run_with(&[0], None, u64::MAX).run.fuel_used, 18 + 24);
 }
 
 #[test]
