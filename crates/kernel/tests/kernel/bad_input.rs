@@ -1,0 +1,375 @@
+//! Bad input gets a clear error and changes nothing. None of it may panic or fault the host.
+
+use bytes::Bytes;
+use crank_abi::{Address, Ask, Envelope, Failure, FailureKind, WAITING};
+use crank_kernel::{Answer, Code, Command, Hash, Input, Query};
+use probe_actors::Step::*;
+use rand::RngExt;
+use serde_json::json;
+
+use crate::cluster::{Cluster, Fate, actor, encode};
+use crate::mimic::{Move, manifest, mimic, module, moves, postcard, say};
+use crate::network::Weather::Calm;
+use crate::puppets::stage;
+
+const VICTIM: Address<'static> = Address { actor_type: "mimic", id: "victim" };
+const TOO_LARGE: u32 = 32 << 20;
+
+fn mimics() -> Cluster {
+    let mut cluster = Cluster::new(2, &[], Calm, 0);
+    cluster.deploy(&mimic()).unwrap();
+    cluster
+}
+
+fn act(cluster: &mut Cluster, script: &[Move]) -> Fate {
+    let request = cluster.request("mimic/m", "act", moves(script));
+    cluster.send(request)
+}
+
+fn answer(bytes: &[u8]) -> Move {
+    say(&Ask::Return(bytes))
+}
+
+/// A script that shows itself by an event, if it is ever delivered.
+fn telltale() -> Bytes {
+    moves(&[say(&Ask::Emit { topic: "delivered", data: b"" }), answer(b"forwarded")])
+}
+
+fn to_victim(argument: &[u8]) -> Envelope<'_> {
+    Envelope { to: VICTIM, method: "act", argument }
+}
+
+/// One of each effect that leaves the reply handle alone.
+fn effects() -> Vec<Move> {
+    let telltale = telltale();
+    [
+        Ask::SetRoot(b"root"),
+        Ask::Put { map: "rows", key: b"key", value: Some(b"value") },
+        Ask::Send(to_victim(&telltale)),
+        Ask::SetTimer { at_ms: 0, method: "act", argument: &telltale },
+        Ask::Emit { topic: "emitted", data: b"" },
+    ]
+    .map(|ask| say(&ask))
+    .into()
+}
+
+fn has_effects(cluster: &mut Cluster) -> bool {
+    cluster.pass_time(1000);
+    let get = moves(&[say(&Ask::Get { map: "rows", key: b"key" }), Move::Repeat]);
+    let Answer::View(Ok(row)) = cluster.view_bytes("mimic/m", "look", get) else {
+        panic!("no view")
+    };
+    row[..] != [0] || !cluster.topics().is_empty()
+}
+
+/// Has effects and then misbehaves. The crank must fail and leave none of them.
+#[track_caller]
+fn assert_fails(cluster: &mut Cluster, kind: FailureKind, misdeed: &[Move]) -> Failure {
+    let fate = act(cluster, &[&effects(), misdeed].concat());
+    assert_eq!(fate.failure().kind, kind, "{}", fate.failure());
+    assert!(!has_effects(cluster));
+    fate.failure().clone()
+}
+
+#[test]
+fn the_effects_that_these_tests_look_for_do_show() {
+    let mut cluster = mimics();
+    act(&mut cluster, &[effects(), vec![answer(b"")]].concat()).bytes();
+    assert!(has_effects(&mut cluster));
+    assert_eq!(cluster.topics().len(), 3);
+}
+
+#[test]
+fn a_module_that_cannot_be_deployed() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let apps = cluster.query(0, &Query::Apps);
+    let good = postcard(&manifest("probe"));
+    let importing = |name: &str| {
+        module(&good, &format!(r#"(import "wasi_snapshot_preview1" "{name}" (func))"#), "")
+    };
+    let running = |body: &str| {
+        let run = format!(r#"(func $run (export "crank_run") (param i32) (result i32) {body})"#);
+        wat::parse_str(format!(r#"(module (memory (export "memory") 1) {run})"#)).unwrap()
+    };
+    let mut twice = manifest("twice");
+    twice.types.push(twice.types[0].clone());
+
+    for (wasm, words) in [
+        (b"not a module".to_vec(), &["not valid WebAssembly"][..]),
+        (crank_forge::app("probe")[..5000].to_vec(), &["not valid WebAssembly"]),
+        (importing("clock_time_get"), &["clock_time_get", "ctx.now"]),
+        (importing("random_get"), &["random_get", "ctx.random"]),
+        (importing("proc_exit"), &["proc_exit", "WASI"]),
+        (running("(loop (br 0)) (i32.const 0)"), &["fuel"]),
+        (running("(call $run (i32.const 0))"), &["too deep"]),
+        (running("(i32.const 0)"), &["manifest"]),
+        (running("(i32.const 1)"), &["manifest"]),
+        (module(b"\xff\xff\xff", "", ""), &["manifest"]),
+        (module(&postcard(&twice), "", ""), &["twice"]),
+    ] {
+        let problem = cluster.deploy(&wasm).unwrap_err();
+        let clear = words.iter().all(|word| problem.detail.contains(word));
+        assert!(problem.code == Code::BadModule && clear, "{words:?}: {problem:?}");
+        cluster.command(&Command::Activate { module: Hash::of(&wasm) }).unwrap_err();
+    }
+    assert_eq!(cluster.query(0, &Query::Apps), apps);
+    assert_eq!(cluster.tell(&a, &[Add(1), Count]), ["1"]);
+}
+
+#[test]
+fn endless_loops_endless_recursion_and_memory_bombs() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    for (bomb, kind, words) in [
+        (Spin, FailureKind::OutOfFuel, "out of fuel"),
+        (Recurse, FailureKind::Trap, ""),
+        (Hoard(100 << 20), FailureKind::Trap, "out of memory"),
+    ] {
+        let fate = cluster.perform(&a, &[Add(1), Send(b.clone(), vec![Add(1)]), bomb.clone()]);
+        assert!(fate.failure().kind == kind && fate.failure().message.contains(words), "{fate:?}");
+        let viewed = cluster.view_bytes(&format!("puppet/{a}"), "peek", encode(&[bomb]));
+        assert!(matches!(viewed, Answer::View(Err(_))), "{viewed:?}");
+    }
+    cluster.drain();
+    assert_eq!([&a, &b].map(|id| cluster.count(id)), [0; 2]);
+}
+
+#[test]
+fn an_access_out_of_bounds() {
+    let mut cluster = mimics();
+    let failure = assert_fails(&mut cluster, FailureKind::Trap, &[answer(b""), Move::Stray]);
+    assert!(failure.message.contains("out of bounds"));
+    assert_fails(&mut cluster, FailureKind::Violation, &[Move::Ramble(vec![], 1 << 30)]);
+}
+
+#[test]
+fn malformed_output() {
+    let mut cluster = mimics();
+    let good = postcard(&Ask::Emit { topic: "topic", data: b"data" });
+    let not_utf8 = good.iter().map(|&byte| if byte == b'p' { 0xff } else { byte }).collect();
+    for bytes in [vec![], vec![0x7f], vec![0xff; 20], good[..good.len() - 1].to_vec(), not_utf8] {
+        assert_fails(&mut cluster, FailureKind::Violation, &[Move::Say(bytes), answer(b"")]);
+    }
+    for ending in [
+        vec![answer(b""), Move::Exit(7)],
+        // Done, with the caller never answered; and waiting, with nothing to wait for.
+        vec![],
+        vec![Move::Exit(WAITING)],
+    ] {
+        assert_fails(&mut cluster, FailureKind::Violation, &ending);
+    }
+}
+
+#[test]
+fn oversized_output() {
+    let mut cluster = mimics();
+    // Each of these ends in an empty string or slice, whose length we replace.
+    for ask in [
+        Ask::SetRoot(b""),
+        Ask::Put { map: "rows", key: b"key", value: Some(b"") },
+        Ask::Get { map: "rows", key: b"" },
+        Ask::Send(to_victim(b"")),
+        Ask::Undo(to_victim(b"")),
+        Ask::Forward(to_victim(b"")),
+        Ask::SetTimer { at_ms: 0, method: "act", argument: b"" },
+        Ask::Emit { topic: "topic", data: b"" },
+        Ask::Return(b""),
+    ] {
+        let mut head = postcard(&ask);
+        head.pop();
+        head.extend(postcard(&TOO_LARGE));
+        println!("{ask:?}");
+        let script = [Move::Ramble(head, TOO_LARGE), Move::Stray];
+        assert_fails(&mut cluster, FailureKind::Violation, &script);
+    }
+
+    let long = "x".repeat(100_000);
+    let to = Address { actor_type: "mimic", id: &long };
+    for ask in [
+        Ask::Send(Envelope { to, method: "act", argument: b"" }),
+        Ask::Put { map: &long, key: b"", value: Some(b"") },
+        Ask::Put { map: "rows", key: long.as_bytes(), value: Some(b"") },
+        Ask::Emit { topic: &long, data: b"" },
+    ] {
+        assert_fails(&mut cluster, FailureKind::Violation, &[say(&ask), answer(b"")]);
+    }
+}
+
+#[test]
+fn a_reply_handle_is_spent_once() {
+    let mut cluster = mimics();
+    let forward = say(&Ask::Forward(to_victim(&telltale())));
+    for first in [&answer(b"first"), &forward] {
+        for second in [&answer(b"second"), &forward] {
+            assert_fails(&mut cluster, FailureKind::Violation, &[first.clone(), second.clone()]);
+        }
+    }
+
+    // Kept across a wait. Whether the first use stands or the whole fails, the second must not.
+    let wait = [say(&Ask::Sleep { duration_ms: 1 }), Move::Exit(WAITING)];
+    for second in [answer(b"second"), forward] {
+        let fate = act(&mut cluster, &[&[answer(b"first")], &wait[..], &[second]].concat());
+        assert!(
+            format!("{fate:?}").contains("first") || fate.failure().kind == FailureKind::Violation
+        );
+        assert!(!has_effects(&mut cluster));
+    }
+}
+
+/// A guest never holds a handle, so the nearest it has to forging one is to answer a message that
+/// brought none, while somebody else is waiting on it.
+#[test]
+fn an_answer_to_a_one_way_message_reaches_nobody() {
+    let mut cluster = mimics();
+    let me = Address { actor_type: "mimic", id: "m" };
+    let forged = moves(&[answer(b"forged")]);
+    let forward = moves(&[say(&Ask::Forward(to_victim(&forged)))]);
+    let script = [
+        say(&Ask::Send(Envelope { to: me, method: "act", argument: &forged })),
+        say(&Ask::Send(Envelope { to: me, method: "act", argument: &forward })),
+        say(&Ask::SetTimer { at_ms: 0, method: "act", argument: &forged }),
+        say(&Ask::Sleep { duration_ms: 100 }),
+        Move::Exit(WAITING),
+        answer(b"genuine"),
+    ];
+    assert_eq!(act(&mut cluster, &script).bytes()[..], *b"genuine");
+}
+
+/// Only the kernel can say that a failure left effects, or that an attempt may be made again.
+#[test]
+fn a_guest_cannot_have_effects_and_then_be_refused() {
+    let mut cluster = mimics();
+    let wait = [say(&Ask::Sleep { duration_ms: 1 }), Move::Exit(WAITING)];
+    for kind in [FailureKind::BadArgument, FailureKind::UnknownMethod, FailureKind::Forbidden] {
+        let fail = say(&Ask::Fail(Failure::new(kind, "a lie")));
+        act(&mut cluster, &[&effects(), &wait[..], &[fail]].concat()).stall();
+    }
+}
+
+#[test]
+fn a_write_from_a_view() {
+    let mut cluster = mimics();
+    let telltale = telltale();
+    let others = [
+        Ask::Destroy,
+        Ask::Call { message: to_victim(&telltale), timeout_ms: None },
+        Ask::Sleep { duration_ms: 1 },
+        Ask::Undo(to_victim(&telltale)),
+        Ask::Forward(to_victim(&telltale)),
+        Ask::CancelTimer(crank_abi::TimerId(0)),
+    ];
+    for effect in effects().into_iter().chain(others.iter().map(say)).chain([Move::Exit(WAITING)]) {
+        let script = moves(&[effect.clone(), answer(b"")]);
+        let viewed = cluster.view_bytes("mimic/m", "look", script.clone());
+        let violation = |failure: &Failure| failure.kind == FailureKind::Violation;
+        assert!(
+            matches!(&viewed, Answer::View(Err(why)) if violation(why)),
+            "{effect:?}: {viewed:?}"
+        );
+
+        // Nor when the view is reached as a message.
+        let message =
+            Envelope { to: Address { id: "m", ..VICTIM }, method: "look", argument: &script };
+        act(&mut cluster, &[say(&Ask::Forward(message))]).failure();
+        assert!(!has_effects(&mut cluster));
+    }
+}
+
+#[test]
+fn unknown_types_unknown_methods_and_methods_that_are_not_public() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let seven = encode(&7);
+    for (name, method, code, from_a_puppet) in [
+        ("ghost/g", "perform", Code::UnknownType, "UnknownType"),
+        ("puppet/p", "dance", Code::UnknownMethod, "UnknownMethod"),
+        ("puppet/p", "confide", Code::Forbidden, "Forbidden"),
+        ("puppet/p", "backstage", Code::Forbidden, "7"),
+    ] {
+        let fate = cluster.call(name, method, &7);
+        let named = ["ghost", method].iter().any(|word| fate.refusal().detail.contains(word));
+        assert!(fate.refusal().code == code && named, "{fate:?}");
+        assert!(matches!(cluster.view_bytes(name, method, seven.clone()), Answer::Refused(_)));
+
+        let told = cluster.tell(&a, &[Blind(actor(name).actor_type, method.into())]);
+        assert!(told[0].starts_with(from_a_puppet), "{told:?}");
+    }
+
+    let update_as_view = cluster.view_bytes(&format!("puppet/{a}"), "perform", encode(&[Add(1)]));
+    assert!(matches!(update_as_view, Answer::Refused(_)), "{update_as_view:?}");
+    let request = cluster.request(&format!("puppet/{a}"), "perform", encode(&[Add(1)]));
+    let misrouted = cluster.submit_to(1, Input::Request(request));
+    assert_eq!(cluster.wait(misrouted).refusal().code, Code::WrongKernel);
+    assert_eq!(cluster.count(&a), 0);
+}
+
+#[test]
+fn arguments_that_do_not_decode() {
+    let mut cluster = Cluster::new(1, &["tidewater", "probe"], Calm, 0);
+    let good = encode(&json!({"cash": 5, "holdings": {}}));
+    let mut request = cluster.request("firm/f", "open", good.clone());
+    for argument in [
+        Bytes::new(),
+        good.slice(..good.len() - 1),
+        [&good[..], &[0]].concat().into(),
+        vec![0x81; 50_000].into(),
+        vec![0x5b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff].into(),
+        encode(&"cash"),
+        encode(&json!({"cash": -1})),
+        encode(&json!({"cash": u64::MAX})),
+        encode(&json!({"holdings": {}})),
+    ] {
+        request.argument = argument;
+        assert_eq!(cluster.send(request.clone()).refusal().code, Code::BadArgument);
+    }
+    request.argument = vec![0; TOO_LARGE as usize].into();
+    assert_eq!(cluster.send(request.clone()).refusal().code, Code::TooLarge);
+
+    // None of them opened the firm, or spent the key.
+    request.argument = good;
+    cluster.send(request).bytes();
+
+    let told = cluster.tell("p", &[Blind("puppet".into(), "perform".into())]);
+    assert!(told[0].starts_with("BadArgument"), "{told:?}");
+}
+
+#[test]
+fn garbled_asks_never_harm_the_host() {
+    let mut cluster = mimics();
+    let telltale = telltale();
+    let others = [
+        Ask::Range { map: "rows", from: b"z", until: Some(b"a"), reverse: true, limit: u32::MAX },
+        Ask::Range { map: "rows", from: b"", until: None, reverse: false, limit: 0 },
+        Ask::Call { message: to_victim(&telltale), timeout_ms: Some(u64::MAX) },
+        Ask::Call { message: to_victim(&telltale), timeout_ms: Some(0) },
+        Ask::Sleep { duration_ms: u64::MAX },
+        Ask::SetTimer { at_ms: u64::MAX, method: "nothing", argument: b"" },
+        Ask::CancelTimer(crank_abi::TimerId(u64::MAX)),
+        Ask::Undo(to_victim(&telltale)),
+        Ask::Forward(to_victim(&telltale)),
+        Ask::Fail(Failure::new(FailureKind::Stalled, "a lie")),
+        Ask::Return(b""),
+        Ask::ClearUndo,
+        Ask::Destroy,
+        Ask::Random,
+    ];
+    let mut repertoire = effects();
+    repertoire.extend(others.iter().map(say).chain([Move::Exit(WAITING), Move::Exit(WAITING)]));
+    for _ in 0..3000 {
+        let random = &mut cluster.random;
+        let garbled = |_| {
+            let mut next = repertoire[random.random_range(0..repertoire.len())].clone();
+            if let Move::Say(bytes) = &mut next
+                && random.random_bool(0.1)
+            {
+                let position = random.random_range(0..bytes.len().min(20));
+                bytes[position] = random.random_range(0..20);
+            }
+            next
+        };
+        let script: Vec<_> = (0..6).map(garbled).chain([answer(b"")]).collect();
+        let request = cluster.request("mimic/m", "act", moves(&script));
+        cluster.submit(request);
+        cluster.step();
+    }
+    cluster.pass_time(60_000);
+    assert_eq!(act(&mut cluster, &[answer(b"still here")]).bytes()[..], *b"still here");
+}

@@ -1,0 +1,189 @@
+//! A flood delays nobody but its target.
+
+use crank_kernel::{Code, KernelId, TURN_FUEL};
+use probe_actors::Step::{Call, Count, Sleep};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, Ticket, encode};
+use crate::network::Weather;
+
+const QUEUED: u64 = 500_000;
+/// Each drill has as much of the kernel as the firm, so together they outrun it.
+const DRILLS: u64 = 10;
+/// A notice with this spin takes a whole turn, so that counting notices counts rotations.
+const SPIN: u64 = TURN_FUEL / 4;
+/// Longer than any flood here takes to send.
+const NAP_MS: u64 = 600_000;
+
+struct Flood {
+    cluster: Cluster,
+    firm: String,
+    /// A task on kernel 0 that calls a puppet beside the firm when [`NAP_MS`] have passed. It was
+    /// admitted before the flood, so the door has no say in what becomes of it.
+    bystander: Ticket,
+}
+
+impl Flood {
+    /// The firm is on the last kernel, and the drills on the first.
+    fn prepare(kernels: u32) -> Self {
+        let mut cluster = Cluster::new(kernels, &["tidewater", "probe"], Weather::Calm, 0);
+        let last = kernels as usize - 1;
+        let firm = open_firm(&mut cluster, last);
+        let (caller, callee) =
+            (cluster.id_on(0, "puppet", "a"), cluster.id_on(last, "puppet", "b"));
+        let bystander = cluster.begin(&caller, &[Sleep(NAP_MS), Call(callee, vec![Count])]);
+        cluster.drain();
+        Self { cluster, firm, bystander }
+    }
+
+    /// Returns when [`QUEUED`] notices have been sent and not yet taken.
+    fn send(&mut self) {
+        let each = QUEUED / DRILLS * 21 / 20;
+        let start = |drill| {
+            let drill = self.cluster.id_on(0, "drill", &format!("d{drill}-"));
+            start_flood(&mut self.cluster, &drill, &self.firm, each, SPIN)
+        };
+        for ticket in (0..DRILLS).map(start).collect::<Vec<_>>() {
+            self.cluster.wait(ticket).bytes();
+        }
+        let queued = each * DRILLS - self.taken();
+        assert!(queued >= QUEUED, "only {queued} are queued");
+        // From here on a batch is one crank, so that counts are exact.
+        self.cluster.fuel = Some(1);
+    }
+
+    fn taken(&self) -> u64 {
+        balance(&self.cluster, &self.firm)["notices"].as_u64().unwrap()
+    }
+
+    /// How many notices the firm takes before a request ends.
+    fn taken_during(&mut self, ticket: Ticket) -> u64 {
+        assert!(self.cluster.fate(ticket).is_open());
+        let before = self.taken();
+        self.cluster.wait(ticket);
+        self.taken() - before
+    }
+
+    /// The bystander's three cranks may each wait for one turn of the firm's.
+    fn assert_bystander_gets_through(&mut self) {
+        let taken = self.taken_during(self.bystander);
+        assert!(taken <= 3, "the bystander waited for {taken} notices");
+        self.cluster.fate(self.bystander).bytes();
+    }
+}
+
+fn open_firm(cluster: &mut Cluster, kernel: usize) -> String {
+    let firm = cluster.id_on(kernel, "firm", "f");
+    cluster.call(&format!("firm/{firm}"), "open", &json!({"cash": 0, "holdings": {}})).bytes();
+    firm
+}
+
+fn start_flood(cluster: &mut Cluster, drill: &str, firm: &str, count: u64, spin: u64) -> Ticket {
+    let flood = json!({"firm": firm, "count": count, "spin": spin});
+    cluster.start(&format!("drill/{drill}"), "flood", &flood)
+}
+
+fn balance(cluster: &Cluster, firm: &str) -> Value {
+    cluster.view(&format!("firm/{firm}"), "balance", &())
+}
+
+#[track_caller]
+fn assert_took_in_order(cluster: &Cluster, firm: &str, count: u64) {
+    let balance = balance(cluster, firm);
+    assert!(balance["notices"] == count && balance["notices_out_of_order"] == 0, "{balance}");
+}
+
+#[test]
+fn a_local_message_runs_within_one_rotation() {
+    let mut flood = Flood::prepare(1);
+    flood.send();
+    let request = flood.cluster.begin("anyone", &[Count]);
+    assert!(flood.taken_during(request) <= 1);
+    flood.cluster.fate(request).bytes();
+    flood.cluster.time.0 += NAP_MS;
+    flood.assert_bystander_gets_through();
+}
+
+#[test]
+fn a_message_on_the_same_stream_runs_within_one_rotation() {
+    let mut flood = Flood::prepare(2);
+    flood.send();
+    let arrived = flood.cluster.streams(1)[0].received - flood.taken();
+    assert!(arrived > 1000, "only {arrived} wait at the receiver");
+    flood.cluster.time.0 += NAP_MS;
+    flood.assert_bystander_gets_through();
+}
+
+#[test]
+fn a_message_sent_while_the_window_is_shut_leaves_as_it_opens() {
+    let mut flood = Flood::prepare(2);
+    flood.cluster.network.cut_off = Some(KernelId(1));
+    // One flood alone is not given the whole window.
+    let (drill, firm) = (flood.cluster.id_on(0, "drill", "e"), flood.cluster.id_on(1, "firm", "g"));
+    start_flood(&mut flood.cluster, &drill, &firm, 50_000, 0);
+    flood.send();
+    let window = flood.cluster.streams(0)[0].sent;
+    flood.cluster.time.0 += NAP_MS;
+    (0..100).for_each(|_| flood.cluster.step());
+    assert_eq!(flood.cluster.streams(0)[0].sent, window, "the window is shut");
+
+    // Packets take no time here, but the harness is slow to send again. The firm runs meanwhile.
+    flood.cluster.network.cut_off = None;
+    flood.cluster.run_until(|cluster| cluster.streams(0)[0].sent > window);
+    flood.assert_bystander_gets_through();
+}
+
+#[test]
+fn a_flooded_vat_takes_turns_among_its_senders() {
+    let mut cluster = Cluster::new(1, &["tidewater"], Weather::Calm, 0);
+    let firm = open_firm(&mut cluster, 0);
+    cluster.call("contract/c", "open", &json!({"buyer": firm, "seller": firm, "symbol": "ACME"}));
+    cluster.fuel = Some(1);
+    let flood = start_flood(&mut cluster, "d", &firm, 5000, SPIN);
+    cluster.wait(flood).bytes();
+
+    let taken = |cluster: &Cluster| balance(cluster, &firm)["notices"].as_u64().unwrap();
+    let before = taken(&cluster);
+    cluster.call("contract/c", "settle", &json!({"qty": 1, "price": 1})).bytes();
+    assert!(before < 4000 && taken(&cluster) - before <= 9, "{before} then {}", taken(&cluster));
+}
+
+#[test]
+fn the_door_refuses_only_what_would_add_to_the_backlog_and_spends_no_key() {
+    let mut cluster = Cluster::new(1, &["tidewater"], Weather::Calm, 0);
+    let firm = open_firm(&mut cluster, 0);
+    let floods =
+        (0..DRILLS).map(|drill| start_flood(&mut cluster, &format!("d{drill}"), &firm, 3000, 0));
+    for ticket in floods.collect::<Vec<_>>() {
+        cluster.wait(ticket).bytes();
+    }
+    cluster.fuel = Some(1);
+    let [more, elsewhere] = [firm.as_str(), "another"].map(|firm| {
+        cluster.request("drill/late", "flood", encode(&json!({"firm": firm, "count": 1})))
+    });
+    assert_eq!(cluster.send(more.clone()).refusal().code, Code::Overloaded);
+    cluster.send(elsewhere).bytes();
+
+    cluster.fuel = None;
+    cluster.drain();
+    cluster.send(more).bytes();
+    cluster.drain();
+    assert_took_in_order(&cluster, &firm, DRILLS * 3000 + 1);
+}
+
+#[test]
+fn two_kernels_that_flood_each_other_both_drain() {
+    let mut cluster = Cluster::new(2, &["tidewater"], Weather::Stormy, 0);
+    cluster.fuel = Some(50_000_000);
+    let firms = [0, 1].map(|kernel| open_firm(&mut cluster, kernel));
+    let mut floods = Vec::new();
+    for (from, drill) in (0..2).flat_map(|from| (0..DRILLS).map(move |drill| (from, drill))) {
+        let drill = cluster.id_on(from, "drill", &format!("d{drill}-"));
+        floods.push(start_flood(&mut cluster, &drill, &firms[1 - from], QUEUED / DRILLS, 0));
+    }
+    cluster.drain();
+    for ticket in floods {
+        cluster.fate(ticket).bytes();
+    }
+    firms.iter().for_each(|firm| assert_took_in_order(&cluster, firm, QUEUED));
+}

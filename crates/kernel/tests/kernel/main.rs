@@ -1,0 +1,15 @@
+//! The kernel from outside: several of them, running real actors, joined by an unreliable network.
+
+mod bad_input;
+mod cluster;
+mod fairness;
+mod features;
+mod isolation;
+mod keys;
+mod mimic;
+mod network;
+mod puppets;
+mod replay;
+mod settlement;
+mod traffic;
+mod undo;

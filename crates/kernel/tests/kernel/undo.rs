@@ -1,0 +1,131 @@
+//! Failure is never half: it leaves nothing, or is undone before it is reported, or is a stall.
+
+use crank_abi::FailureKind;
+use crank_kernel::KernelId;
+use probe_actors::Script;
+use probe_actors::Step::{self, *};
+
+use crate::cluster::Fate;
+use crate::network::Weather::{Calm, Stormy};
+use crate::puppets::stage;
+
+/// Takes a hold, which is a count of one, at each of two puppets.
+fn holds(first: &str, second: &str) -> Script {
+    let hold = |id: &str| (id.to_owned(), vec![Add(1), Emit("held".into())]);
+    vec![release(first), release(second), Join(vec![hold(first), hold(second)])]
+}
+
+fn release(id: &str) -> Step {
+    Undo(id.into(), vec![Add(-1)])
+}
+
+#[test]
+fn a_task_that_traps_after_its_holds_has_them_undone_before_failed_is_reported() {
+    let ends = [
+        (Recurse, FailureKind::Trap),
+        (Hoard(1 << 30), FailureKind::Trap),
+        (Panic, FailureKind::Panic),
+        (Refuse, FailureKind::Error),
+    ];
+    let ends = ends.into_iter().cycle().take(24).chain([(Spin, FailureKind::OutOfFuel)]);
+    for (seed, (end, kind)) in (0..).zip(ends) {
+        let (mut cluster, [a, b, c]) = stage(Stormy, seed);
+        let fate = cluster.perform(&a, &[holds(&b, &c), vec![Add(5), end]].concat());
+        assert_eq!(fate.failure().kind, kind);
+        assert_eq!(cluster.topics(), ["held", "held"]);
+        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3], "as the answer leaves");
+        cluster.drain();
+        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3], "and ever after");
+    }
+}
+
+#[test]
+fn failed_waits_for_as_long_as_an_undo_cannot_be_delivered() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let ticket = cluster.begin(&a, &[holds(&b, &c), vec![Sleep(5000), Panic]].concat());
+    cluster.drain();
+    cluster.network.cut_off = Some(KernelId(2));
+    for _ in 0..100 {
+        cluster.time.0 += 60_000;
+        cluster.step();
+    }
+    assert!(matches!(cluster.fate(ticket), Fate::Saved(_)));
+    assert_eq!(cluster.count(&c), 1);
+
+    cluster.network.cut_off = None;
+    cluster.wait(ticket).failure();
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2]);
+}
+
+#[test]
+fn an_undo_never_overtakes_a_call_that_timed_out() {
+    let (mut cluster, [a, b, _]) = stage(Stormy, 0);
+    let slow_hold = vec![Sleep(2000), Emit("held".into())];
+    let undo = Undo(b.clone(), vec![Emit("released".into())]);
+    cluster.perform(&a, &[undo, Within(10, b, slow_hold), Panic]).failure();
+    assert_eq!(cluster.topics(), ["held", "released"]);
+}
+
+#[test]
+fn a_caller_hears_of_a_failure_only_after_the_callee_has_undone_it() {
+    for seed in 0..10 {
+        let (mut cluster, [a, b, c]) = stage(Stormy, seed);
+        let inner = vec![release(&c), Call(c.clone(), vec![Add(1)]), Panic];
+        let told = cluster.tell(&a, &[Join(vec![(b, inner)]), Call(c, vec![Count])]);
+        assert!(told[0].starts_with("Panic") && told[1] == "0", "{told:?}");
+    }
+}
+
+#[test]
+fn an_undo_is_not_sent_by_a_crank_that_left_nothing_or_by_a_success() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.perform(&a, &[release(&b), Send(b.clone(), vec![Add(1)]), Panic]).failure();
+    cluster.drain();
+    assert_eq!(cluster.count(&b), 0);
+
+    let late = vec![release(&b), Call(b.clone(), vec![Add(1)]), release(&c), Panic];
+    cluster.perform(&a, &late).failure();
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2]);
+
+    cluster.tell(&a, &holds(&b, &c));
+    cluster.drain();
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [1; 2]);
+}
+
+#[test]
+fn what_cannot_be_undone_is_stalled_not_failed() {
+    let (mut cluster, [a, b, c]) = stage(Stormy, 0);
+    let hold = Call(b.clone(), vec![Add(1)]);
+    let stalls = vec![Add(1), Sleep(1), Panic];
+    for script in [
+        stalls.clone(),
+        vec![Put(1, "row".into()), Sleep(1), Panic],
+        vec![Emit("said".into()), Sleep(1), Panic],
+        vec![After(60_000, vec![Add(1)]), Sleep(1), Panic],
+        vec![Send(b.clone(), vec![Add(1)]), Sleep(1), Panic],
+        vec![hold.clone(), Panic],
+        vec![Undo(b.clone(), vec![Refuse]), hold.clone(), Panic],
+        vec![release(&b), hold.clone(), NoReturn, Sleep(1), Panic],
+        vec![Call(c.clone(), stalls.clone())],
+        vec![Forward(c.clone(), stalls.clone())],
+        // The forwarder's write stays, so the whole cannot be said to have left no effect.
+        vec![Add(1), Forward(c.clone(), vec![Panic])],
+    ] {
+        println!("{script:?}");
+        cluster.perform(&a, &script).stall();
+    }
+}
+
+#[test]
+fn a_task_that_has_only_waited_fails_cleanly() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[Count, Sleep(1), Panic]).failure();
+    cluster.perform(&a, &[Forward(b, vec![Panic])]).failure();
+}
+
+#[test]
+fn the_point_of_no_return_counts_only_if_its_crank_commits() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.perform(&a, &[holds(&b, &c), vec![NoReturn, Panic]].concat()).failure();
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2]);
+}

@@ -1,0 +1,209 @@
+//! An actor that does what its argument says, so that each test can be read in one place.
+
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use crankworks::{Answer, Call, Context, LogLevel, Map, Result, Timer, bail, join_all};
+
+use crate::Gossip;
+
+static LEFT_BEHIND: AtomicU64 = AtomicU64::new(0);
+
+/// A count, some rows and the last timer that was set.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Puppet {
+    count: i64,
+    rows: Map<u64, String>,
+    timer: Option<Timer>,
+}
+
+/// Steps to take, in order.
+pub type Script = Vec<Step>;
+
+/// One thing to do. Those that "tell" add a line to the answer.
+#[crankworks::data]
+#[derive(Debug, Clone)]
+pub enum Step {
+    /// Add to the count.
+    Add(i64),
+    /// Tell the count.
+    Count,
+    /// Write a row.
+    Put(u64, String),
+    /// Write the rows from one key up to another, each with so many bytes.
+    Fill(u64, u64, usize),
+    /// Remove a row.
+    Remove(u64),
+    /// Tell a row's value, or `none`.
+    Get(u64),
+    /// Tell the keys from one up to another.
+    Scan(u64, u64),
+    /// The same, last first.
+    ScanBack(u64, u64),
+    /// Remove the actor.
+    Destroy,
+
+    /// Have a puppet follow a script, one way.
+    Send(String, Script),
+    /// Have a puppet follow a script. Tell what it tells, or fail if it does.
+    Call(String, Script),
+    /// Call several side by side, and tell what each tells or how it fails.
+    Join(Vec<(String, Script)>),
+    /// Call with a timeout in milliseconds, and tell what it tells or how it fails.
+    Within(u64, String, Script),
+    /// Call any type's method with a number, and tell how that goes.
+    Blind(String, String),
+    /// Leave the answer to another puppet.
+    Forward(String, Script),
+    /// Register a call to be made on failure.
+    Undo(String, Script),
+    /// Forget those calls.
+    NoReturn,
+
+    /// Sleep for so many milliseconds.
+    Sleep(u64),
+    /// Follow a script after so many milliseconds.
+    After(u64, Script),
+    /// Cancel the last timer, and tell whether it was still to come.
+    Cancel,
+
+    /// Tell the time.
+    Now,
+    /// Tell a random number.
+    Random,
+    /// Tell who called.
+    Caller,
+    /// Emit an event with this topic, and log it.
+    Emit(String),
+    /// Add one to a static, and tell what it was.
+    Static,
+    /// Allocate so many bytes, and keep them to the script's end.
+    Hoard(usize),
+
+    /// Return an error.
+    Refuse,
+    /// Panic.
+    Panic,
+    /// Loop for ever.
+    Spin,
+    /// Recurse for ever.
+    Recurse,
+}
+
+/// Follows scripts.
+#[crankworks::actor]
+impl Puppet {
+    /// Follows a script, and answers with what its steps told.
+    #[public]
+    async fn perform(ctx: Context<Self>, script: Script) -> Result<Answer<Vec<String>>> {
+        let ask = |id: &str, script| ctx.actor::<Puppet>(id).perform(script);
+        let (mut told, mut hoard) = (Vec::new(), Vec::new());
+        for step in script {
+            match step {
+                Step::Send(id, script) => ask(&id, script).send(),
+                Step::Call(id, script) => told.extend(ask(&id, script).await?),
+                Step::Join(calls) => {
+                    let calls = calls.into_iter().map(|(id, script)| ask(&id, script));
+                    told.extend(join_all(calls).await.into_iter().map(describe));
+                }
+                Step::Within(ms, id, script) => {
+                    told.push(describe(ask(&id, script).timeout(Duration::from_millis(ms)).await));
+                }
+                Step::Blind(actor_type, method) => {
+                    let call: Call<_> = ctx.call(actor_type.leak(), "anyone", method.leak(), &7);
+                    told.push(describe(call.await));
+                }
+                Step::Forward(id, script) => return Ok(ask(&id, script).forward()),
+                Step::Undo(id, script) => ctx.undo(ask(&id, script)),
+                Step::Sleep(ms) => ctx.sleep(Duration::from_millis(ms)).await,
+                Step::Hoard(bytes) => hoard.push(black_box(vec![1_u8; bytes])),
+                step => told.extend(Self::take(ctx, step)?),
+            }
+        }
+        assert!(black_box(hoard).iter().all(|bytes| bytes.last() == Some(&1)), "the hoard is lost");
+        Ok(Answer::Value(told))
+    }
+
+    /// Follows a script of steps that do not wait.
+    #[view]
+    fn peek(ctx: Context<Self>, script: Script) -> Result<Vec<String>> {
+        script.into_iter().filter_map(|step| Self::take(ctx, step).transpose()).collect()
+    }
+
+    /// Only the app's actors may call this.
+    #[internal]
+    fn backstage(number: u64) -> Vec<String> {
+        vec![number.to_string()]
+    }
+
+    /// Only gossips may call this.
+    #[internal(Gossip)]
+    fn confide(number: u64) -> Vec<String> {
+        vec![number.to_string()]
+    }
+
+    /// Takes a step that needs no other actor and no waiting.
+    fn take(ctx: Context<Self>, step: Step) -> Result<Option<String>> {
+        let told = match step {
+            Step::Count => ctx.read(|me| me.count.to_string())?,
+            Step::Get(key) => ctx.read(|me| me.rows.get(&key))?.unwrap_or("none".into()),
+            Step::Scan(from, until) => ctx.read(|me| keys(me.rows.range(from..until)))?,
+            Step::ScanBack(from, until) => ctx.read(|me| keys(me.rows.range(from..until).rev()))?,
+            Step::Cancel => ctx.read(|me| me.timer)?.is_some_and(|set| ctx.cancel(set)).to_string(),
+            Step::Now => ctx.now_ms().to_string(),
+            Step::Random => ctx.random().to_string(),
+            Step::Caller => match ctx.caller() {
+                crankworks::Caller::Client { principal } => format!("client {principal}"),
+                crankworks::Caller::Actor { actor_type, id } => format!("{actor_type}/{id}"),
+            },
+            Step::Static => LEFT_BEHIND.fetch_add(1, Ordering::Relaxed).to_string(),
+            Step::Recurse => recurse(0).to_string(),
+            step => return Self::act(ctx, step).map(|()| None),
+        };
+        Ok(Some(told))
+    }
+
+    /// Takes a step that tells nothing.
+    fn act(ctx: Context<Self>, step: Step) -> Result<()> {
+        match step {
+            Step::Add(amount) => ctx.with(|me| me.count += amount)?,
+            Step::Put(key, value) => ctx.with(|me| me.rows.insert(&key, &value))?,
+            Step::Fill(from, until, bytes) => {
+                let value = "x".repeat(bytes);
+                ctx.with(|me| (from..until).for_each(|key| me.rows.insert(&key, &value)))?;
+            }
+            Step::Remove(key) => ctx.with(|me| me.rows.remove(&key))?,
+            Step::Destroy => ctx.destroy(),
+            Step::NoReturn => ctx.point_of_no_return(),
+            Step::After(ms, script) => {
+                let timer = ctx.after(Duration::from_millis(ms), |me| me.perform(script));
+                ctx.with(|me| me.timer = Some(timer))?;
+            }
+            Step::Emit(topic) => {
+                ctx.emit(&topic, &ctx.now_ms());
+                ctx.log(LogLevel::Info, topic);
+            }
+            Step::Refuse => bail!("the puppet refuses"),
+            Step::Panic => panic!("the puppet's strings snapped"),
+            Step::Spin => loop {
+                black_box(());
+            },
+            step => bail!("{step:?} cannot be taken here"),
+        }
+        Ok(())
+    }
+}
+
+fn describe(reply: Result<Vec<String>>) -> String {
+    reply.map_or_else(|error| format!("{:?}: {error}", error.kind()), |told| told.join(" "))
+}
+
+fn keys(rows: impl Iterator<Item = (u64, String)>) -> String {
+    rows.map(|(key, _)| key.to_string()).collect::<Vec<_>>().join(" ")
+}
+
+fn recurse(depth: u64) -> u64 {
+    if black_box(true) { black_box(recurse(depth + 1)) } else { depth }
+}
