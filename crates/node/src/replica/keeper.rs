@@ -32,6 +32,8 @@ pub struct Keeper {
     handed: BatchIndex,
     /// How many the kernel has taken that have no root yet.
     unsealed: usize,
+    /// How many of those the archive has. The rest wait at the gate.
+    sealing: usize,
     /// The work done since the kernel last took one.
     bytes: u64,
     fuel: u64,
@@ -86,17 +88,21 @@ impl Keeper {
             && (self.bytes >= limits.checkpoint_bytes || self.fuel >= limits.checkpoint_fuel)
     }
 
+    /// Whether the kernel must wait for the archive. It never waits for checkpoints that are held at
+    /// the gate: after a restart, the first hash that anyone can still confirm may be many ahead.
     pub fn is_backed_up(&self) -> bool {
-        self.unsealed > SEALS_IN_FLIGHT
+        self.sealing > SEALS_IN_FLIGHT
     }
 
     /// Notes that a checkpoint goes to the archive, and returns the batch of the one before.
     pub fn hand_over(&mut self, batch: BatchIndex) -> BatchIndex {
+        self.sealing += 1;
         std::mem::replace(&mut self.handed, batch)
     }
 
     pub fn on_sealed(&mut self, checkpoint: Checkpoint) {
         self.unsealed -= 1;
+        self.sealing -= 1;
         self.sealed.push(checkpoint);
         let oldest_unagreed = self.sealed.partition_point(|it| it.batch <= self.keeping);
         if self.sealed.len() - oldest_unagreed > SEALS_ON_OFFER {
