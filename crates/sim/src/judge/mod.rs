@@ -15,6 +15,7 @@ mod contact;
 mod ledger;
 mod replay;
 mod replicas;
+mod twin;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -13,6 +13,7 @@ use crank_node::NodeId;
 use crank_node::archive::Recorded;
 
 use super::ledger::Proposal;
+use super::twin::Twin;
 use crate::probe::Probe;
 use crate::trace::brief;
 use crate::{App, Probes};
@@ -55,6 +56,7 @@ pub(crate) struct Admission {
 pub(crate) struct Replay {
     id: KernelId,
     kernel: Kernel,
+    twin: Twin,
     /// Every batch so far, with its hash.
     history: Vec<Recorded>,
     sum: RootSum,
@@ -76,6 +78,7 @@ impl Replay {
         Self {
             id,
             kernel: Kernel::new(id, settings.clone(), app.sandbox.clone()),
+            twin: Twin::new(id, settings.clone(), app.sandbox.clone()),
             history: Vec::new(),
             sum: RootSum::default(),
             root: Some(RootSum::default().root()),
@@ -91,10 +94,11 @@ impl Replay {
     pub fn run(&mut self, proposal: &Proposal, probes: &mut Probes) {
         let batch = Batch::decode(&proposal.batch).expect("a committed batch decodes");
         let outputs = self.kernel.run(&batch).expect("a lone kernel has no faults");
+        self.twin.follow(&batch, &self.kernel, &outputs);
         let (index, hash) = (outputs.batch, outputs.hash);
         self.history.push(Recorded { index, batch: proposal.batch.clone(), hash });
         self.root = batch.checkpoint.then(|| {
-            self.kernel.checkpoint().seal(&mut self.sum);
+            self.twin.restore(self.kernel.checkpoint().seal(&mut self.sum), &self.kernel);
             self.sum.root()
         });
         for (position, input) in (0..).zip(batch.inputs) {
