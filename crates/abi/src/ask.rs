@@ -12,14 +12,32 @@ use crate::{Address, Failure};
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Ask<'a> {
     /// Replace the actor's root value.
-    SetRoot(&'a [u8]),
+    SetRoot(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Read one row of an ordered map. Answer: `Option<&[u8]>`.
-    Get { map: &'a str, key: &'a [u8] },
+    Get {
+        map: &'a str,
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+    },
     /// Write one row, or with no value remove it.
-    Put { map: &'a str, key: &'a [u8], value: Option<&'a [u8]> },
+    Put {
+        map: &'a str,
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(borrow, with = "serde_bytes")]
+        value: Option<&'a [u8]>,
+    },
     /// Read up to `limit` rows with `from <= key < until`, in the order of their bytes.
     /// Answer: [`Rows`].
-    Range { map: &'a str, from: &'a [u8], until: Option<&'a [u8]>, reverse: bool, limit: u32 },
+    Range {
+        map: &'a str,
+        #[serde(with = "serde_bytes")]
+        from: &'a [u8],
+        #[serde(borrow, with = "serde_bytes")]
+        until: Option<&'a [u8]>,
+        reverse: bool,
+        limit: u32,
+    },
     /// Remove the actor's root value, maps and timers.
     Destroy,
 
@@ -40,19 +58,28 @@ pub enum Ask<'a> {
 
     /// Deliver a one-way message to this actor once the batch time reaches `at_ms`.
     /// Answer: [`TimerId`].
-    SetTimer { at_ms: u64, method: &'a str, argument: &'a [u8] },
+    SetTimer {
+        at_ms: u64,
+        method: &'a str,
+        #[serde(with = "serde_bytes")]
+        argument: &'a [u8],
+    },
     /// Cancel one of this actor's timers. Answer: `bool`, whether it was still to be delivered.
     CancelTimer(TimerId),
 
     /// Draw from the batch's logged seed. Answer: `[u8; 32]`.
     Random,
     /// Publish an event to the world outside.
-    Emit { topic: &'a str, data: &'a [u8] },
+    Emit {
+        topic: &'a str,
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+    },
     /// Leave a line for whoever traces this crank.
     Log { level: LogLevel, text: &'a str },
 
     /// Answer the caller. This, or `Forward`, spends the reply handle.
-    Return(&'a [u8]),
+    Return(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Hand the reply handle to another method, whose result goes straight to our caller.
     Forward(#[serde(borrow)] Envelope<'a>),
     /// End the crank as a failure. The host does not return from this.
@@ -68,6 +95,7 @@ pub struct Envelope<'a> {
     /// The method to run.
     pub method: &'a str,
     /// Its argument.
+    #[serde(with = "serde_bytes")]
     pub argument: &'a [u8],
 }
 

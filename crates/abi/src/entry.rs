@@ -29,6 +29,7 @@ pub struct Scene<'a> {
     /// The batch's time, in milliseconds since the Unix epoch.
     pub now_ms: u64,
     /// The actor's root value, if it has one.
+    #[serde(borrow, with = "serde_bytes")]
     pub root: Option<&'a [u8]>,
 }
 
@@ -43,6 +44,7 @@ pub enum Cause<'a> {
         /// The method's name.
         method: &'a str,
         /// Its argument.
+        #[serde(with = "serde_bytes")]
         argument: &'a [u8],
     },
     /// Resume a task, in the memory that it left, because one of its calls or sleeps has ended.

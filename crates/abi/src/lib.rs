@@ -12,6 +12,9 @@
 //! they are the answer to that [`Ask`]. Entries, asks and answers are [postcard]. The values inside
 //! them (arguments, results, state) are CBOR, which the host stores and hashes but never interprets.
 //!
+//! Byte fields are marked `serde_bytes`. That leaves the encoding as it is, but has them copied
+//! whole instead of a byte at a time.
+//!
 //! These encodings are part of the rules that a history is replayed under: add variants at the end,
 //! and never reorder them.
 
