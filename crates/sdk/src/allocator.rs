@@ -19,8 +19,8 @@ const GRAIN: usize = 16;
 const SMALL_BYTES: usize = 256;
 const CLASSES: usize = SMALL_BYTES / GRAIN + (usize::BITS - SMALL_BYTES.ilog2()) as usize;
 
-/// Invariants, with `used <= touched <= capacity` all counted from `base`:
-/// every byte from `touched` on is zero; every byte before `used` is in a live block, a listed block,
+/// Invariants, with `used`, `touched` and `capacity` all counted from `base`:
+/// every byte beyond both `used` and `touched` is zero; every byte before `used` is in a live block, a listed block,
 /// or padding; and a listed block's first word points to the next one on its list.
 struct Heap {
     base: *mut u8,
@@ -54,21 +54,25 @@ impl Heap {
         Self { base: null_mut(), used: 0, touched: 0, capacity: 0, free: [null_mut(); CLASSES] };
 
     /// Returns null if the heap needs more capacity.
+    #[inline(always)]
     fn allocate(&mut self, layout: Layout) -> *mut u8 {
         let (class, bytes) = class_of(layout.size());
         let listed = self.free[class];
-        if !listed.is_null() && listed.addr() & (layout.align() - 1) == 0 {
+        // Nearly always a constant zero, and then the compiler drops all that depends on it.
+        let misfit = (layout.align() - 1) & !(GRAIN - 1);
+        if !listed.is_null() && listed.addr() & misfit == 0 {
             // SAFETY: a listed block is ours, aligned, and starts with a pointer.
             self.free[class] = unsafe { listed.cast::<*mut u8>().read() };
             return listed;
         }
         let top = self.base.wrapping_add(self.used);
-        let padding = top.addr().wrapping_neg() & (layout.align() - 1);
+        let padding = top.addr().wrapping_neg() & misfit;
         if padding.saturating_add(bytes) > self.capacity - self.used {
             return null_mut();
         }
+        // SAFETY: the padding is within the heap and in no block. Nothing else would ever zero it.
+        unsafe { ptr::write_bytes(top, 0, padding) };
         self.used += padding + bytes;
-        self.touched = self.touched.max(self.used);
         top.wrapping_add(padding)
     }
 
@@ -78,6 +82,7 @@ impl Heap {
     unsafe fn release(&mut self, block: *mut u8, size: usize) {
         let (class, bytes) = class_of(size);
         if block.wrapping_add(bytes) == self.base.wrapping_add(self.used) {
+            self.touched = self.touched.max(self.used);
             self.used -= bytes;
         } else {
             // SAFETY: the block is ours again, and at least a grain long.
@@ -99,9 +104,9 @@ impl Heap {
                 }
             }
         }
-        // SAFETY: nothing from `used` on is live, and `touched` is within the heap.
-        unsafe { ptr::write_bytes(self.base.add(self.used), 0, self.touched - self.used) };
-        self.touched = self.used;
+        let retreated = std::mem::take(&mut self.touched).saturating_sub(self.used);
+        // SAFETY: nothing from `used` on is live, and `touched` was within the heap.
+        unsafe { ptr::write_bytes(self.base.add(self.used), 0, retreated) };
     }
 }
 
@@ -156,6 +161,7 @@ mod guest {
 
     // SAFETY: `Heap` hands out disjoint, aligned blocks, and each method is its only user.
     unsafe impl GlobalAlloc for Allocator {
+        #[inline]
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
             // SAFETY: as in `zero_free_memory`.
             let heap = unsafe { &mut *self.0.get() };
@@ -181,6 +187,66 @@ mod guest {
                 }
                 moved
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_class_is_large_enough_and_knows_its_size() {
+        for size in (1..5000).chain([1 << 20, isize::MAX as usize]) {
+            let (class, bytes) = class_of(size);
+            assert!(class < CLASSES && size <= bytes && bytes.is_multiple_of(GRAIN));
+            assert_eq!(block_bytes(class), bytes);
+        }
+    }
+
+    #[test]
+    fn blocks_keep_their_contents_and_freed_ones_leave_only_links() {
+        for seed in 0..50 {
+            let mut rng = Rng::with_seed(seed);
+            let mut memory = vec![0_u128; 4096];
+            let capacity = size_of_val(&memory[..]);
+            let mut heap = Heap { base: memory.as_mut_ptr().cast(), capacity, ..Heap::EMPTY };
+            let mut live: Vec<(&mut [u8], u8)> = Vec::new();
+
+            for step in 0..3000 {
+                if step < 2000 && rng.u8(..5) < 3 {
+                    let size = 1 + (rng.usize(..4096) >> rng.u8(..8));
+                    let layout = Layout::from_size_align(size, 1 << rng.u8(..8)).unwrap();
+                    let block = heap.allocate(layout);
+                    if !block.is_null() {
+                        assert!(block.addr().is_multiple_of(layout.align()));
+                        assert!(block.addr() + size <= heap.base.addr() + capacity);
+                        // SAFETY: the block is within `memory`, and is the test's alone.
+                        let block = unsafe { std::slice::from_raw_parts_mut(block, size) };
+                        let mark = rng.u8(1..);
+                        block.fill(mark);
+                        live.push((block, mark));
+                    }
+                } else if !live.is_empty() {
+                    let (block, mark) = live.remove(rng.usize(..live.len()).max(live.len() / 2));
+                    assert!(block.iter().all(|&byte| byte == mark), "seed {seed}");
+                    // SAFETY: it came from this heap, with this size.
+                    unsafe { heap.release(block.as_mut_ptr(), block.len()) };
+                }
+                if rng.u8(..50) == 0 {
+                    heap.scrub();
+                }
+            }
+
+            assert!(live.is_empty());
+            heap.scrub();
+            let listed = heap.base.addr() as u128..(heap.base.addr() + heap.used) as u128;
+            assert!(
+                memory.iter().all(|grain| *grain == 0 || listed.contains(grain)),
+                "seed {seed}"
+            );
         }
     }
 }

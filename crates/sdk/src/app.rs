@@ -1,5 +1,6 @@
 //! The module's one export: from the host's entry to a handler.
 
+use std::mem::ManuallyDrop;
 use std::panic::{self, PanicHookInfo};
 
 use crank_abi::{ActorType, Ask, Cause, DONE, Entry, FailureKind, Manifest, WAITING};
@@ -38,8 +39,12 @@ impl Registered {
 
 /// Runs one crank.
 pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize) -> i32 {
-    let entry = host::take(entry_length);
-    match host::parse(&entry) {
+    let entry = ManuallyDrop::new(host::take(entry_length));
+    #[allow(unsafe_code, reason = "saves copying the scene out of the entry")]
+    // SAFETY: only `crank` keeps references to these bytes, and hands none to the actor's code.
+    // They are freed below, after it has let go, or never.
+    let bytes: &'static [u8] = unsafe { std::slice::from_raw_parts(entry.as_ptr(), entry.len()) };
+    match host::parse(bytes) {
         Entry::Describe => describe(name, version, types),
         Entry::Deliver { scene, cause: Cause::Start { caller, method, argument } } => {
             // The hook lives in memory, so a task that resumes still has it.
@@ -61,8 +66,8 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     }
 
     // What is left in memory now is stored, hashed and copied until the task resumes.
-    drop(entry);
     crank::end();
+    drop(ManuallyDrop::into_inner(entry));
     #[cfg(target_arch = "wasm32")]
     crate::allocator::zero_free_memory();
     WAITING

@@ -54,7 +54,7 @@ impl Message {
 impl Handle<'_> {
     /// Writes a message to this actor.
     pub fn call<T>(&self, method: &'static str, argument: &impl Serialize) -> Call<T> {
-        let id = self.id.map_or_else(|| crank::with(|crank| crank.id.clone()), str::to_owned);
+        let id = self.id.unwrap_or_else(|| crank::with(|crank| crank.id)).to_owned();
         let message =
             Message { actor_type: self.actor_type, id, method, argument: encode(argument) };
         let draft = Box::new(Draft { message, timeout_ms: None, undo: None });

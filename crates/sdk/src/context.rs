@@ -153,12 +153,12 @@ impl<A: Actor> Context<A> {
 impl<A: Actor> Context<A> {
     /// This actor's id.
     pub fn id(self) -> String {
-        crank::with(|crank| crank.id.clone())
+        crank::with(|crank| crank.id.to_owned())
     }
 
     /// Who sent the message that started this handler.
     pub fn caller(self) -> Caller {
-        crank::with(|crank| crank.caller.clone()).expect("every handler was started by someone")
+        crank::with(|crank| crank.caller())
     }
 
     /// A random number from the batch's logged seed. Whoever holds the history can compute it.

@@ -1,42 +1,60 @@
 //! What the host said about the crank that is running.
 //!
-//! The host repeats the scene at every crank, so a waiting task keeps none of it but its caller.
+//! It is borrowed from the entry's bytes, since most cranks look at little of it and then end. The
+//! host repeats the scene at every crank, so a waiting task keeps none of it but its caller.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
+use std::mem::ManuallyDrop;
 
 use crank_abi::Scene;
 
 use crate::Caller;
 
 pub struct Crank {
-    pub id: String,
+    pub id: &'static str,
     pub now_ms: u64,
     /// The root value as it now stands, with this crank's writes.
-    pub root: Option<Vec<u8>>,
-    pub caller: Option<Caller>,
+    pub root: Option<Cow<'static, [u8]>>,
+    /// The caller, in a handler's first crank.
+    stamped: Option<crank_abi::Caller<'static>>,
+    /// The caller, in its later ones.
+    kept: Option<Caller>,
 }
+
+const BETWEEN_CRANKS: Crank = Crank { id: "", now_ms: 0, root: None, stamped: None, kept: None };
 
 thread_local! {
-    // The guest has one thread, so this is a plain static, and costs nothing to set up.
-    static CRANK: RefCell<Crank> =
-        const { RefCell::new(Crank { id: String::new(), now_ms: 0, root: None, caller: None }) };
+    // The guest has one thread, so with nothing to drop this is a plain static, and free to set up.
+    static CRANK: RefCell<ManuallyDrop<Crank>> =
+        const { RefCell::new(ManuallyDrop::new(BETWEEN_CRANKS)) };
 }
 
-pub fn begin(scene: &Scene<'_>, caller: Option<crank_abi::Caller<'_>>) {
+impl Crank {
+    pub fn caller(&self) -> Caller {
+        let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
+        caller.expect("every handler was started by someone")
+    }
+}
+
+pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>) {
     with(|crank| {
-        crank.id = scene.actor.id.to_owned();
+        crank.id = scene.actor.id;
         crank.now_ms = scene.now_ms;
-        crank.root = scene.root.map(<[u8]>::to_vec);
-        if let Some(caller) = caller {
-            crank.caller = Some(caller.into());
-        }
+        crank.root = scene.root.map(Cow::Borrowed);
+        crank.stamped = caller;
     });
 }
 
+/// Lets go of every reference into the entry.
 pub fn end() {
-    with(|crank| (crank.id, crank.now_ms, crank.root) = (String::new(), 0, None));
+    with(|crank| {
+        let kept = crank.kept.take().or_else(|| crank.stamped.map(Caller::from));
+        *crank = Crank { kept, ..BETWEEN_CRANKS };
+    });
 }
 
+#[inline(always)]
 pub fn with<R>(look: impl FnOnce(&mut Crank) -> R) -> R {
-    CRANK.with_borrow_mut(look)
+    CRANK.with(|crank| look(&mut crank.borrow_mut()))
 }

@@ -1,6 +1,7 @@
 //! The two imports: the only way out of the sandbox.
 
 use crank_abi::{Ask, Failure, FailureKind};
+use postcard::ser_flavors::Flavor;
 use serde::Deserialize;
 
 /// Holds most asks whole, so that encoding one allocates once.
@@ -35,8 +36,36 @@ pub fn take(length: usize) -> Vec<u8> {
 
 /// Returns the length of the answer.
 fn put(ask: &Ask<'_>) -> usize {
-    let question = postcard::to_extend(ask, Vec::with_capacity(USUAL_ASK_BYTES));
+    let question = Question(Vec::with_capacity(USUAL_ASK_BYTES));
+    let question = postcard::serialize_with_flavor(ask, question);
     imports::put_question(&question.expect("every ask can be encoded"))
+}
+
+/// An ask being encoded.
+struct Question(Vec<u8>);
+
+impl Flavor for Question {
+    type Output = Vec<u8>;
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most pieces are a one-byte tag or length, and a copy of any length is a call out of the guest.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 #[cfg(target_arch = "wasm32")]

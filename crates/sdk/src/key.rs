@@ -81,12 +81,13 @@ impl Key for bool {
 
 impl WriteKey for [u8] {
     fn write_key(&self, bytes: &mut Vec<u8>) {
-        for &byte in self {
-            bytes.push(byte);
-            if byte == 0 {
-                bytes.push(1);
-            }
+        let mut rest = self;
+        while let Some(zero) = rest.iter().position(|&byte| byte == 0) {
+            bytes.extend_from_slice(&rest[..=zero]);
+            bytes.push(1);
+            rest = &rest[zero + 1..];
         }
+        bytes.extend_from_slice(rest);
         bytes.extend_from_slice(&[0, 0]);
     }
 }
@@ -146,3 +147,47 @@ macro_rules! tuple_key {
 tuple_key!(A 0, B 1);
 tuple_key!(A 0, B 1, C 2);
 tuple_key!(A 0, B 1, C 2, D 3);
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::Debug;
+
+    use super::*;
+
+    /// Every pair sorts as its bytes do, no key's bytes start another's, and all come back.
+    fn check<K: Key + Ord + Debug>(keys: &[K]) {
+        for left in keys {
+            let bytes = encode(left);
+            assert_eq!(decode(&bytes).as_ref(), Some(left));
+            for right in keys {
+                let other = encode(right);
+                assert_eq!(bytes.cmp(&other), left.cmp(right), "{left:?} and {right:?}");
+                assert_eq!(other.starts_with(&bytes), left == right, "{left:?} and {right:?}");
+                let beyond = after(bytes.clone()).is_some_and(|after| other >= after);
+                assert_eq!(beyond, right > left, "{right:?} after {left:?}");
+            }
+        }
+    }
+
+    fn pairs<A: Clone, B: Clone>(firsts: &[A], seconds: &[B]) -> Vec<(A, B)> {
+        let with = |first: A| seconds.iter().map(move |second| (first.clone(), second.clone()));
+        firsts.iter().cloned().flat_map(with).collect()
+    }
+
+    #[test]
+    fn integers_sort_by_value() {
+        check(&[false, true]);
+        check(&Vec::from_iter(i8::MIN..=i8::MAX));
+        check(&[0, 1, 255, 256, u64::MAX - 1, u64::MAX]);
+        check(&[i128::MIN, -256, -1, 0, 1, 255, i128::MAX]);
+    }
+
+    #[test]
+    fn strings_and_tuples_sort_part_by_part_whatever_bytes_they_hold() {
+        let pieces: [&[u8]; 5] = [&[], &[0], &[1], &[2], &[255]];
+        let strings: Vec<_> =
+            pairs(&pieces, &pieces).iter().map(|(a, b)| [*a, *b].concat()).collect();
+        check(&pairs(&strings, &strings));
+        check(&pairs(&["", "a", "a\0", "ab", "é"].map(String::from), &[-1, 0, i16::MAX]));
+    }
+}

@@ -37,6 +37,7 @@ mod actor;
 mod allocator;
 mod app;
 mod call;
+mod cbor;
 mod context;
 mod crank;
 mod encoding;
@@ -60,6 +61,10 @@ pub use join::{join, join_all};
 pub use key::{Key, WriteKey};
 pub use map::{Map, MapName};
 pub use scan::Scan;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/sdk.md")]
+struct Guide;
 
 /// What the macros' output refers to. Nothing here is for authors, or stable.
 #[doc(hidden)]

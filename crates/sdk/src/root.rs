@@ -36,7 +36,7 @@ pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
     let (result, alive) = lend(|| change(&mut state));
     if alive {
         let root = encode(&state);
-        if crank::with(|crank| crank.root.as_ref().or(initial.as_ref()) != Some(&root)) {
+        if crank::with(|crank| crank.root.as_deref().or(initial.as_deref()) != Some(&root)) {
             store(root);
         }
     }
@@ -85,7 +85,7 @@ fn load<A: Actor>() -> Result<A> {
 
 fn store(root: Vec<u8>) {
     host::tell(&Ask::SetRoot(&root));
-    crank::with(|crank| crank.root = Some(root));
+    crank::with(|crank| crank.root = Some(root.into()));
 }
 
 #[cold]

@@ -1,0 +1,383 @@
+//! Bytes to values, trusting none of them.
+//!
+//! Each typed method checks for the one form that it expects, which keeps the code made for each
+//! type small. Everything else goes to the slow [`Decoder::item`], which knows every form.
+
+use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Unexpected, Visitor};
+
+use super::{Error, MAX_DEPTH, Result, major, marker};
+
+/// Decodes exactly one value.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let mut decoder = Decoder { rest: bytes, depth: 0, key_at: usize::MAX };
+    let value = T::deserialize(&mut decoder)?;
+    if decoder.rest.is_empty() { Ok(value) } else { Err(Error::new("bytes follow the value")) }
+}
+
+#[derive(Clone, Copy)]
+struct Decoder<'de> {
+    rest: &'de [u8],
+    depth: u32,
+    /// The length of `rest` at the latest map key. JSON writes an integer key as a string.
+    key_at: usize,
+}
+
+/// A scalar, or the head of an array or a map.
+enum Item<'de> {
+    Null,
+    Bool(bool),
+    Unsigned(u128),
+    Negative(i128),
+    Float(f64),
+    Bytes(&'de [u8]),
+    Text(&'de str),
+    Array(usize),
+    Map(usize),
+}
+
+#[cold]
+fn cut_short() -> Error {
+    Error::new("the value is cut short")
+}
+
+impl<'de> Decoder<'de> {
+    #[inline(always)]
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let (bytes, rest) = self.rest.split_first_chunk().ok_or_else(cut_short)?;
+        self.rest = rest;
+        Ok(*bytes)
+    }
+
+    #[inline(always)]
+    fn is_next(&self, major: u8) -> bool {
+        self.rest.first().is_some_and(|first| first & major::MASK == major)
+    }
+
+    /// Reads a head, whatever its major type, for the number in it.
+    #[inline(always)]
+    fn number(&mut self) -> Result<u64> {
+        let [first] = self.array()?;
+        match first & !major::MASK {
+            small @ ..24 => Ok(small.into()),
+            code => self.long_number(code),
+        }
+    }
+
+    fn long_number(&mut self, code: u8) -> Result<u64> {
+        match code {
+            24 => self.array().map(u8::from_be_bytes).map(u64::from),
+            25 => self.array().map(u16::from_be_bytes).map(u64::from),
+            26 => self.array().map(u32::from_be_bytes).map(u64::from),
+            27 => self.array().map(u64::from_be_bytes),
+            _ => Err(Error::new("a length must be definite")),
+        }
+    }
+
+    /// Reads a count of things that take a byte or more each, so that a lie allocates nothing.
+    #[inline(always)]
+    fn length(&mut self) -> Result<usize> {
+        let length = self.number()?;
+        if length <= self.rest.len() as u64 { Ok(length as usize) } else { Err(cut_short()) }
+    }
+
+    #[inline(always)]
+    fn bytes(&mut self) -> Result<&'de [u8]> {
+        let length = self.length()?;
+        self.rest.split_off(..length).ok_or_else(cut_short)
+    }
+
+    #[inline(always)]
+    fn text(&mut self) -> Result<&'de str> {
+        let bytes = self.bytes()?;
+        if bytes.iter().fold(0, |bits, byte| bits | byte) < 0x80 {
+            #[allow(unsafe_code, reason = "the full check is slow for short names")]
+            // SAFETY: ASCII is UTF-8.
+            return Ok(unsafe { str::from_utf8_unchecked(bytes) });
+        }
+        str::from_utf8(bytes).map_err(Error::new)
+    }
+
+    fn item(&mut self) -> Result<Item<'de>> {
+        let first = *self.rest.first().ok_or_else(cut_short)?;
+        Ok(match first & major::MASK {
+            major::UNSIGNED => Item::Unsigned(self.number()?.into()),
+            major::NEGATIVE => Item::Negative(!i128::from(self.number()?)),
+            major::BYTES => Item::Bytes(self.bytes()?),
+            major::TEXT => Item::Text(self.text()?),
+            major::ARRAY => Item::Array(self.length()?),
+            major::MAP => Item::Map(self.length()?),
+            _ => match self.array::<1>()?[0] {
+                marker::NULL => Item::Null,
+                marker::FALSE => Item::Bool(false),
+                marker::TRUE => Item::Bool(true),
+                marker::F16 => Item::Float(from_half(u16::from_be_bytes(self.array()?))),
+                marker::F32 => Item::Float(f32::from_be_bytes(self.array()?).into()),
+                marker::F64 => Item::Float(f64::from_be_bytes(self.array()?)),
+                marker::BIG_UNSIGNED => Item::Unsigned(self.big_number()?),
+                marker::BIG_NEGATIVE => {
+                    Item::Negative(!i128::try_from(self.big_number()?).map_err(Error::new)?)
+                }
+                _ => return Err(Error::new(format_args!("no value starts with {first:#04x}"))),
+            },
+        })
+    }
+
+    fn big_number(&mut self) -> Result<u128> {
+        match self.is_next(major::BYTES).then(|| self.bytes()).transpose()? {
+            Some(bytes) if bytes.len() <= 16 => {
+                Ok(bytes.iter().fold(0, |number, &byte| number << 8 | u128::from(byte)))
+            }
+            _ => Err(Error::new("an integer is at most 16 bytes")),
+        }
+    }
+
+    /// Reads an integer in any form, for the typed methods whose usual one it is not.
+    #[cold]
+    fn unusual_integer(&mut self, expected: &dyn de::Expected) -> Result<i128> {
+        let is_key = self.rest.len() == self.key_at;
+        let number = match (self.clone().item()?, is_key) {
+            (Item::Unsigned(number), _) => number.try_into().ok(),
+            (Item::Negative(number), _) => Some(number),
+            (Item::Text(digits), true) => digits.parse().ok(),
+            _ => None,
+        };
+        let number = number.ok_or_else(|| self.mismatch(expected))?;
+        self.item().map(|_| number)
+    }
+
+    /// Says what was found instead of what was expected.
+    #[cold]
+    fn mismatch(&mut self, expected: &dyn de::Expected) -> Error {
+        let found = match self.item() {
+            Ok(Item::Null) => Unexpected::Other("null"),
+            Ok(Item::Bool(value)) => Unexpected::Bool(value),
+            Ok(Item::Unsigned(_) | Item::Negative(_)) => Unexpected::Other("an integer"),
+            Ok(Item::Float(_)) => Unexpected::Other("a floating-point number"),
+            Ok(Item::Bytes(_)) => Unexpected::Other("bytes"),
+            Ok(Item::Text(_)) => Unexpected::Other("a string"),
+            Ok(Item::Array(_)) => Unexpected::Other("an array"),
+            Ok(Item::Map(_)) => Unexpected::Other("an object"),
+            Err(error) => return error,
+        };
+        Error::new(format_args!("expected {expected}, found {found}"))
+    }
+
+    /// Has `visit` read all of an array or a map.
+    #[inline(always)]
+    fn nested<T>(
+        &mut self,
+        length: usize,
+        visit: impl FnOnce(&mut Contents<'_, 'de>) -> Result<T>,
+    ) -> Result<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(Error::too_deep());
+        }
+        self.depth += 1;
+        let mut contents = Contents { decoder: self, length, begun: 0, key: &[] };
+        let value = visit(&mut contents)?;
+        if contents.begun < length {
+            return Err(Error::new("there are too many elements"));
+        }
+        self.depth -= 1;
+        Ok(value)
+    }
+}
+
+fn from_half(bits: u16) -> f64 {
+    let (exponent, fraction) = ((bits >> 10) & 0x1f, f64::from(bits & 0x3ff));
+    let magnitude = match exponent {
+        0 => fraction / f64::from(1 << 24),
+        31 if fraction == 0.0 => f64::INFINITY,
+        31 => f64::NAN,
+        _ => (1024.0 + fraction) * f64::from(1 << exponent) / f64::from(1 << 25),
+    };
+    if bits >> 15 == 0 { magnitude } else { -magnitude }
+}
+
+/// Gives a visitor the narrowest type that will do, since most know no 128-bit integers.
+fn visit_integer<'de, V: Visitor<'de>>(number: i128, visitor: V) -> Result<V::Value> {
+    match (u64::try_from(number), i64::try_from(number)) {
+        (Ok(number), _) => visitor.visit_u64(number),
+        (_, Ok(number)) => visitor.visit_i64(number),
+        _ => visitor.visit_i128(number),
+    }
+}
+
+macro_rules! same_as {
+    ($target:ident: $($method:ident($($unused:ty),*))*) => {$(
+        #[inline(always)]
+        fn $method<V: Visitor<'de>>(self, $(_: $unused,)* visitor: V) -> Result<V::Value> {
+            self.$target(visitor)
+        }
+    )*};
+}
+
+impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
+    type Error = Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        match self.item()? {
+            Item::Null => visitor.visit_unit(),
+            Item::Bool(value) => visitor.visit_bool(value),
+            Item::Unsigned(number) => match number.try_into() {
+                Ok(number) => visit_integer(number, visitor),
+                Err(_) => visitor.visit_u128(number),
+            },
+            Item::Negative(number) => visit_integer(number, visitor),
+            Item::Float(number) => visitor.visit_f64(number),
+            Item::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
+            Item::Text(text) => visitor.visit_borrowed_str(text),
+            Item::Array(length) => self.nested(length, |elements| visitor.visit_seq(elements)),
+            Item::Map(length) => self.nested(length, |members| visitor.visit_map(members)),
+        }
+    }
+
+    same_as!(deserialize_any: deserialize_bool() deserialize_f32() deserialize_f64());
+    same_as!(deserialize_any: deserialize_i128() deserialize_u128() deserialize_ignored_any());
+    same_as!(deserialize_any: deserialize_bytes() deserialize_byte_buf());
+
+    #[inline]
+    fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if self.is_next(major::UNSIGNED) {
+            return visitor.visit_u64(self.number()?);
+        }
+        visit_integer(self.unusual_integer(&visitor)?, visitor)
+    }
+
+    #[inline]
+    fn deserialize_i64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if self.is_next(major::NEGATIVE) {
+            let number = i64::try_from(self.number()?).map_err(Error::new)?;
+            return visitor.visit_i64(!number);
+        }
+        self.deserialize_u64(visitor)
+    }
+
+    same_as!(deserialize_u64: deserialize_u8() deserialize_u16() deserialize_u32());
+    same_as!(deserialize_i64: deserialize_i8() deserialize_i16() deserialize_i32());
+
+    #[inline(always)]
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if !self.is_next(major::TEXT) {
+            return Err(self.mismatch(&visitor));
+        }
+        visitor.visit_borrowed_str(self.text()?)
+    }
+
+    same_as!(deserialize_str: deserialize_string() deserialize_char() deserialize_identifier());
+
+    fn deserialize_unit<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let [marker::NULL, rest @ ..] = self.rest else { return Err(self.mismatch(&visitor)) };
+        self.rest = rest;
+        visitor.visit_unit()
+    }
+
+    same_as!(deserialize_unit: deserialize_unit_struct(&str));
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let [marker::NULL, rest @ ..] = self.rest else { return visitor.visit_some(self) };
+        self.rest = rest;
+        visitor.visit_none()
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if !self.is_next(major::ARRAY) {
+            return Err(self.mismatch(&visitor));
+        }
+        let length = self.length()?;
+        self.nested(length, |elements| visitor.visit_seq(elements))
+    }
+
+    same_as!(deserialize_seq: deserialize_tuple(usize) deserialize_tuple_struct(&str, usize));
+
+    #[inline]
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        if !self.is_next(major::MAP) {
+            return Err(self.mismatch(&visitor));
+        }
+        let length = self.length()?;
+        self.nested(length, |members| visitor.visit_map(members))
+    }
+
+    same_as!(deserialize_map: deserialize_struct(&str, &[&str]));
+
+    fn deserialize_enum<V>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value>
+    where
+        V: Visitor<'de>,
+    {
+        if self.is_next(major::TEXT) {
+            return visitor.visit_enum(self.text()?.into_deserializer());
+        }
+        if !self.is_next(major::MAP) {
+            return Err(self.mismatch(&visitor));
+        }
+        let length = self.length()?;
+        self.nested(length, |member| {
+            visitor.visit_enum(de::value::MapAccessDeserializer::new(member))
+        })
+    }
+}
+
+/// The inside of an array or a map.
+struct Contents<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    length: usize,
+    begun: usize,
+    /// The input from the latest key on, should an error need that key's name.
+    key: &'de [u8],
+}
+
+impl Contents<'_, '_> {
+    #[inline(always)]
+    fn begin(&mut self) -> bool {
+        let more = self.begun < self.length;
+        self.begun += usize::from(more);
+        more
+    }
+}
+
+impl<'de> de::SeqAccess<'de> for Contents<'_, 'de> {
+    type Error = Error;
+
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>> {
+        let index = self.begun;
+        let element = self.begin().then(|| seed.deserialize(&mut *self.decoder));
+        element.transpose().map_err(|error| error.within(index))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.length - self.begun)
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Contents<'_, 'de> {
+    type Error = Error;
+
+    #[inline(always)]
+    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>> {
+        if !self.begin() {
+            return Ok(None);
+        }
+        self.key = self.decoder.rest;
+        self.decoder.key_at = self.key.len();
+        seed.deserialize(&mut *self.decoder).map(Some)
+    }
+
+    #[inline(always)]
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value> {
+        seed.deserialize(&mut *self.decoder).map_err(|error| within_member(error, self.key))
+    }
+}
+
+#[cold]
+fn within_member(error: Error, key: &[u8]) -> Error {
+    match (Decoder { rest: key, depth: 0, key_at: 0 }).item() {
+        Ok(Item::Text(name)) => error.within(name),
+        Ok(Item::Unsigned(number)) => error.within(number),
+        _ => error.within('?'),
+    }
+}
