@@ -11,7 +11,8 @@ use crate::{TARGET, Toolchain, toolchain};
 /// The profile is ours, not the crate's, so that every app is built alike.
 const PROFILE: [&str; 8] = [
     "inherits='release'",
-    "opt-level=3",
+    // As fast as 3 in the sandbox, and a tenth smaller.
+    "opt-level=2",
     "lto='fat'",
     "codegen-units=1",
     "panic='abort'",
