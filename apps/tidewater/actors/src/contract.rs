@@ -1,6 +1,6 @@
 //! An agreement between two firms to trade one symbol.
 
-use crankworks::{Call, Context, Error, FailureKind, Result, ensure, join, join_all};
+use crankworks::{Call, Context, FailureKind, Result, join, join_all};
 
 use crate::firm::{FirmRef, Hold, Leg, Ticket};
 use crate::{Amount, Firm};
@@ -82,19 +82,22 @@ impl Contract {
         let terms = ctx.read(|contract| contract.terms.clone())?;
         let (payment, delivery) = match trade.legs(&terms) {
             Ok(legs) => legs,
-            Err(refusal) => return Outcome::rejected(refusal),
+            Err(reason) => return Ok(Outcome::Rejected { reason: reason.into() }),
         };
         let ticket = ctx.random();
         let buyer = Side { firm: ctx.actor::<Firm>(&terms.buyer), ticket };
         let seller = Side { firm: ctx.actor::<Firm>(&terms.seller), ticket: !ticket };
 
         let (cash, shares) = join(buyer.hold(payment), seller.hold(delivery)).await;
+        let (cash, shares) = (verdict(cash)?, verdict(shares)?);
         let held = [cash.is_ok().then_some(&buyer), shares.is_ok().then_some(&seller)];
-        let decision = cash.and(shares).and_then(|()| ctx.with(|books| books.record(trade))?);
-        if let Err(refusal) = decision {
-            let releases = held.into_iter().flatten().map(Side::release);
-            join_all(releases).await.into_iter().collect::<Result<()>>()?;
-            return Outcome::rejected(refusal);
+        let decision =
+            ctx.with(|contract| cash.and(shares).and_then(|()| contract.record(trade)))?;
+        if let Err(reason) = decision {
+            for released in join_all(held.into_iter().flatten().map(Side::release)).await {
+                released?;
+            }
+            return Ok(Outcome::Rejected { reason });
         }
 
         ctx.point_of_no_return();
@@ -114,9 +117,8 @@ impl Contract {
     }
 
     /// Counts a trade in the crank that decides it, the last in which it can still be rejected.
-    fn record(&mut self, trade: Trade) -> Result<()> {
-        let qty = self.qty.plus(trade.qty);
-        self.qty = qty.ok_or_else(|| Error::new("the contract's settled_qty would overflow"))?;
+    fn record(&mut self, trade: Trade) -> Verdict {
+        self.qty = self.qty.plus(trade.qty).ok_or("the contract's settled_qty would overflow")?;
         self.count += 1;
         Ok(())
     }
@@ -127,9 +129,11 @@ impl Trade {
     ///
     /// A firm that trades with itself must have the cash and the shares like any other, but it
     /// ends with what it began with. So its legs ask for no room, and are released, not committed.
-    fn legs(self, terms: &Terms) -> Result<(Leg, Leg)> {
-        ensure!(self.qty != Amount::ZERO, "qty is 0");
-        let cost = self.qty.times(self.price).ok_or_else(|| Error::new("qty x price overflows"))?;
+    fn legs(self, terms: &Terms) -> Result<(Leg, Leg), &'static str> {
+        if self.qty == Amount::ZERO {
+            return Err("qty is 0");
+        }
+        let cost = self.qty.times(self.price).ok_or("qty x price would overflow")?;
         let (cost, qty) = (i64::from(cost), i64::from(self.qty));
         let leg = |cash, shares| Leg { symbol: terms.symbol.clone(), cash, shares };
         if terms.buyer == terms.seller {
@@ -140,13 +144,15 @@ impl Trade {
     }
 }
 
-impl Outcome {
-    /// Only a deliberate no is a rejection. A trap or a lack of fuel fails the settlement.
-    fn rejected(refusal: Error) -> Result<Self> {
-        match refusal.kind() {
-            FailureKind::Error => Ok(Self::Rejected { reason: refusal.to_string() }),
-            _ => Err(refusal),
-        }
+/// Go ahead, or the reason to reject the trade.
+type Verdict = Result<(), String>;
+
+/// Only a firm's deliberate no is a rejection. Anything else, such as a trap, fails the settlement,
+/// and the kernel then sends both holds' undo.
+fn verdict(hold: Result<()>) -> Result<Verdict> {
+    match hold {
+        Err(refusal) if refusal.kind() == FailureKind::Error => Ok(Err(refusal.to_string())),
+        other => other.map(Ok),
     }
 }
 

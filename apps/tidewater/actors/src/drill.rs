@@ -8,7 +8,7 @@ use crate::Firm;
 use crate::firm::Notice;
 
 /// How many notices one crank sends: far less than its fuel allows, so that others wait little.
-const NOTICES_PER_CRANK: u64 = 500;
+const NOTICES_PER_CRANK: u64 = 250;
 
 /// A drill needs no opening, and keeps nothing until it floods.
 #[crankworks::state]

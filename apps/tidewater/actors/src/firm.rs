@@ -114,9 +114,7 @@ impl Firm {
         shares.hold(leg.shares).map_err(|refusal| refuse(refusal, &leg.symbol))?;
         self.set_shares(&leg.symbol, shares);
 
-        let key = (ctx.caller().id_of::<Contract>()?, ticket);
-        assert!(self.holds.get(&key).is_none(), "a contract used a ticket twice");
-        self.holds.insert(&key, &leg);
+        self.holds.insert(&(ctx.caller().id_of::<Contract>()?, ticket), &leg);
         self.open_holds += 1;
         Ok(())
     }

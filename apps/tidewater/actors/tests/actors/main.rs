@@ -1,0 +1,5 @@
+//! Tidewater's rules at their edges, on one real kernel.
+
+mod drills;
+mod exchange;
+mod settlement;
