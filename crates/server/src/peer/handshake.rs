@@ -57,8 +57,9 @@ pub async fn call(stream: &mut TcpStream, ours: &Hello, peer: NodeId) -> Result<
 /// Greets whoever has connected.
 pub async fn answer(stream: &mut TcpStream, ours: &Hello) -> Result<Hello, PeerError> {
     let version = hear_version(stream).await?;
+    let theirs = hear_hello(stream, version).await;
     say(stream, ours).await?;
-    let theirs = hear_hello(stream, version).await?;
+    let theirs = theirs?;
     check(ours, &theirs)?;
     if stream.read_u8().await? != CONFIRM {
         return Err(FrameError::Damaged.into());

@@ -8,6 +8,8 @@ mod connection;
 mod frame;
 mod handshake;
 mod link;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
