@@ -110,8 +110,9 @@ impl Executor {
         self.scrub = SCRUB_EACH_SECOND;
     }
 
+    /// A drill is for the kernel that is here. It does not lie in wait for the one that a repair brings.
     pub fn diverge(&mut self, salt: u64) {
-        self.diverge = Some(salt);
+        self.diverge = self.has_kernel().then_some(salt);
     }
 
     /// Lends the idle kernel out to run these batches and the queries that they make ready, unless

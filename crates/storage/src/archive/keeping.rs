@@ -16,6 +16,10 @@ use crate::segment::Segment;
 /// After a merge ran out of room, none is tried for this long. Each try takes the last bytes from the log.
 const MERGE_PAUSE_TICKS: u64 = 30;
 
+/// So many checkpoints may wait whatever their size. A replica that gave up before a vote could come
+/// back would load the same checkpoint, seal the same ones, and give up again.
+const SEALED_ANYWAY: usize = 8;
+
 /// The state of an archive whose kernel is loaded.
 pub(super) struct Keeping {
     /// Of the last checkpoint that was sealed or loaded.
@@ -52,7 +56,9 @@ impl Keeping {
 impl Archive {
     pub(super) fn seal(&mut self, delta: Delta, batches: Vec<Recorded>) {
         let Phase::Keeping(keeping) = &mut self.phase else { return };
-        if keeping.bytes() > self.config.tuning.sealed_bytes {
+        if keeping.sealed.len() >= SEALED_ANYWAY
+            && keeping.bytes() > self.config.tuning.sealed_bytes
+        {
             return self.give_up("too many checkpoints wait for a majority, or for room".into());
         }
         let batch = delta.batch();
