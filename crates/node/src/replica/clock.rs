@@ -2,7 +2,8 @@
 //!
 //! One wrong clock must not move batch time, or it would fire every timer and expire every key. With
 //! all three replicas up, the median ignores it. With two up, one of them is right and there is no
-//! telling which, so the time goes on as it was going, kept between the two.
+//! telling which, so the time goes on as it was going, kept between the two. A leader that has never
+//! known the time cuts no batch until it has heard from a third.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,9 @@ use std::time::Duration;
 use crank_kernel::Time;
 
 use crate::{Instant, NodeId, Now};
+
+/// Clocks that are this close are taken to be right, when there is nothing else to go by.
+const AGREEMENT_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub struct Clock {
@@ -40,7 +44,13 @@ impl Clock {
         // A majority of clocks has reached `low`, and a majority has not passed `high`.
         let high = *times.get(majority - 1)?;
         let low = times[times.len() - majority].min(high);
-        let time = self.known.map_or(low, advanced).clamp(low, high);
+        let time = match self.known {
+            Some(known) => advanced(known).clamp(low, high),
+            None if high.0 - low.0 <= AGREEMENT_MS => low,
+            // A guess that is hours behind would be put right later, and that jump would fire the
+            // timers set meanwhile and expire the keys.
+            None => return None,
+        };
         if self.known.map(advanced) != Some(time) {
             self.known = Some((time, now.steady));
         }
@@ -67,6 +77,14 @@ mod tests {
     #[test]
     fn one_clock_alone_tells_no_time() {
         assert_eq!(read(&mut Clock::default(), 0, NOON), None);
+    }
+
+    #[test]
+    fn two_clocks_that_disagree_tell_a_newcomer_no_time() {
+        let mut clock = Clock::default();
+        clock.hear(NodeId(2), Time(NOON), at(0));
+        assert_eq!(read(&mut clock, 0, NOON - HOUR), None);
+        assert_eq!(read(&mut clock, 0, NOON - 5), Some(NOON - 5));
     }
 
     #[test]
