@@ -15,7 +15,8 @@ use crate::probe::Probe;
 use crate::shape::ms;
 use crate::{App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
 
-/// How long a healed cluster gets for each thing that is demanded of it.
+/// How long a healed cluster gets for each thing that is demanded of it, counted from the last new
+/// message on any stream. There are only so many of those, but a flood through a window of two is slow.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A cluster is at rest once nothing has been written anywhere for this long.
@@ -162,8 +163,10 @@ impl Run {
     }
 
     fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        if !self.pass(PATIENCE, done) {
-            panic!("the healed cluster does not {what}{}", self.world.describe());
+        let mut time = PATIENCE;
+        while !self.pass(time, &done) {
+            time = (self.world.judge.last_news + PATIENCE).saturating_sub(self.world.now());
+            assert!(!time.is_zero(), "the healed cluster does not {what}{}", self.world.describe());
         }
     }
 

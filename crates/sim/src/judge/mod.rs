@@ -49,6 +49,8 @@ pub(crate) struct Judge {
     contact: Contact,
     dockets: BTreeMap<KernelId, Docket>,
     majority: usize,
+    /// When a stream last carried a message that it had never carried before.
+    pub last_news: Duration,
 }
 
 /// All that is known and claimed of one kernel.
@@ -57,6 +59,8 @@ struct Docket {
     claims: BTreeMap<BatchIndex, Vec<Claim>>,
     /// The latest batch time so far.
     time_ms: u64,
+    /// The highest number that each other kernel was ever offered.
+    offered: BTreeMap<KernelId, u64>,
     /// The root that each node's archive last computed for each checkpoint.
     sealed: BTreeMap<(NodeId, BatchIndex), Hash>,
     /// The most history that each node's archive has ever held.
@@ -69,6 +73,7 @@ impl Judge {
             ledger: Ledger::new(kernel, shape.majority()),
             claims: BTreeMap::new(),
             time_ms: 0,
+            offered: BTreeMap::new(),
             sealed: BTreeMap::new(),
             histories: BTreeMap::new(),
         };
@@ -78,6 +83,7 @@ impl Judge {
             contact: Contact::new(shape.placement.clone()),
             dockets: shape.placement.kernels().map(|kernel| (kernel, docket(kernel))).collect(),
             majority: shape.majority(),
+            last_news: Duration::ZERO,
         }
     }
 
@@ -153,6 +159,12 @@ impl Judge {
                 // It has left its kernel, so all that it says must be in that one's durable log.
                 Input::Packet(packet) => {
                     assert_eq!(packet.to, kernel, "a packet is in the wrong kernel's log");
+                    let end = packet.first + u64::from(packet.count);
+                    let offered = self.docket(packet.from).offered.entry(kernel).or_default();
+                    if end > *offered {
+                        *offered = end;
+                        self.last_news = now;
+                    }
                     let sender = self.docket(packet.from);
                     let claim = Claim { at: now, by: node, statement: Statement::Sent(packet) };
                     sender.claims.entry(sender.ledger.frontier()).or_default().push(claim);
