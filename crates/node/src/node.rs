@@ -78,7 +78,7 @@ impl Node {
                 while let Some((id, kernel, _)) =
                     self.cx.unsynced.pop_front_if(|write| write.0 <= synced)
                 {
-                    self.with(kernel, |replica, _| replica.written(id));
+                    self.with(kernel, |replica, cx| replica.written(cx, id));
                 }
             }
             Event::DiskFull(full) => self.cx.disk_full = full,

@@ -13,7 +13,7 @@
 //!
 //! `verdict.rs` says which answers are enough. `roster.rs` makes sure that a promise of an earlier
 //! boot, still in flight or in a leader's tally, is not counted after the witnesses have spoken.
-//! `docs/recovery.md` has the argument, the cost and the limits, and `tests/rejoin_model` checks
+//! `docs/recovery.md` has the argument, the cost and the limits, and `model/` checks
 //! this very code.
 //!
 //! # What the caller must do
@@ -21,12 +21,16 @@
 //! - Give each Raft message a [`Rejoin::stamp`], and drop any that [`Rejoin::accepts`] refuses.
 //! - Drop a request for a vote or pre-vote unless [`Rejoin::may_vote_for`] its log. Start no
 //!   election, by timeout or by transfer, unless [`Rejoin::may_campaign`].
-//! - After [`Rejoin::handle`] and [`Rejoin::tick`], carry out every [`Directive`] before stepping
-//!   Raft again, and then send every [`Hello`].
+//! - After every call that takes `&mut self`, carry out each [`Directive`] before stepping Raft
+//!   again, and then send each [`Hello`].
 //!
 //! The group's membership is fixed for the life of a [`Rejoin`].
 
+#[cfg(test)]
+mod model;
 mod roster;
+#[cfg(test)]
+mod tests;
 mod verdict;
 
 use std::collections::VecDeque;
@@ -54,8 +58,11 @@ const VOUCHED_PATIENCE_TICKS: u8 = 20;
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Rejoin {
     roster: Roster,
+    /// As it is saved.
     disk: Disk,
-    /// `None` while it abstains, and the start of the log once it has caught up.
+    /// A [`Directive::MarkWhole`] has been given, and is not yet saved.
+    marking: bool,
+    /// `None` while it abstains, and the start of the log once the log has reached it.
     floor: Option<Position>,
     /// Until it has caught up: the furthest entry that any witness has known to be committed.
     committed: Position,
@@ -89,7 +96,8 @@ pub enum Directive {
         /// No lower than the replica's own term.
         term: u64,
     },
-    /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far.
+    /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
+    /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
     MarkWhole,
 }
 
@@ -108,6 +116,8 @@ pub enum Standing {
         /// Where its log must get to.
         floor: Position,
     },
+    /// Its log has reached the floor, but may not all be synced.
+    Saving,
     /// It is an ordinary Raft replica.
     CaughtUp,
 }
@@ -118,6 +128,7 @@ impl Rejoin {
         Self {
             roster: Roster::new(me, peers, boot),
             disk,
+            marking: false,
             floor: None,
             committed: Position::default(),
             loss: None,
@@ -132,7 +143,7 @@ impl Rejoin {
         let met_before = self.roster.edition();
         let renewed = self.roster.greet(from, hello);
         self.forget(renewed);
-        if self.is_caught_up() {
+        if self.has_reached_floor() {
             return;
         }
         if self.roster.edition() != met_before {
@@ -148,7 +159,7 @@ impl Rejoin {
     pub fn tick(&mut self, log: Log) {
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
         self.judge(log);
-        if !self.is_caught_up() {
+        if !self.has_reached_floor() {
             self.roster.ask_all();
         }
     }
@@ -157,10 +168,20 @@ impl Rejoin {
     /// After a last round of questions this one joins, with the furthest of their logs as its floor.
     /// It must be given to each replica that has not caught up, and it does not outlast a restart.
     pub fn vouch(&mut self) {
-        if !self.is_caught_up() {
+        if !self.has_reached_floor() {
             self.vouched = true;
             // Answers from peers that have gone since would set a floor that nobody can reach.
             self.ask_afresh();
+        }
+    }
+
+    /// The mark that [`Directive::MarkWhole`] asked for is synced. Only now do peers hear of it.
+    pub fn marked(&mut self, log: Log) {
+        self.marking = false;
+        if self.disk != Disk::Whole {
+            self.disk = Disk::Whole;
+            self.roster.tell_all();
+            self.judge(log);
         }
     }
 
@@ -202,19 +223,24 @@ impl Rejoin {
         self.floor.is_some()
     }
 
-    /// Whether its log has reached the floor, so that it holds all that it ever helped to commit.
+    /// Whether its disk holds all that it ever helped to commit, so that another may safely fail.
     pub fn is_caught_up(&self) -> bool {
-        self.floor == Some(Position::default())
+        self.has_reached_floor() && !self.marking
     }
 
     /// Where it stands, for reports.
     pub fn standing(&self) -> Standing {
         match (&self.loss, self.floor) {
             _ if self.is_caught_up() => Standing::CaughtUp,
+            _ if self.has_reached_floor() => Standing::Saving,
             (Some(loss), _) => Standing::Shut(loss.clone()),
             (None, Some(floor)) => Standing::Behind { floor },
             (None, None) => Standing::Waiting { unheard: self.roster.unheard() },
         }
+    }
+
+    fn has_reached_floor(&self) -> bool {
+        self.floor == Some(Position::default())
     }
 
     fn testimony(&self, log: Log) -> Testimony {
@@ -237,7 +263,7 @@ impl Rejoin {
 
     /// Draws what follows from the answers so far.
     fn judge(&mut self, log: Log) {
-        if self.is_caught_up() {
+        if self.has_reached_floor() {
             return;
         }
         let mut heard = self.roster.testimonies();
@@ -256,6 +282,7 @@ impl Rejoin {
         self.loss = None;
         match verdict {
             Verdict::Wait => {}
+            Verdict::Found if self.marking || self.disk == Disk::Whole => {}
             Verdict::Found => self.mark_whole(),
             Verdict::Shut(loss) => self.loss = Some(loss),
             Verdict::Join { term, floor } => self.join(term, floor),
@@ -280,15 +307,13 @@ impl Rejoin {
         self.committed = Position::default();
         self.loss = None;
         self.roster.drop_testimonies();
+        // Even a disk that bears the mark is marked again, to learn when its entries are synced.
         self.mark_whole();
     }
 
     fn mark_whole(&mut self) {
-        if self.disk != Disk::Whole {
-            self.disk = Disk::Whole;
-            self.directives.push_back(Directive::MarkWhole);
-            self.roster.tell_all();
-        }
+        self.marking = true;
+        self.directives.push_back(Directive::MarkWhole);
     }
 }
 
@@ -306,6 +331,9 @@ impl fmt::Display for Standing {
             Self::Shut(loss) => write!(formatter, "shut: {loss}"),
             Self::Behind { floor } => {
                 write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)
+            }
+            Self::Saving => {
+                write!(formatter, "waiting for its disk to save what it has caught up on")
             }
             Self::CaughtUp => write!(formatter, "caught up"),
         }

@@ -19,6 +19,9 @@
 //! Nothing here is saved, and replicas never need to agree. An ordinary restart renews the passes
 //! of the restarted replica and of no other, so the rest of the group does not notice.
 
+#[cfg(test)]
+pub(super) mod counters;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};

@@ -114,8 +114,8 @@ fn of_all(heard: &Heard, majority: usize) -> Verdict {
     let lost = heard.iter().filter(|(_, witness)| witness.disk != Disk::Whole);
     let mut nodes: Vec<NodeId> = lost.map(|&(node, _)| node).collect();
     nodes.sort();
-    let is_new = survives == Position::default()
-        && heard.iter().all(|(_, witness)| witness.disk != Disk::Damaged);
+    let damaged = heard.iter().filter(|(_, witness)| witness.disk == Disk::Damaged).count();
+    let is_new = survives == Position::default() && damaged < majority;
 
     if committed > survives {
         Verdict::Shut(Loss::Batches { committed, survives })
@@ -129,7 +129,8 @@ fn of_all(heard: &Heard, majority: usize) -> Verdict {
 }
 
 fn highest_term(heard: &Heard) -> u64 {
-    heard.iter().map(|(_, witness)| witness.log.term).max().unwrap_or_default()
+    let terms = heard.iter().map(|(_, witness)| witness.log.term.max(witness.log.last.term));
+    terms.max().unwrap_or_default()
 }
 
 pub(super) fn furthest(heard: &Heard, position: impl Fn(&Testimony) -> Position) -> Position {

@@ -5,13 +5,30 @@ use crate::consensus::{Ballot, RaftMessage, Verb};
 use crate::context::Context;
 use crate::message::{Body, Speech};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{NodeId, Remark, Write};
+use crate::{NodeId, Remark, Write, WriteId};
 
 /// Election timeouts without a leader before a replica that has no kernel will stand. If its log is
 /// the longest, nobody else can be elected, so it leads just long enough to pass that log on.
 const CARETAKER_PATIENCE: u32 = 5;
 
+/// How far the disk has got with the mark that `rejoin` last asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mark {
+    Settled,
+    Due,
+    Written(WriteId),
+}
+
 impl Replica {
+    pub fn written(&mut self, cx: &mut Context, write: WriteId) {
+        self.consensus.written(write);
+        if self.mark == Mark::Written(write) {
+            self.mark = Mark::Settled;
+            self.rejoin.marked(self.log_summary());
+            self.obey_rejoin(cx);
+        }
+    }
+
     pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
         self.rejoin.handle(from, hello, self.log_summary());
         self.obey_rejoin(cx);
@@ -156,7 +173,10 @@ impl Replica {
                     self.consensus.abstain_through(term + u64::from(self.peers.is_empty()));
                     self.office.vacant(cx);
                 }
-                Directive::MarkWhole => (self.label.disk, self.label_changed) = (Disk::Whole, true),
+                Directive::MarkWhole => {
+                    (self.label.disk, self.label_changed) = (Disk::Whole, true);
+                    self.mark = Mark::Due;
+                }
             }
         }
         while let Some((to, hello)) = self.rejoin.poll_hello(self.log_summary()) {
@@ -172,6 +192,9 @@ impl Replica {
             let changes = changes.unwrap_or_default();
             self.label.raft = self.consensus.memory();
             self.label_changed = false;
+            if self.mark == Mark::Due {
+                self.mark = Mark::Written(id);
+            }
             let (kernel, label) = (self.id, self.label.encode());
             cx.write(Write {
                 id,

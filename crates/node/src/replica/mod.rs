@@ -33,6 +33,7 @@ use rand_core::Rng;
 use self::clock::Clock;
 use self::executor::{Asker, Executor};
 use self::gate::{Gate, Held};
+use self::group::Mark;
 use self::keeper::Keeper;
 use self::label::Label;
 use self::lead::Lead;
@@ -44,7 +45,7 @@ use crate::message::Response;
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
 use crate::{
     Effect, Instant, Intervention, NodeId, Ran, Remark, ReplicaState, ReplicaStatus, Reply,
-    SavedLog, WriteId,
+    SavedLog,
 };
 
 /// The most batches in one run. The first one's outputs wait for the last, so it is few, unless the
@@ -60,6 +61,7 @@ pub struct Replica {
     label_changed: bool,
 
     rejoin: Rejoin,
+    mark: Mark,
     consensus: Consensus,
     office: Office,
     clock: Clock,
@@ -105,6 +107,7 @@ impl Replica {
         Self {
             id,
             rejoin: Rejoin::new(me, &peers, Boot(cx.config.boot), label.disk),
+            mark: Mark::Settled,
             consensus: Consensus::new(me, &group, label.raft, saved.entries),
             office: Office::new(cx, &group),
             peers,
@@ -167,10 +170,6 @@ impl Replica {
     pub fn tidy(&mut self, cx: &mut Context) {
         self.order(cx, crate::archive::Order::Tick);
         self.executor.scrub_some();
-    }
-
-    pub fn written(&mut self, write: WriteId) {
-        self.consensus.written(write);
     }
 
     pub fn ran(&mut self, cx: &mut Context, ran: Ran) {

@@ -1,0 +1,74 @@
+//! The protocol's rules, and how the model breaks each to show that it is needed.
+//!
+//! The production code has no switches. Most rules are broken by not doing what it asks (see
+//! `replica.rs`), and the rest by meddling with what it hears, here.
+
+use crate::rejoin::{Disk, Hello, Log, Rejoin};
+use crate::{NodeId, Position};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Rule {
+    /// Take no part in Raft before joining. Without this, it is plain Raft.
+    Abstain,
+    /// Hear from more peers than make a bare majority with oneself.
+    HearEnough,
+    /// Join in the highest term heard.
+    AdoptTerm,
+    /// Join as having voted in that term.
+    CountAsVoted,
+    /// Vote for no log behind the floor.
+    VoteByFloor,
+    /// Do not campaign from behind the floor.
+    CampaignByFloor,
+    /// Drop Raft messages whose stamp is out of date.
+    CheckStamps,
+    /// Forget the promises of a peer on meeting a new boot of it.
+    ForgetOnMeeting,
+    /// Forget the promises of a peer when another's roster casts doubt on it.
+    ForgetOnHearsay,
+    /// Among three of four, count only witnesses that have joined.
+    CountOnlyJoined,
+    /// Among three of four, take on the witnesses' floors.
+    InheritFloors,
+    /// Void all answers on meeting a new boot.
+    AskAfresh,
+    /// Lower a floor that no log reaches.
+    LowerFloor,
+    /// Stay shut when a majority of disks are blank or damaged.
+    StayShut,
+    /// Let no member of a new group join until all have marked their disks.
+    MarkFirst,
+    /// Let a halted replica lead for as long as it takes to pass on its log.
+    Caretaker,
+}
+
+/// Hands `hello` to `rejoin`, with the `broken` rule undone.
+pub fn handle(broken: Option<Rule>, rejoin: &mut Rejoin, from: NodeId, mut hello: Hello, log: Log) {
+    let nothing = Position::default();
+    let is_founding = log.term == 0
+        && rejoin.roster.testimonies().iter().all(|(_, witness)| witness.log.term == 0);
+    let testimony = &mut hello.testimony;
+    match broken {
+        Some(Rule::CountOnlyJoined) => testimony.floor = testimony.floor.or(Some(nothing)),
+        Some(Rule::InheritFloors) => testimony.floor = testimony.floor.and(Some(nothing)),
+        Some(Rule::StayShut) => testimony.disk = Disk::Whole,
+        Some(Rule::MarkFirst) if testimony.log.term == 0 && is_founding => {
+            testimony.disk = Disk::Whole
+        }
+        Some(Rule::AskAfresh) => {
+            greet(rejoin, from, &hello);
+            return rejoin.roster.hear(from, &hello);
+        }
+        Some(Rule::LowerFloor) if rejoin.has_joined() => return greet(rejoin, from, &hello),
+        _ => {}
+    }
+    rejoin.handle(from, &hello, log);
+    if broken == Some(Rule::HearEnough) && !rejoin.has_joined() {
+        rejoin.vouched = rejoin.roster.testimonies().len() >= rejoin.roster.members() / 2;
+    }
+}
+
+fn greet(rejoin: &mut Rejoin, from: NodeId, hello: &Hello) {
+    let renewed = rejoin.roster.greet(from, hello);
+    rejoin.forget(renewed);
+}
