@@ -1,0 +1,185 @@
+//! The HTTP contract, one request at a time and without the client's retries.
+
+use std::collections::BTreeMap;
+
+use crank_client::api::Outcome::{Failed, Refused, Unknown};
+use crank_client::api::Route;
+use crank_client::Method;
+use crank_harness::Cluster;
+use serde_json::{Value, json};
+use tidewater::actors::{self, Summary};
+
+use crate::stage::{body, hosts, post, problem, setup};
+
+const TRADE: &str = r#"{"qty": 2, "price": 10}"#;
+
+/// Five nodes, so that some host no replica of a kernel. Firm `a` can pay for five trades of `c`.
+fn market(flags: &[&str]) -> Cluster {
+    // These tests do not retry, so a busy machine must not cause an election.
+    let cluster = setup(5, 4).flags(["--election-ms", "4000"]).flags(flags).start().unwrap();
+    cluster.send(&actors::open_firm("a", 100, &BTreeMap::new())).unwrap();
+    cluster.send(&actors::open_firm("b", 0, &BTreeMap::from([("ACME".to_owned(), 50)]))).unwrap();
+    cluster.send(&actors::open_contract("c", "a", "b", "ACME")).unwrap();
+    cluster
+}
+
+fn settled_count(cluster: &Cluster) -> u64 {
+    cluster.result::<Summary>(&actors::summary("c")).unwrap().settled_count
+}
+
+#[test]
+fn any_node_answers_for_any_actor_and_reads_show_every_earlier_answer() {
+    let mut cluster = market(&[]);
+    let route: Route = cluster.get(1, "/v1/route/contract/c").unwrap().json().unwrap();
+    for node in cluster.all() {
+        let call = body(&post(&cluster, node, "contract/c/settle", &[], TRADE), 200);
+        assert_eq!(call["result"], json!({"status": "settled"}));
+        assert_eq!(call["kernel"], route.kernel);
+        for reader in cluster.all() {
+            let read = body(&cluster.get(reader, "/v1/actors/contract/c/summary").unwrap(), 200);
+            assert_eq!(read["result"]["settled_count"], node);
+            assert!(read["kernel"] == route.kernel && read["batch"].as_u64() >= call["batch"].as_u64());
+        }
+        for host in hosts(&cluster.describe().unwrap().kernels[route.kernel as usize]) {
+            let hash = cluster.hash_at(host, route.kernel, call["batch"].as_u64().unwrap());
+            assert_eq!(call["hash"], hash.unwrap());
+            let unreached = format!("/v1/node/kernels/{}/batches/1000000", route.kernel);
+            problem(&cluster.get(host, &unreached).unwrap(), 404, Refused);
+        }
+    }
+    let short = body(&post(&cluster, 1, "contract/c/settle", &[], TRADE), 200);
+    assert!(short["result"]["status"] == "rejected" && short["result"]["reason"].is_string());
+    let balance = body(&cluster.get(2, "/v1/actors/firm/a/balance").unwrap(), 200);
+    let expected = json!({"cash": 0, "holdings": {"ACME": 10}, "open_holds": 0,
+                          "notices": 0, "notices_out_of_order": 0});
+    assert_eq!(balance["result"], expected);
+}
+
+#[test]
+fn the_client_computes_the_routes_that_the_nodes_give() {
+    let cluster = market(&[]);
+    cluster.with_client(async |client| {
+        for actor_type in ["firm", "contract", "drill"] {
+            for id in ["a", "b", "c", "with space", "with/slash", "ünïcode", "100%"] {
+                let computed = client.known_kernel(crank_client::Request::view(actor_type, id, "").actor());
+                assert_eq!(computed, Some(client.route(actor_type, id).await.unwrap().kernel));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_key_gives_its_first_answer_from_every_node_and_after_a_restart() {
+    let mut cluster = market(&[]);
+    let key = [("idempotency-key", "order 17")];
+    let first = body(&post(&cluster, 1, "contract/c/settle", &key, TRADE), 200);
+    let reopen = |node| post(&cluster, node, "firm/a/open", &key, r#"{"cash": 1, "holdings": {}}"#);
+    problem(&reopen(1), 422, Failed);
+    assert_eq!(reopen(2).body, reopen(1).body, "a failure is an answer too");
+
+    for restarted in [false, true] {
+        if restarted {
+            cluster.reopen().unwrap();
+        }
+        for node in cluster.all() {
+            let respaced = r#"{ "price": 10, "qty": 2 }"#;
+            assert_eq!(body(&post(&cluster, node, "contract/c/settle", &key, respaced), 200), first);
+        }
+    }
+    assert_eq!(settled_count(&cluster), 1);
+}
+
+#[test]
+fn a_key_that_is_misused_or_expired_is_409() {
+    let cluster = market(&[]);
+    let key = [("idempotency-key", "order 17")];
+    body(&post(&cluster, 1, "contract/c/settle", &key, TRADE), 200);
+    problem(&post(&cluster, 2, "contract/c/settle", &key, r#"{"qty": 3, "price": 10}"#), 409, Refused);
+    let terms = r#"{"buyer": "a", "seller": "b", "symbol": "ACME"}"#;
+    problem(&post(&cluster, 3, "contract/c/open", &key, terms), 409, Refused);
+
+    let from_2022 = [("idempotency-key", "017f22e2-79b0-7cc3-98c4-dc0c0c07398f")];
+    let expired = post(&cluster, 4, "contract/c/settle", &from_2022, TRADE);
+    assert_eq!(problem(&expired, 409, Refused).code, "key_expired");
+    assert_eq!(settled_count(&cluster), 1);
+}
+
+#[test]
+fn an_async_call_is_202_once_saved_and_can_be_followed() {
+    let mut cluster = market(&[]);
+    let prefer = [("prefer", "respond-async")];
+    let asleep = body(&post(&cluster, 1, "drill/d/nap", &prefer, r#"{"ms": 3600000}"#), 202);
+    assert!(asleep.get("result").is_none() && asleep["batch"].is_u64(), "{asleep}");
+    let path = |answer: &Value| format!("/v1/requests/{}", answer["request"].as_str().unwrap());
+    body(&cluster.get(2, &path(&asleep)).unwrap(), 202);
+
+    let saved = body(&post(&cluster, 3, "contract/c/settle", &prefer, TRADE), 202);
+    let ended = |cluster: &Cluster| cluster.get(4, &path(&saved)).ok().filter(|it| it.status != 202);
+    let outcome = body(&cluster.wait_for("the outcome", ended).unwrap(), 200);
+    assert_eq!(outcome["result"], json!({"status": "settled"}));
+    assert_eq!(outcome["request"], saved["request"]);
+}
+
+#[test]
+fn a_call_that_outlasts_the_limit_is_unknown_and_its_key_finds_the_answer() {
+    let cluster = market(&["--request-timeout-ms", "3000"]);
+    let nap = |node| post(&cluster, node, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 8000}"#);
+    problem(&nap(1), 504, Unknown);
+    // Were each attempt to begin a nap of its own, none would ever be answered.
+    let answer = (0..50).map(|_| nap(2)).find(|response| response.status != 504).unwrap();
+    assert!(body(&answer, 200)["result"]["until_ms"].is_u64());
+}
+
+#[test]
+fn a_batch_answers_each_line_by_its_index_in_the_order_that_they_end() {
+    let cluster = market(&[]);
+    let settle = json!({"type": "contract", "id": "c", "method": "settle",
+                        "args": {"qty": 2, "price": 10}, "key": "k"});
+    let lines = [
+        json!({"type": "drill", "id": "d", "method": "nap", "args": {"ms": 1000}}).to_string(),
+        settle.to_string(),
+        "not JSON".to_owned(),
+        json!({"type": "firm", "id": "b", "view": "balance"}).to_string(),
+        json!({"type": "bank", "id": "b", "view": "balance"}).to_string(),
+        json!({"type": "firm", "id": "unopened", "view": "balance"}).to_string(),
+        settle.to_string(),
+    ];
+    let response = cluster.http(5, (Method::POST, "/v1/batch"), &[], lines.join("\n")).unwrap();
+    let answers = serde_json::Deserializer::from_slice(&response.body).into_iter::<Value>();
+    let mut answers: Vec<_> = answers.map(Result::unwrap).collect();
+    assert_ne!(answers[0]["index"], 0, "the others waited for the nap");
+
+    answers.sort_by_key(|answer| answer["index"].as_u64());
+    let members = |name| Value::from_iter(answers.iter().map(|answer| answer[name].clone()));
+    assert_eq!(members("index"), json!([0, 1, 2, 3, 4, 5, 6]));
+    assert_eq!(members("status"), json!([200, 200, 400, 200, 404, 422, 200]));
+    assert_eq!(members("outcome"), json!([null, null, "refused", null, "refused", "failed", null]));
+    assert_eq!(answers[1]["request"], answers[6]["request"]);
+    assert_eq!(settled_count(&cluster), 1);
+}
+
+#[test]
+fn a_lone_replica_answers_a_min_batch_read_but_no_linearizable_one() {
+    let mut cluster = market(&["--request-timeout-ms", "3000"]);
+    let call = body(&post(&cluster, 1, "contract/c/settle", &[], TRADE), 200);
+    let (kernel, batch) = (call["kernel"].as_u64().unwrap() as u32, call["batch"].as_u64().unwrap());
+    let read = |cluster: &Cluster, node, query: &str| {
+        cluster.get(node, &format!("/v1/actors/contract/c/summary{query}")).unwrap()
+    };
+    let shows_the_trade = |cluster: &Cluster, node| {
+        let answer = body(&read(cluster, node, &format!("?min_batch={batch}")), 200);
+        assert!(answer["result"]["settled_count"] == 1 && answer["batch"].as_u64() >= Some(batch));
+    };
+    cluster.all().into_iter().for_each(|node| shows_the_trade(&cluster, node));
+
+    let leader = cluster.leader(kernel).unwrap();
+    let hosts = hosts(&cluster.describe().unwrap().kernels[kernel as usize]);
+    let follower = hosts.into_iter().find(|&node| node != leader).unwrap();
+    let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != follower).collect();
+    cluster.kill(&others).unwrap();
+    shows_the_trade(&cluster, follower);
+    for query in ["", "?min_batch=1000000"] {
+        let response = read(&cluster, follower, query);
+        assert!([503, 504].contains(&response.status), "{query}: {response:?}");
+    }
+}

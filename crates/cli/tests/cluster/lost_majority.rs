@@ -1,0 +1,78 @@
+//! A kernel without a majority refuses new input, and messages to it wait.
+
+use std::thread;
+use std::time::Duration;
+
+use crank_client::api::Outcome;
+use crank_harness::Cluster;
+use tidewater::actors;
+
+use crate::stage::{expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, start};
+
+/// From this long after the loss, the promise is `refused`. Before it, `unknown` is allowed too.
+const GRACE: Duration = Duration::from_secs(2);
+const NOTICES: u64 = 5_000;
+
+type Act = fn(&mut Cluster, &[u64]) -> anyhow::Result<()>;
+
+fn lose_a_majority(leader_survives: bool, lose: Act, regain: Act) {
+    let mut cluster = start(5, 5);
+    let kernels = cluster.wait_until_serving().unwrap().kernels;
+    let (victim, leader) = (0, cluster.leader(0).unwrap());
+    let mut lost = hosts(&kernels[0]);
+    lost.sort_by_key(|&node| (node == leader) == leader_survives);
+    lost.truncate(2);
+    let keeps_a_majority = |hosts: Vec<u64>| hosts.iter().filter(|it| lost.contains(it)).count() < 2;
+    let sender = kernels.iter().find(|kernel| keeps_a_majority(hosts(kernel))).unwrap().id;
+    let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, victim));
+    cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+
+    lose(&mut cluster, &lost).unwrap();
+    thread::sleep(GRACE);
+    let try_to_open = |node| {
+        let firm = fresh_id(&cluster, victim, "firm");
+        let argument = r#"{"cash": 1, "holdings": {}}"#;
+        (post(&cluster, node, &format!("firm/{firm}/open"), &[], argument), firm)
+    };
+    let refused: Vec<_> = thread::scope(|scope| {
+        let nodes = cluster.running().repeat(4).into_iter();
+        let tries: Vec<_> = nodes.map(|node| scope.spawn(move || try_to_open(node))).collect();
+        tries.into_iter().map(|tried| tried.join().unwrap()).collect()
+    });
+    refused.iter().for_each(|(response, _)| drop(problem(response, 503, Outcome::Refused)));
+    // The sender's kernel still works, and what it sends to the victim waits.
+    cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+
+    regain(&mut cluster, &lost).unwrap();
+    cluster.wait_until_serving().unwrap();
+    expect_notices(&mut cluster, &drill, &firm, 2 * NOTICES);
+    // A call through each node flushes out whatever that node may still hold for the victim.
+    for node in cluster.all() {
+        let path = format!("drill/{}/relay", fresh_id(&cluster, victim, "drill"));
+        let answered = |cluster: &Cluster| post(cluster, node, &path, &[], r#"{"path": []}"#).status;
+        cluster.wait_for("an answer", |cluster| (answered(cluster) == 200).then_some(())).unwrap();
+    }
+    for (_, firm) in &refused {
+        assert!(!is_open(&cluster, firm), "firm/{firm} was refused, and opened all the same");
+    }
+}
+
+#[test]
+fn a_leader_whose_followers_are_killed_refuses() {
+    lose_a_majority(true, Cluster::kill, Cluster::restart);
+}
+
+#[test]
+fn a_follower_whose_peers_are_killed_refuses() {
+    lose_a_majority(false, Cluster::kill, Cluster::restart);
+}
+
+#[test]
+fn a_leader_whose_followers_are_paused_refuses() {
+    lose_a_majority(true, Cluster::pause, Cluster::resume);
+}
+
+#[test]
+fn a_follower_whose_peers_are_paused_refuses() {
+    lose_a_majority(false, Cluster::pause, Cluster::resume);
+}

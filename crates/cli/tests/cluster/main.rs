@@ -1,0 +1,13 @@
+//! Real processes, sockets and disks, seen from outside.
+//!
+//! No test asserts how fast anything is: each waits for what it expects, and gives up only after
+//! [`crank_harness::PATIENCE`]. A test that fails prints the end of every node's log.
+
+mod audit;
+mod bad_input;
+mod crashes;
+mod full_size;
+mod http;
+mod lost_majority;
+mod stage;
+mod streams;

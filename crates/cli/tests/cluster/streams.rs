@@ -1,0 +1,69 @@
+//! Messages between kernels arrive exactly once and in order, whichever leader dies.
+
+use crank_harness::Cluster;
+use serde_json::{Value, json};
+use tidewater::Relay;
+use tidewater::actors::{self, Balance};
+
+use crate::stage::{expect_notices, fresh_id, hosts, open_firm_on, start};
+
+/// The receiver is frozen while the sender sends, so every message is certain to be unacknowledged
+/// at the kill. The old leader's copies lie in the receiver's sockets, and the new one has them too.
+#[test]
+fn a_senders_leader_dies_with_thousands_of_messages_unacknowledged() {
+    const NOTICES: u64 = 8_000;
+    let mut cluster = start(6, 6);
+    let kernels = cluster.wait_until_serving().unwrap().kernels;
+    let (receiver, frozen) = (0, hosts(&kernels[0]));
+    let apart = kernels.iter().find(|kernel| hosts(kernel).iter().all(|it| !frozen.contains(it)));
+    let sender = apart.expect("two kernels share no node").id;
+    let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, receiver));
+
+    for round in 0..3 {
+        cluster.send(&actors::flood(&drill, &firm, 0, 0)).unwrap();
+        let leader = cluster.leader(sender).unwrap();
+        cluster.pause(&frozen).unwrap();
+        cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+        cluster.kill(&[leader]).unwrap();
+        cluster.resume(&frozen).unwrap();
+
+        expect_notices(&mut cluster, &drill, &firm, round * (NOTICES + 1) + NOTICES);
+        cluster.restart(&[leader]).unwrap();
+        cluster.wait_until_serving().unwrap();
+    }
+}
+
+/// Here the stream is flowing at each kill, so some messages are applied and not yet acknowledged.
+#[test]
+fn leaders_at_both_ends_die_in_the_middle_of_a_flood() {
+    const NOTICES: u64 = 100_000;
+    let (sender, receiver) = (0, 1);
+    let mut cluster = start(3, 2);
+    let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, receiver));
+
+    let mut sent = 0;
+    for kernel in [sender, receiver, sender] {
+        let (leader, flood) = (cluster.leader(kernel).unwrap(), actors::flood(&drill, &firm, NOTICES, 2_000));
+        cluster.send(&flood.clone().until_saved()).unwrap();
+        let is_flowing = |cluster: &Cluster| {
+            (cluster.result::<Balance>(&actors::balance(&firm)).unwrap().notices > sent).then_some(())
+        };
+        cluster.wait_for("the first notices", is_flowing).unwrap();
+        cluster.kill(&[leader]).unwrap();
+
+        assert_eq!(cluster.result::<Value>(&flood).unwrap(), json!({"sent": NOTICES}));
+        expect_notices(&mut cluster, &drill, &firm, sent + NOTICES);
+        sent += NOTICES + 1;
+        cluster.restart(&[leader]).unwrap();
+        cluster.wait_until_serving().unwrap();
+    }
+}
+
+#[test]
+fn a_call_passes_through_twelve_kernels_and_is_answered() {
+    let cluster = start(3, 12);
+    let relay = Relay { url: cluster.urls(), kernels: 12, calls: 5, seed: Some(1) };
+    let mut report = relay.run().unwrap();
+    report.kernels.sort();
+    assert!(report.ok && report.kernels == Vec::from_iter(0..12), "{report}");
+}
