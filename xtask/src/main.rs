@@ -1,6 +1,7 @@
 //! The repository's own commands. Each is one file, with an `Options` and its `run`.
 
 mod build;
+mod demo;
 mod shell;
 mod sim;
 mod test;
@@ -13,6 +14,8 @@ use clap::Parser;
 enum Task {
     /// Build target/release/crank, target/release/tidewater and target/apps/tidewater.wasm
     Build(build::Options),
+    /// Start a real cluster, settle trades, kill a leader, and audit the history
+    Demo(demo::Options),
     /// Run whole clusters from seeds, through storms of faults, and check every promise
     Sim(sim::Options),
     /// Run everything that CI runs: format, lints and all tests
@@ -22,6 +25,7 @@ enum Task {
 fn main() -> anyhow::Result<()> {
     match Task::parse() {
         Task::Build(options) => options.run(),
+        Task::Demo(options) => options.run(),
         Task::Sim(options) => options.run(),
         Task::Test(options) => options.run(),
     }

@@ -8,7 +8,8 @@ use crate::check::Findings;
 use crate::report::Second;
 use crate::tally::Tally;
 
-/// A second is shown this long after its end, when nearly all that was due in it has been answered.
+/// A second is shown this long after its end, with the answers that it has by then. The report has
+/// the late ones too.
 const SETTLING_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
@@ -48,7 +49,10 @@ impl Progress {
             let Second { settled, waits, retries } = Second::of(&tally.second(second));
             let (p50, p99) = (waits.p50_ms, waits.p99_ms);
             let mut line = format!("{:>4} s {settled:>8} settled", second + 1);
-            line += &format!("   p50 {p50:>7.2} ms   p99 {p99:>7.2} ms");
+            line += &match waits.count {
+                0 => "   all that was due still waits".to_owned(),
+                _ => format!("   p50 {p50:>7.2} ms   p99 {p99:>7.2} ms"),
+            };
             for (count, what) in [(retries, "retries"), (findings.so_far().0, "WRONG")] {
                 if count > 0 {
                     line += &format!("   {count} {what}");

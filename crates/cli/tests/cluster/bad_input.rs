@@ -77,12 +77,15 @@ fn oversized_bodies_are_413() {
         let argument = format!(r#"{{"cash": 1, "holdings": {{"{}": 1}}}}"#, "A".repeat(20 << 20));
         problem(&post(cluster, 1, "firm/a/open", &[], &argument), 413, Refused);
 
-        let line = |id, args| format!(r#"{{"type":"firm","id":"{id}","method":"open","args":{args}}}"#);
+        let line =
+            |id, args| format!(r#"{{"type":"firm","id":"{id}","method":"open","args":{args}}}"#);
         let lines = [line("a", &*argument), line("b", r#"{"cash": 1, "holdings": {}}"#)].join("\n");
         let response = cluster.http(2, (Method::POST, "/v1/batch"), &[], lines).unwrap();
         let answers = serde_json::Deserializer::from_slice(&response.body).into_iter::<Value>();
-        let mut statuses: Vec<_> =
-            answers.map(Result::unwrap).map(|it| (it["index"].as_u64(), it["status"].as_u64())).collect();
+        let mut statuses: Vec<_> = answers
+            .map(Result::unwrap)
+            .map(|it| (it["index"].as_u64(), it["status"].as_u64()))
+            .collect();
         statuses.sort();
         assert_eq!(statuses, [(Some(0), Some(413)), (Some(1), Some(200))]);
         assert!(!is_open(cluster, "a") && is_open(cluster, "b"));
@@ -121,7 +124,10 @@ fn garbage_on_the_peer_port_is_logged_and_hung_up_on() {
                 // The node may hang up at any point, and with a reset.
                 let _ = socket.write_all(garbage);
                 let ended = socket.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
-                assert!(matches!(ended, Ok(_) | Err(std::io::ErrorKind::ConnectionReset)), "{ended:?}");
+                assert!(
+                    matches!(ended, Ok(_) | Err(std::io::ErrorKind::ConnectionReset)),
+                    "{ended:?}"
+                );
             }
             let log = cluster.folder().join(format!("node-{node}.log"));
             let logged = |_: &Cluster| {
@@ -142,7 +148,8 @@ fn a_data_folder_that_is_held_or_foreign_is_left_alone() {
         cluster.kill(&[1]).unwrap();
         let stranger = command_with(cluster, 1, &[("--cluster", "another")]);
         fails_saying(cluster, &stranger, &[&folder, "cluster", "another"]);
-        let neighbour = command_with(cluster, 2, &[elsewhere[0], elsewhere[1], ("--data-dir", &folder)]);
+        let neighbour =
+            command_with(cluster, 2, &[elsewhere[0], elsewhere[1], ("--data-dir", &folder)]);
         fails_saying(cluster, &neighbour, &[&folder, "node"]);
         cluster.restart(&[1]).unwrap();
     });

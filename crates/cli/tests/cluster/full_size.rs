@@ -27,9 +27,11 @@ fn two_million_contracts_on_64_kernels_start_serve_and_restart() {
     assert!(report.ok, "{report}");
 
     // Every firm, and one contract in 37. The hashes that follow speak for the rest.
-    let sample = || (0..CONTRACTS).rev().step_by(37).map(|number| format!("{}-c{number}", report.prefix));
+    let sample =
+        || (0..CONTRACTS).rev().step_by(37).map(|number| format!("{}-c{number}", report.prefix));
     let books = |cluster: &Cluster| -> Vec<Value> {
-        let firms = (0..FIRMS).map(|number| actors::balance(format!("{}-f{number}", report.prefix)));
+        let firms =
+            (0..FIRMS).map(|number| actors::balance(format!("{}-f{number}", report.prefix)));
         let answers = cluster.send_all(firms.chain(sample().map(actors::summary)));
         answers.into_iter().map(|answer| answer.unwrap().decode().unwrap()).collect()
     };
@@ -48,7 +50,8 @@ fn two_million_contracts_on_64_kernels_start_serve_and_restart() {
         }
     }
 
-    let trades = sample().take(2_000).map(|contract| actors::settle(contract, Trade { qty: 1, price: 1 }));
+    let trades =
+        sample().take(2_000).map(|contract| actors::settle(contract, Trade { qty: 1, price: 1 }));
     let ends = cluster.send_all(trades).into_iter().map(|answer| answer.unwrap().decode().unwrap());
     let settled = ends.filter(|end: &Settlement| end.status == Status::Settled).count();
     assert!(settled > 1_900, "only {settled} of 2,000 settled");

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use crank_client::Method;
 use crank_client::api::Outcome::{Failed, Refused, Unknown};
 use crank_client::api::Route;
-use crank_client::Method;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 use tidewater::actors::{self, Summary};
@@ -38,7 +38,9 @@ fn any_node_answers_for_any_actor_and_reads_show_every_earlier_answer() {
         for reader in cluster.all() {
             let read = body(&cluster.get(reader, "/v1/actors/contract/c/summary").unwrap(), 200);
             assert_eq!(read["result"]["settled_count"], node);
-            assert!(read["kernel"] == route.kernel && read["batch"].as_u64() >= call["batch"].as_u64());
+            assert!(
+                read["kernel"] == route.kernel && read["batch"].as_u64() >= call["batch"].as_u64()
+            );
         }
         for host in hosts(&cluster.describe().unwrap().kernels[route.kernel as usize]) {
             let hash = cluster.hash_at(host, route.kernel, call["batch"].as_u64().unwrap());
@@ -61,7 +63,8 @@ fn the_client_computes_the_routes_that_the_nodes_give() {
     cluster.with_client(async |client| {
         for actor_type in ["firm", "contract", "drill"] {
             for id in ["a", "b", "c", "with space", "with/slash", "ünïcode", "100%"] {
-                let computed = client.known_kernel(crank_client::Request::view(actor_type, id, "").actor());
+                let computed =
+                    client.known_kernel(crank_client::Request::view(actor_type, id, "").actor());
                 assert_eq!(computed, Some(client.route(actor_type, id).await.unwrap().kernel));
             }
         }
@@ -83,7 +86,10 @@ fn a_key_gives_its_first_answer_from_every_node_and_after_a_restart() {
         }
         for node in cluster.all() {
             let respaced = r#"{ "price": 10, "qty": 2 }"#;
-            assert_eq!(body(&post(&cluster, node, "contract/c/settle", &key, respaced), 200), first);
+            assert_eq!(
+                body(&post(&cluster, node, "contract/c/settle", &key, respaced), 200),
+                first
+            );
         }
     }
     assert_eq!(settled_count(&cluster), 1);
@@ -94,7 +100,11 @@ fn a_key_that_is_misused_or_expired_is_409() {
     let cluster = market(&[]);
     let key = [("idempotency-key", "order 17")];
     body(&post(&cluster, 1, "contract/c/settle", &key, TRADE), 200);
-    problem(&post(&cluster, 2, "contract/c/settle", &key, r#"{"qty": 3, "price": 10}"#), 409, Refused);
+    problem(
+        &post(&cluster, 2, "contract/c/settle", &key, r#"{"qty": 3, "price": 10}"#),
+        409,
+        Refused,
+    );
     let terms = r#"{"buyer": "a", "seller": "b", "symbol": "ACME"}"#;
     problem(&post(&cluster, 3, "contract/c/open", &key, terms), 409, Refused);
 
@@ -114,7 +124,8 @@ fn an_async_call_is_202_once_saved_and_can_be_followed() {
     body(&cluster.get(2, &path(&asleep)).unwrap(), 202);
 
     let saved = body(&post(&cluster, 3, "contract/c/settle", &prefer, TRADE), 202);
-    let ended = |cluster: &Cluster| cluster.get(4, &path(&saved)).ok().filter(|it| it.status != 202);
+    let ended =
+        |cluster: &Cluster| cluster.get(4, &path(&saved)).ok().filter(|it| it.status != 202);
     let outcome = body(&cluster.wait_for("the outcome", ended).unwrap(), 200);
     assert_eq!(outcome["result"], json!({"status": "settled"}));
     assert_eq!(outcome["request"], saved["request"]);
@@ -123,7 +134,8 @@ fn an_async_call_is_202_once_saved_and_can_be_followed() {
 #[test]
 fn a_call_that_outlasts_the_limit_is_unknown_and_its_key_finds_the_answer() {
     let cluster = market(&["--request-timeout-ms", "3000"]);
-    let nap = |node| post(&cluster, node, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 8000}"#);
+    let nap =
+        |node| post(&cluster, node, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 8000}"#);
     problem(&nap(1), 504, Unknown);
     // Were each attempt to begin a nap of its own, none would ever be answered.
     let answer = (0..50).map(|_| nap(2)).find(|response| response.status != 504).unwrap();
@@ -162,7 +174,8 @@ fn a_batch_answers_each_line_by_its_index_in_the_order_that_they_end() {
 fn a_lone_replica_answers_a_min_batch_read_but_no_linearizable_one() {
     let mut cluster = market(&["--request-timeout-ms", "3000"]);
     let call = body(&post(&cluster, 1, "contract/c/settle", &[], TRADE), 200);
-    let (kernel, batch) = (call["kernel"].as_u64().unwrap() as u32, call["batch"].as_u64().unwrap());
+    let (kernel, batch) =
+        (call["kernel"].as_u64().unwrap() as u32, call["batch"].as_u64().unwrap());
     let read = |cluster: &Cluster, node, query: &str| {
         cluster.get(node, &format!("/v1/actors/contract/c/summary{query}")).unwrap()
     };

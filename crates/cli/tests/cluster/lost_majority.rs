@@ -22,7 +22,8 @@ fn lose_a_majority(leader_survives: bool, lose: Act, regain: Act) {
     let mut lost = hosts(&kernels[0]);
     lost.sort_by_key(|&node| (node == leader) == leader_survives);
     lost.truncate(2);
-    let keeps_a_majority = |hosts: Vec<u64>| hosts.iter().filter(|it| lost.contains(it)).count() < 2;
+    let keeps_a_majority =
+        |hosts: Vec<u64>| hosts.iter().filter(|it| lost.contains(it)).count() < 2;
     let sender = kernels.iter().find(|kernel| keeps_a_majority(hosts(kernel))).unwrap().id;
     let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, victim));
     cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
@@ -49,7 +50,8 @@ fn lose_a_majority(leader_survives: bool, lose: Act, regain: Act) {
     // A call through each node flushes out whatever that node may still hold for the victim.
     for node in cluster.all() {
         let path = format!("drill/{}/relay", fresh_id(&cluster, victim, "drill"));
-        let answered = |cluster: &Cluster| post(cluster, node, &path, &[], r#"{"path": []}"#).status;
+        let answered =
+            |cluster: &Cluster| post(cluster, node, &path, &[], r#"{"path": []}"#).status;
         cluster.wait_for("an answer", |cluster| (answered(cluster) == 200).then_some(())).unwrap();
     }
     for (_, firm) in &refused {

@@ -107,7 +107,13 @@ pub fn hosts(kernel: &Kernel) -> Vec<u64> {
 }
 
 /// Posts to `/v1/actors/{path}` on one node, once.
-pub fn post(cluster: &Cluster, node: u64, path: &str, headers: &[(&str, &str)], body: &str) -> Response {
+pub fn post(
+    cluster: &Cluster,
+    node: u64,
+    path: &str,
+    headers: &[(&str, &str)],
+    body: &str,
+) -> Response {
     cluster.http(node, (Method::POST, &format!("/v1/actors/{path}")), headers, body).unwrap()
 }
 

@@ -43,10 +43,12 @@ fn leaders_at_both_ends_die_in_the_middle_of_a_flood() {
 
     let mut sent = 0;
     for kernel in [sender, receiver, sender] {
-        let (leader, flood) = (cluster.leader(kernel).unwrap(), actors::flood(&drill, &firm, NOTICES, 2_000));
+        let (leader, flood) =
+            (cluster.leader(kernel).unwrap(), actors::flood(&drill, &firm, NOTICES, 2_000));
         cluster.send(&flood.clone().until_saved()).unwrap();
         let is_flowing = |cluster: &Cluster| {
-            (cluster.result::<Balance>(&actors::balance(&firm)).unwrap().notices > sent).then_some(())
+            (cluster.result::<Balance>(&actors::balance(&firm)).unwrap().notices > sent)
+                .then_some(())
         };
         cluster.wait_for("the first notices", is_flowing).unwrap();
         cluster.kill(&[leader]).unwrap();

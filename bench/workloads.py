@@ -1,0 +1,92 @@
+"""The named workloads. Each is a function from a rig and its settings to figures."""
+
+from collections import namedtuple
+
+from rig import flags
+
+Workload = namedtuple("Workload", "about run settings key_figures")
+
+CLUSTER = {"nodes": 3, "kernels": 12, "replicas": 3, "seed": None}
+MARKET = CLUSTER | {
+    "firms": 30_000,
+    "contracts": 200_000,
+    "skew": "uniform",
+    "rate": 0,
+    "in_flight": None,
+    "warmup": 3,
+    "seconds": 15,
+    "settle_only": False,
+}
+LOAD_FIGURES = (
+    "ok settled_per_s offered_per_s p50_ms p99_ms p999_ms worst_second_p99_ms longest_gap_ms "
+    "refused unknown attempts_refused attempts_unknown opening_s findings"
+).split()
+KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settlement node_mib".split()
+
+
+def load(rig, settings):
+    """One `tidewater load` on a fresh cluster, with what the measured seconds cost."""
+    options = flags(settings, "firms", "contracts", "skew", "rate", "warmup", "seconds", "seed")
+    options += flags(settings, "in_flight") if settings["in_flight"] else []
+    options += ["--settle-only"] if settings["settle_only"] else []
+    with rig.cluster(settings) as cluster:
+        report, generator = cluster.tidewater("load", *options)
+        peak_mib = [meter.peak_memory_mib() for meter in cluster.meters]
+
+    start, seconds = report["started_at_ms"] / 1000, settings["seconds"]
+
+    def cores(meter):
+        return meter.cpu_s_between(start, start + seconds) / seconds
+
+    node_cores = [cores(meter) for meter in cluster.meters]
+    return {name: report[name] for name in LOAD_FIGURES} | {
+        "cpu_us_per_settlement": round(1e6 * sum(node_cores) / max(report["settled_per_s"], 1), 1),
+        "node_cores": [round(used, 2) for used in node_cores],
+        "generator_cores": round(cores(generator), 2),
+        "node_mib": max(peak_mib),
+        "p99_ms_by_second": [second["p99_ms"] for second in report["seconds"]],
+    }
+
+
+def half_of_saturation(rig, settings):
+    """Finds saturation on one cluster and offers half of it to another, unless given a rate."""
+    if settings["rate"]:
+        return load(rig, settings)
+    saturated = load(rig, settings)
+    if not saturated["ok"]:
+        return saturated
+    half = load(rig, settings | {"rate": round(saturated["offered_per_s"] / 2), "in_flight": None})
+    return half | {"saturated": {name: saturated[name] for name in KEY_FIGURES}}
+
+
+def relay(rig, settings):
+    with rig.cluster(settings) as cluster:
+        report, _ = cluster.tidewater("relay", "--kernels", "12", *flags(settings, "seed"))
+    kinds, quantiles = ("plain", "forwarded"), ("p50_ms", "p99_ms")
+    waits = {f"{kind}_{name}": report[kind][name] for kind in kinds for name in quantiles}
+    return {"ok": report["ok"]} | waits
+
+
+WORKLOADS = {}
+for skew in ("uniform", "zipf", "clearing"):
+    skewed = MARKET | {"skew": skew}
+    WORKLOADS[f"saturate-{skew}"] = Workload(f"as fast as it goes, {skew} skew", load, skewed, KEY_FIGURES)
+    WORKLOADS[f"half-{skew}"] = Workload("the waits at half of that", half_of_saturation, skewed, KEY_FIGURES)
+WORKLOADS["single"] = Workload(
+    "one client, one settlement at a time",
+    load,
+    MARKET | {"contracts": 30_000, "in_flight": 1, "settle_only": True, "warmup": 1, "seconds": 10},
+    KEY_FIGURES,
+)
+WORKLOADS["relay"] = Workload(
+    "one client through 12 kernels, plain and forwarded",
+    relay,
+    CLUSTER,
+    ["plain_p50_ms", "plain_p99_ms", "forwarded_p50_ms", "forwarded_p99_ms"],
+)
+WORKLOADS["peak"] = Workload(
+    "all of Tidewater's peak: 150,000 requests a second for a minute",
+    load,
+    MARKET | {"kernels": 64, "contracts": 2_000_000, "skew": "clearing", "rate": 150_000, "seconds": 60},
+    KEY_FIGURES + ["refused", "unknown"],
+)
