@@ -121,7 +121,12 @@ impl Archive {
             manifest.layers.push(sealed.layer.clone());
             self.merge(&mut manifest.layers)?;
         }
-        self.install(manifest)
+        let room = self.install(manifest)?;
+        if let (false, Phase::Keeping(keeping)) = (room, &mut self.phase) {
+            // Or a merge could take the manifest's room on every try.
+            keeping.merge_from_tick = self.ticks + MERGE_PAUSE_TICKS;
+        }
+        Ok(room)
     }
 
     /// Makes a checkpoint whose pieces are all written the kept one, if there is room.

@@ -20,6 +20,8 @@ pub(super) struct Mending {
     /// One pass asks for each damaged piece, then for each gap. So a file that no peer has holds up no other.
     next_piece: usize,
     next_batch: BatchIndex,
+    /// The nearest batch beyond the wanted segment that a peer has.
+    beyond: Option<BatchIndex>,
     scrub: Scrub,
 }
 
@@ -30,6 +32,16 @@ struct Scrub {
     debt: usize,
     next_piece: usize,
     next_batch: BatchIndex,
+}
+
+impl Mending {
+    pub fn note_denial(&mut self, file: File, next: Option<BatchIndex>) {
+        if let File::Segment(wanted) = file
+            && self.download.as_ref().is_some_and(|download| download.file() == file)
+        {
+            self.beyond = next.filter(|&next| next > wanted).into_iter().chain(self.beyond).min();
+        }
+    }
 }
 
 impl Archive {
@@ -114,9 +126,8 @@ impl Archive {
                 self.give_up(format!("{} is damaged, and no peer has it", id.name()));
             }
             (_, File::Piece(_)) => self.mending.next_piece += 1,
-            (_, File::Segment(batch)) => {
-                let after_gap = self.history.at_or_after(batch.next()).map(|span| span.first);
-                self.mending.next_batch = after_gap.unwrap_or(BatchIndex(u64::MAX));
+            (_, File::Segment(_)) => {
+                self.mending.next_batch = self.mending.beyond.unwrap_or(BatchIndex(u64::MAX));
             }
         }
         self.mend_next();
@@ -148,6 +159,7 @@ impl Archive {
     }
 
     fn mend_next(&mut self) {
+        self.mending.beyond = None;
         let piece = self.damaged.iter().nth(self.mending.next_piece).map(|&id| File::Piece(id));
         // Beyond the kept checkpoint the replica brings the batches itself.
         let gap = self.history.first_missing(self.mending.next_batch);

@@ -21,8 +21,10 @@ pub(super) enum Message {
     Offer(Manifest),
     /// Send me a window of this file.
     Want { file: File, offset: u64 },
-    /// A chunk of it or, if I have no intact copy, nothing.
-    Supply { file: File, chunk: Option<Chunk> },
+    /// A chunk of it.
+    Supply { file: File, chunk: Chunk },
+    /// I have no intact copy. If it is a segment, my history goes on at `next`.
+    Deny { file: File, next: Option<BatchIndex> },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -175,8 +175,13 @@ impl Archive {
             Some(Message::Offer(manifest)) => self.consider(peer, manifest)?,
             Some(Message::Want { file, offset }) => self.supply(peer, file, offset)?,
             Some(Message::Supply { file, chunk }) => {
-                self.receive_for_loading(peer, file, chunk.as_ref())?;
-                self.receive_for_mending(peer, file, chunk.as_ref())?;
+                self.receive_for_loading(peer, file, Some(&chunk))?;
+                self.receive_for_mending(peer, file, Some(&chunk))?;
+            }
+            Some(Message::Deny { file, next }) => {
+                self.mending.note_denial(file, next);
+                self.receive_for_loading(peer, file, None)?;
+                self.receive_for_mending(peer, file, None)?;
             }
             None => self.remark(Remark::Garbled(peer)),
         }

@@ -43,9 +43,15 @@ impl Archive {
         let chunk_bytes = self.config.tuning.chunk_bytes;
         match found.filter(|bytes| offset < bytes.len() as u64) {
             Some(bytes) => window(&bytes, offset as usize, chunk_bytes).for_each(|chunk| {
-                self.handled.send(peer, &Message::Supply { file, chunk: Some(chunk) });
+                self.handled.send(peer, &Message::Supply { file, chunk });
             }),
-            None => self.handled.send(peer, &Message::Supply { file, chunk: None }),
+            None => {
+                let next = match file {
+                    File::Piece(_) => None,
+                    File::Segment(batch) => self.history.at_or_after(batch).map(|span| span.first),
+                };
+                self.handled.send(peer, &Message::Deny { file, next });
+            }
         }
         Ok(())
     }

@@ -6,7 +6,7 @@
 //! replica's peers are the witnesses to that.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io, thread};
 
@@ -24,6 +24,10 @@ const LOG: &str = "log";
 const DRAFT: &str = "log.draft";
 /// Only the latest is kept, so a failing disk does not fill itself with evidence.
 const SET_ASIDE: &str = "log.damaged";
+
+/// The extensions of the engine's files: those that we write, and those that it moves old entries to.
+const APPEND_QUEUE: &str = "raftlog";
+const REWRITE_QUEUE: &str = "rewrite";
 
 struct Recovered {
     logs: BTreeMap<KernelId, SavedLog>,
@@ -48,6 +52,7 @@ pub(crate) fn open(
         }
         other => other?,
     };
+    remove_stillborn(&files)?;
     let mut log = Log::start(folder, &files, sizes, salt, serial, ledger)?;
     // A process that was killed may have left its last write in the page cache alone, and the node is
     // about to rely on it. The engine syncs even if there is no room for this stamp.
@@ -118,17 +123,36 @@ fn read(files: &Path, salt: Salt, sizes: LogSizes) -> raft_engine::Result<(Recov
 
 /// The highest serial of any stamp, searching from the newest file back to that of `recovered`.
 fn newest_serial(files: &Path, salt: Salt, recovered: u64) -> io::Result<u64> {
-    let mut paths: Vec<_> =
-        fs::read_dir(files)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "raftlog"));
-    paths.sort();
-    for path in paths.iter().rev() {
+    for path in queue(files, APPEND_QUEUE)?.iter().rev() {
         let newest = Stamp::find_all(&fs::read(path)?, &salt).map(|stamp| stamp.serial).max();
         if let Some(newest) = newest.filter(|&newest| newest >= recovered) {
             return Ok(newest);
         }
     }
     Ok(recovered)
+}
+
+/// A full disk can leave a newest file without even a header. The engine would insist on writing one, and
+/// so fail to open for as long as the disk stays full.
+fn remove_stillborn(files: &Path) -> io::Result<()> {
+    for extension in [APPEND_QUEUE, REWRITE_QUEUE] {
+        if let [_, .., newest] = &queue(files, extension)?[..]
+            && fs::metadata(newest)?.len() == 0
+        {
+            fs::remove_file(newest)?;
+        }
+    }
+    // The files that the engine will write to must not lose their names in a power cut.
+    folder::sync(files)
+}
+
+/// The files of one of the engine's queues, oldest first.
+fn queue(files: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let mut paths: Vec<_> =
+        fs::read_dir(files)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+    paths.retain(|path| path.extension().is_some_and(|found| found == extension));
+    paths.sort();
+    Ok(paths)
 }
 
 fn remove(folder: &Path) -> io::Result<()> {

@@ -1,0 +1,252 @@
+//! Exports from real archives to a real folder, and replays it, whole and tampered with.
+
+#[path = "../../storage/tests/archive/script.rs"]
+mod script;
+
+use std::sync::{Arc, LazyLock, Mutex};
+use std::{fs, io};
+
+use bytes::Bytes;
+use crank_audit::{
+    Export, ExportError, Exported, ObjectStore, Options, Origin, Progress, Verdict, export,
+};
+use crank_kernel::{Batch, BatchIndex, Hash, KernelId};
+use crank_node::NodeId;
+use crank_node::archive::{Order, Recorded, Report};
+use crank_storage::segment::{Segment, Span};
+use crank_storage::{Archive, ArchiveConfig, MemoryStore, Reader, Store, Tuning, envelope};
+use script::{SANDBOX, SPAN, script, settings};
+use serde_json::{Value, json};
+
+static SCRIPTS: LazyLock<[Vec<Recorded>; 2]> =
+    LazyLock::new(|| [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 30, 5)));
+
+const FROM_START: Options = Options { kernel: None, until: None, from_start: true };
+
+/// For each node and kernel, an archive's store and the replica's tail.
+struct Cluster(Vec<[(MemoryStore, Vec<Recorded>); 2]>);
+
+impl Cluster {
+    /// Each node has got as far as one of these batches.
+    fn new(scripts: &[Vec<Recorded>; 2], reached: &[usize]) -> Self {
+        let node = |&reached| [0, 1].map(|id| archive(id, &scripts[id as usize][..reached]));
+        Self(reached.iter().map(node).collect())
+    }
+
+    fn reader(&self, node: NodeId, kernel: KernelId) -> io::Result<(Reader, Vec<Recorded>)> {
+        let node = self.0.get(node.0 as usize - 1).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let (store, tail) = node[kernel.0 as usize].clone();
+        Ok((Reader::new(kernel, settings(2), Arc::new(store)), tail))
+    }
+
+    fn export(&self, store: &dyn Store) -> Result<Exported, ExportError> {
+        export(self, store, &Progress::default())
+    }
+}
+
+impl Origin for Cluster {
+    fn kernels(&self) -> u32 {
+        2
+    }
+
+    fn replicas(&self, _: KernelId) -> Vec<NodeId> {
+        [3, 1, 2].map(NodeId).into()
+    }
+
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        let (reader, tail) = self.reader(node, kernel)?;
+        Ok(reader.inventory(tail).unwrap())
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        Ok(self.reader(node, kernel)?.0.file(name).unwrap().ok_or(io::ErrorKind::NotFound)?)
+    }
+}
+
+fn archive(id: u32, script: &[Recorded]) -> (MemoryStore, Vec<Recorded>) {
+    let store = MemoryStore::default();
+    let (kernel, sandbox, tuning) = (KernelId(id), SANDBOX.clone(), Tuning::tiny());
+    let config = ArchiveConfig { kernel, settings: settings(2), sandbox, peers: vec![], tuning };
+    let mut archive = Archive::new(config, Arc::new(store.clone()));
+    let mut reports = archive.handle(Order::Load { at_least: BatchIndex(0) }).unwrap().reports;
+    let Report::Loaded { mut kernel, .. } = reports.remove(0) else { panic!("not loaded") };
+    let spans = script.chunks_exact(SPAN as usize);
+    let tail = spans.remainder().to_vec();
+    for batches in spans {
+        for recorded in batches {
+            kernel.run(&Batch::decode(&recorded.batch).unwrap()).unwrap();
+        }
+        let delta = kernel.checkpoint();
+        archive.handle(Order::Seal { delta, batches: batches.to_vec() }).unwrap();
+        archive.handle(Order::Keep(kernel.batch())).unwrap();
+    }
+    (store, tail)
+}
+
+fn exported() -> MemoryStore {
+    let store = MemoryStore::default();
+    Cluster::new(&SCRIPTS, &[30]).export(&store).unwrap();
+    store
+}
+
+fn replay(store: &(impl Store + Clone + 'static), options: Options) -> Verdict {
+    Export::open(Arc::new(store.clone())).unwrap().replay(&options, &SANDBOX, &Progress::default())
+}
+
+fn assert_ends_at(verdict: &Verdict, batch: usize) {
+    assert!(verdict.ok, "{verdict:?}");
+    let ends: Vec<_> = verdict.kernels.iter().map(|end| (end.batch, end.hash)).collect();
+    assert_eq!(ends, SCRIPTS.each_ref().map(|all| (all[batch - 1].index, all[batch - 1].hash)));
+}
+
+/// Replaces or removes one of kernel 1's files, and makes the index agree, as a forger would.
+fn forge(store: &MemoryStore, name: &str, file: Option<Bytes>) {
+    let mut index: Value = envelope::unwrap_json(&store.files()["index.json"]).unwrap();
+    let files = index["kernels"][1]["files"].as_object_mut().unwrap();
+    files.remove(name).unwrap();
+    if let Some(file) = file {
+        files.insert(name.into(), Hash::of(&file).to_string().into());
+        store.put(&format!("kernels/1/{name}"), file).unwrap();
+    }
+    store.put("index.json", envelope::wrap_json(&index)).unwrap();
+}
+
+#[test]
+fn a_folder_replays_to_the_replicas_hashes_from_either_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ObjectStore::create(folder.path().join("export")).unwrap();
+    Cluster::new(&SCRIPTS, &[14, 30]).export(&store).unwrap();
+    assert!(fs::read_to_string(folder.path().join("export/index.json")).is_ok());
+
+    let (full, quick) = (replay(&store, FROM_START), replay(&store, Options::default()));
+    assert_ends_at(&full, 30);
+    assert_ends_at(&quick, 30);
+    let deliveries = full.kernels[0].deliveries;
+    assert!(deliveries > 100);
+    assert_eq!(
+        serde_json::to_value(&quick).unwrap()["kernels"][0],
+        json!({"kernel": 0, "batch": 30, "hash": SCRIPTS[0][29].hash.to_string(),
+               "deliveries": deliveries, "from": 28})
+    );
+    for until in [1, 7, 28, 29] {
+        let options = Options { until: Some(BatchIndex(until)), ..Options::default() };
+        assert_ends_at(&replay(&store, options), until as usize);
+    }
+
+    let (seen, progress) = (Mutex::new(Vec::new()), Progress::default());
+    let options = Options { kernel: Some(KernelId(1)), ..FROM_START };
+    Export::open(Arc::new(store.clone())).unwrap().replay_with(
+        &options,
+        &SANDBOX,
+        &progress,
+        |id, kernel| {
+            seen.lock().unwrap().push((id, kernel.batch()));
+        },
+    );
+    assert_eq!(seen.into_inner().unwrap(), [(KernelId(1), BatchIndex(30))]);
+    assert_eq!((progress.done(), progress.total()), (30, 30));
+    assert!(!replay(&store, Options { kernel: Some(KernelId(2)), ..FROM_START }).ok);
+}
+
+#[test]
+fn a_cluster_that_has_done_nothing_exports_too() {
+    let store = MemoryStore::default();
+    Cluster::new(&SCRIPTS, &[0]).export(&store).unwrap();
+    assert!(replay(&store, FROM_START).ok);
+}
+
+#[test]
+fn any_file_changed_cut_or_missing_is_named() {
+    let store = exported();
+    let files = store.files().clone();
+    for (name, sound) in &files {
+        let flipped = |at: usize| {
+            let mut bytes = sound.to_vec();
+            bytes[at] ^= 1;
+            Some(Bytes::from(bytes))
+        };
+        let cut = Some(sound.slice(..sound.len() - 1));
+        for file in [flipped(0), flipped(sound.len() / 2), flipped(sound.len() - 1), cut, None] {
+            store.files().remove(name);
+            store.files().extend(file.map(|file| (name.clone(), file)));
+            if name == "index.json" {
+                assert!(Export::open(Arc::new(store.clone())).is_err());
+                continue;
+            }
+            for options in
+                [Options::default(), Options { until: Some(BatchIndex(1)), ..FROM_START }]
+            {
+                let verdict = replay(&store, options);
+                let [finding] = &verdict.errors[..] else { panic!("{name}: {verdict:?}") };
+                assert!(!verdict.ok && finding.file == *name, "{name}: {finding}");
+                let span = Span::parse(name.splitn(3, '/').last().unwrap());
+                assert_eq!(finding.batch, span.map_or(BatchIndex(28), |span| span.first));
+            }
+        }
+        store.put(name, sound.clone()).unwrap();
+    }
+}
+
+#[test]
+fn a_forgery_with_good_checksums_is_caught_by_running_it() {
+    let honest = &SCRIPTS[1][8..12];
+    let mut altered = honest.to_vec();
+    let batch = Batch::decode(&altered[1].batch).unwrap();
+    altered[1].batch = Batch { inputs: batch.inputs[1..].to_vec(), ..batch }.encode();
+    let segment = |batches, root| Segment::new(KernelId(1), batches, root).map(|new| new.encode());
+
+    let middle = Span { first: BatchIndex(9), last: BatchIndex(12) }.name();
+    let tail = Span { first: BatchIndex(29), last: BatchIndex(30) }.name();
+    for (name, file, batch, words) in [
+        (&middle, segment(&altered, None), 10, "hash"),
+        (&middle, segment(honest, Some(Hash::of(b"root"))), 12, "root"),
+        (&middle, None, 9, "no segment"),
+        (&tail, None, 29, "does not end"),
+    ] {
+        let store = exported();
+        forge(&store, name, file);
+        let verdict = replay(&store, FROM_START);
+        let [finding] = &verdict.errors[..] else { panic!("{verdict:?}") };
+        assert_eq!((finding.kernel, finding.batch), (KernelId(1), BatchIndex(batch)));
+        assert!(finding.error.contains(words), "{finding}");
+    }
+}
+
+#[test]
+fn an_export_takes_each_file_from_whoever_has_it_intact() {
+    let cluster = Cluster::new(&SCRIPTS, &[30, 30]);
+    let names: Vec<_> = cluster.0[0][0].0.files().keys().cloned().collect();
+    for (place, name) in names.iter().enumerate() {
+        cluster.0[place % 2][0].0.put(name, "rot".into()).unwrap();
+    }
+    let store = MemoryStore::default();
+    cluster.export(&store).unwrap();
+    assert!(*store.files() == *exported().files());
+
+    // A checkpoint can be done without; a batch cannot.
+    let ruin = |name| cluster.0.iter().for_each(|node| node[0].0.delete(name).unwrap());
+    ruin(names.last().unwrap());
+    let store = MemoryStore::default();
+    cluster.export(&store).unwrap();
+    assert_ends_at(&replay(&store, Options::default()), 30);
+    ruin(&names[2]);
+    let error = cluster.export(&MemoryStore::default()).unwrap_err();
+    assert!(matches!(error, ExportError::Missing(KernelId(0), BatchIndex(5))), "{error}");
+    let error = Cluster(Vec::new()).export(&store).unwrap_err();
+    assert!(matches!(error, ExportError::Unreachable(..)), "{error}");
+}
+
+#[test]
+fn a_second_export_adds_to_the_first_and_never_overwrites_another_history() {
+    let store = MemoryStore::default();
+    let first = Cluster::new(&SCRIPTS, &[18]).export(&store).unwrap();
+    let second = Cluster::new(&SCRIPTS, &[30]).export(&store).unwrap();
+    assert!(second.bytes < first.bytes);
+    assert!(*store.files() == *exported().files());
+
+    let others = [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 32, 4));
+    for cluster in [Cluster::new(&others, &[32]), Cluster::new(&SCRIPTS, &[29])] {
+        assert!(matches!(cluster.export(&store), Err(ExportError::Occupied(_))));
+        assert!(*store.files() == *exported().files());
+    }
+}

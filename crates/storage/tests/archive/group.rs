@@ -1,0 +1,223 @@
+//! Three archives, each with a stand-in for its replica, on a network and disks that the test controls.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, LazyLock, Mutex};
+
+use bytes::Bytes;
+use crank_kernel::{Batch, BatchIndex, Kernel, KernelId};
+use crank_node::NodeId;
+use crank_node::archive::{Order, Recorded, Report};
+use crank_storage::{Archive, ArchiveConfig, MemoryStore, Store, StoreError, Tuning};
+
+use crate::script::{SANDBOX, SPAN, script, settings};
+
+pub const KERNEL: KernelId = KernelId(0);
+
+pub static SCRIPT: LazyLock<Vec<Recorded>> = LazyLock::new(|| script(KERNEL, settings(1), 400, 20));
+
+#[derive(Default)]
+pub struct Disk {
+    pub memory: MemoryStore,
+    pub faults: Mutex<Faults>,
+}
+
+#[derive(Default)]
+pub struct Faults {
+    /// After so many more changes, the process is dead and every operation fails.
+    pub dies_after: Option<usize>,
+    /// After so many more puts, there is no room.
+    pub fills_after: Option<usize>,
+    pub puts: usize,
+}
+
+impl Disk {
+    fn change(&self, is_put: bool) -> Result<(), StoreError> {
+        let faults = &mut *self.faults.lock().unwrap();
+        if let Some(left) = &mut faults.dies_after {
+            *left = left.checked_sub(1).ok_or(StoreError::Failed("dead".into()))?;
+        }
+        if let (Some(left), true) = (&mut faults.fills_after, is_put) {
+            *left = left.checked_sub(1).ok_or(StoreError::Full)?;
+        }
+        faults.puts += usize::from(is_put);
+        Ok(())
+    }
+
+    pub fn flip(&self, name: &str) {
+        let mut bytes = self.memory.files()[name].to_vec();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 4;
+        self.memory.put(name, bytes.into()).unwrap();
+    }
+}
+
+impl Store for Disk {
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.change(true)?;
+        self.memory.put(name, bytes)
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.memory.get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.memory.list(folder)
+    }
+
+    fn delete(&self, name: &str) -> Result<(), StoreError> {
+        self.change(false)?;
+        self.memory.delete(name)
+    }
+}
+
+pub struct Member {
+    config: ArchiveConfig,
+    /// None while it is down.
+    archive: Option<Archive>,
+    pub disk: Arc<Disk>,
+    pub kernel: Option<Box<Kernel>>,
+    pub kept: u64,
+    pub history: u64,
+    pub remarks: BTreeSet<&'static str>,
+}
+
+pub struct Group {
+    pub members: Vec<Member>,
+    /// From, to, what.
+    pub network: VecDeque<(usize, usize, Bytes)>,
+    /// Whether the network loses, repeats and reorders.
+    pub lossy: bool,
+    random: fastrand::Rng,
+}
+
+impl Group {
+    /// All are up, and loaded with nothing.
+    pub fn new(size: usize) -> Self {
+        let member = |me| {
+            let peers = (0..size as u64).filter(|&peer| peer != me).map(NodeId).collect();
+            let tuning = Tuning { scrub_bytes_per_tick: 1 << 30, ..Tuning::tiny() };
+            let (settings, sandbox) = (settings(1), SANDBOX.clone());
+            Member {
+                config: ArchiveConfig { kernel: KERNEL, settings, sandbox, peers, tuning },
+                archive: None,
+                disk: Arc::default(),
+                kernel: None,
+                kept: 0,
+                history: 0,
+                remarks: BTreeSet::new(),
+            }
+        };
+        let members = (0..size as u64).map(member).collect();
+        let random = fastrand::Rng::with_seed(1);
+        let mut group = Self { members, network: VecDeque::new(), lossy: false, random };
+        (0..size).for_each(|who| group.restart(who, 0));
+        group
+    }
+
+    pub fn stop(&mut self, who: usize) {
+        (self.members[who].archive, self.members[who].kernel) = (None, None);
+    }
+
+    pub fn is_up(&self, who: usize) -> bool {
+        self.members[who].archive.is_some()
+    }
+
+    pub fn restart(&mut self, who: usize, at_least: u64) {
+        self.stop(who);
+        let member = &mut self.members[who];
+        member.disk.faults.lock().unwrap().dies_after = None;
+        member.archive = Some(Archive::new(member.config.clone(), member.disk.clone()));
+        self.order(who, Order::Load { at_least: BatchIndex(at_least) });
+    }
+
+    pub fn order(&mut self, who: usize, order: Order) {
+        let member = &mut self.members[who];
+        let Some(Ok(handled)) = member.archive.as_mut().map(|archive| archive.handle(order)) else {
+            return self.stop(who);
+        };
+        member.remarks.extend(handled.remarks.iter().map(|remark| remark.name()));
+        for report in handled.reports {
+            match report {
+                Report::Loaded { kernel, checkpoint } => {
+                    member.kept = checkpoint.batch.0;
+                    assert_eq!(kernel.batch(), checkpoint.batch);
+                    member.kernel = Some(kernel);
+                }
+                Report::Sealed(_) => {}
+                Report::Kept(batch) => member.kept = batch.0,
+                Report::History(batch) => member.history = batch.0,
+                Report::Broken(_) => member.kernel = None,
+                Report::Send(to, bytes) => self.network.push_back((who, to.0 as usize, bytes)),
+            }
+        }
+    }
+
+    /// Runs the script up to a batch, comparing every hash, and seals each checkpoint.
+    pub fn seal_until(&mut self, who: usize, until: u64) {
+        while let Some(kernel) = &mut self.members[who].kernel
+            && kernel.batch().0 < until
+        {
+            let batches = SCRIPT[kernel.batch().0 as usize..][..SPAN as usize].to_vec();
+            for recorded in &batches {
+                let outputs = kernel.run(&Batch::decode(&recorded.batch).unwrap()).unwrap();
+                assert_eq!(outputs.hash, recorded.hash);
+            }
+            let delta = kernel.checkpoint();
+            self.order(who, Order::Seal { delta, batches });
+        }
+    }
+
+    /// The same, and keeps each.
+    pub fn keep_until(&mut self, who: usize, until: u64) {
+        while let Some(kernel) = &self.members[who].kernel
+            && kernel.batch().0 < until
+        {
+            let next = kernel.batch().0 + SPAN;
+            self.seal_until(who, next);
+            self.order(who, Order::Keep(BatchIndex(next)));
+        }
+    }
+
+    /// Delivers at most so many messages.
+    pub fn deliver(&mut self, count: usize) {
+        for _ in 0..count {
+            let reach = if self.lossy { self.network.len().min(6) } else { 1 };
+            let Some(message) = self.network.remove(self.random.usize(..reach.max(1))) else {
+                return;
+            };
+            let (from, to, bytes) = message.clone();
+            match self.random.u8(..20) {
+                0 if self.lossy => continue,
+                1 if self.lossy => self.network.push_back(message),
+                _ => {}
+            }
+            self.order(to, Order::Peer(NodeId(from as u64), bytes));
+        }
+    }
+
+    /// Lets time pass until something holds, and returns how many ticks that took.
+    pub fn until(&mut self, done: impl Fn(&Self) -> bool) -> usize {
+        for ticks in 0..2000 {
+            self.deliver(usize::MAX);
+            if done(self) {
+                return ticks;
+            }
+            (0..self.members.len()).for_each(|who| self.order(who, Order::Tick));
+        }
+        panic!("it never came to pass");
+    }
+
+    pub fn files(&self, who: usize, folder: &str) -> Vec<String> {
+        self.members[who].disk.list(folder).unwrap()
+    }
+
+    pub fn same_files(&self, a: usize, b: usize) -> bool {
+        *self.members[a].disk.memory.files() == *self.members[b].disk.memory.files()
+    }
+
+    pub fn remarked(&self, who: usize, name: &str) -> bool {
+        assert!(crank_storage::Remark::NAMES.contains(&name));
+        self.members[who].remarks.contains(name)
+    }
+}
