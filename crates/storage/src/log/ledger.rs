@@ -20,6 +20,9 @@ struct Account {
     /// The sum of `entry_checksums`, so that a write costs nothing for the entries it leaves alone.
     entries_sum: u64,
     head_checksum: u64,
+    /// Whether the engine's entries are known to end where ours do. If the log was found empty they may
+    /// not: the engine forgets a cut along with its file, and brings back entries that it had moved.
+    in_step: bool,
 }
 
 /// Stored beside a kernel's entries. The engine may bring back entries that were cut; this says which count.
@@ -52,7 +55,7 @@ impl Ledger {
         if let Some(start) = write.entries.first().map(|entry| entry.position.index.0) {
             account.drop_from(start);
             // The engine takes no entry below a cut, nor after a gap, unless it starts afresh.
-            if account.entry_checksums.is_empty() && start != account.first {
+            if account.entry_checksums.is_empty() && !(account.in_step && start == account.first) {
                 account.first = start;
                 clean = true;
             }
@@ -98,6 +101,7 @@ impl Account {
         let index = entry.position.index.0;
         assert_eq!(index, self.end(), "a log has no gaps");
         let checksum = xxh3_64_with_seed(&entry.batch, index ^ entry.position.term.rotate_left(40));
+        self.in_step = true;
         self.entry_checksums.push_back(checksum);
         self.entries_sum = self.entries_sum.wrapping_add(checksum);
     }

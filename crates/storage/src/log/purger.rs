@@ -4,7 +4,7 @@
 
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use raft_engine::Engine;
@@ -14,6 +14,8 @@ use super::engine;
 pub(super) struct Purger {
     thread: Option<(SyncSender<()>, JoinHandle<()>)>,
     failure: Arc<OnceLock<String>>,
+    /// Held during a purge.
+    turn: Arc<Mutex<()>>,
     every_bytes: u64,
     written_bytes: u64,
 }
@@ -22,9 +24,11 @@ impl Purger {
     pub fn start(engine: Arc<Engine>, every_bytes: u64) -> io::Result<Self> {
         let (waker, wakes) = sync_channel(1);
         let failure = Arc::new(OnceLock::new());
-        let report = failure.clone();
+        let turn = Arc::new(Mutex::new(()));
+        let (report, my_turn) = (failure.clone(), turn.clone());
         let thread = thread::Builder::new().name("log-purger".into()).spawn(move || {
             for () in wakes {
+                let _turn = my_turn.lock();
                 match engine::guard(|| engine.purge_expired_files()) {
                     Ok(Ok(_)) => {}
                     // No room, or an entry that cannot be read: the files stay until it is cut.
@@ -36,7 +40,7 @@ impl Purger {
                 }
             }
         })?;
-        Ok(Self { thread: Some((waker, thread)), failure, every_bytes, written_bytes: 0 })
+        Ok(Self { thread: Some((waker, thread)), failure, turn, every_bytes, written_bytes: 0 })
     }
 
     /// Takes note of a write.
@@ -53,6 +57,12 @@ impl Purger {
             // If the channel is full, a purge is already due.
             let _ = waker.try_send(());
         }
+    }
+
+    /// Waits for any purge to end, and holds off the next. The engine panics if a log is cleaned and
+    /// refilled while it is moving that log's old entries.
+    pub fn pause(&self) -> MutexGuard<'_, ()> {
+        self.turn.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Why it stopped, if one of its syncs failed.

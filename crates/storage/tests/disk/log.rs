@@ -266,6 +266,36 @@ fn an_idle_replica_does_not_pin_files() {
 }
 
 #[test]
+fn entries_that_were_moved_and_then_cut_do_not_trip_up_a_later_append() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut log, _) = open_log(root.path()).unwrap();
+    let mut model = Model::new(4);
+    let write = |index, cut: Option<u64>| {
+        let position = Position { term: 1, index: BatchIndex(index) };
+        Write {
+            id: WriteId(0),
+            kernel: KernelId(1),
+            clear: false,
+            cut: cut.map(BatchIndex),
+            entries: cut
+                .is_none()
+                .then(|| Entry { position, batch: "a".into() })
+                .into_iter()
+                .collect(),
+            label: "label".into(),
+        }
+    };
+    // Entry 1 is moved out of an old file. Entry 2 and the cut are in files that are then recycled.
+    for writes in [&[write(1, None)][..], &[write(2, None), write(0, Some(2))]] {
+        log.write(writes).unwrap();
+        (0..500).for_each(|_| log.write(&[model.write(KernelId(0), 400)]).unwrap());
+    }
+    log.close().unwrap();
+    open_log(root.path()).unwrap().0.write(&[write(3, None)]).unwrap();
+    assert_eq!(open_log(root.path()).unwrap().1[&KernelId(1)].1, write(3, None).entries);
+}
+
+#[test]
 fn nothing_to_write_writes_nothing() {
     let root = tempfile::tempdir().unwrap();
     let (mut log, _) = open_log(root.path()).unwrap();
