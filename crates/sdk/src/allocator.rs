@@ -5,8 +5,7 @@
 //! list for each size, and are never split or merged: a heap lasts only as long as one handler.
 //!
 //! A waiting task is stored as the words that differ from the pristine image, where the heap is
-//! zero. So freed memory must be zero too, but only by then: the work is left to [`Heap::scrub`],
-//! and a handler that never waits never pays for it.
+//! zero. So a block is zeroed as it is freed, and a task is no larger than what is live in it.
 
 #![allow(unsafe_code, reason = "an allocator")]
 
@@ -19,13 +18,13 @@ const GRAIN: usize = 16;
 const SMALL_BYTES: usize = 256;
 const CLASSES: usize = SMALL_BYTES / GRAIN + (usize::BITS - SMALL_BYTES.ilog2()) as usize;
 
-/// Invariants, with `used`, `touched` and `capacity` all counted from `base`:
-/// every byte beyond both `used` and `touched` is zero; every byte before `used` is in a live block, a listed block,
-/// or padding; and a listed block's first word points to the next one on its list.
+/// `used` and `capacity` are counted from `base`.
+///
+/// Invariant: outside the live blocks every byte is zero, but for the first word of each listed
+/// block, which points to the next one on its list.
 struct Heap {
     base: *mut u8,
     used: usize,
-    touched: usize,
     capacity: usize,
     free: [*mut u8; CLASSES],
 }
@@ -42,18 +41,11 @@ fn class_of(size: usize) -> (usize, usize) {
     }
 }
 
-fn block_bytes(class: usize) -> usize {
-    match class.checked_sub(SMALL_BYTES / GRAIN) {
-        None => (class + 1) * GRAIN,
-        Some(doublings) => (2 * SMALL_BYTES) << doublings,
-    }
-}
-
 impl Heap {
     const EMPTY: Self =
-        Self { base: null_mut(), used: 0, touched: 0, capacity: 0, free: [null_mut(); CLASSES] };
+        Self { base: null_mut(), used: 0, capacity: 0, free: [null_mut(); CLASSES] };
 
-    /// Returns null if the heap needs more capacity.
+    /// Returns a zeroed block, or null if the heap needs more capacity.
     #[inline(always)]
     fn allocate(&mut self, layout: Layout) -> *mut u8 {
         let (class, bytes) = class_of(layout.size());
@@ -62,7 +54,7 @@ impl Heap {
         let misfit = (layout.align() - 1) & !(GRAIN - 1);
         if !listed.is_null() && listed.addr() & misfit == 0 {
             // SAFETY: a listed block is ours, aligned, and starts with a pointer.
-            self.free[class] = unsafe { listed.cast::<*mut u8>().read() };
+            self.free[class] = unsafe { listed.cast::<*mut u8>().replace(null_mut()) };
             return listed;
         }
         let top = self.base.wrapping_add(self.used);
@@ -70,8 +62,6 @@ impl Heap {
         if padding.saturating_add(bytes) > self.capacity - self.used {
             return null_mut();
         }
-        // SAFETY: the padding is within the heap and in no block. Nothing else would ever zero it.
-        unsafe { ptr::write_bytes(top, 0, padding) };
         self.used += padding + bytes;
         top.wrapping_add(padding)
     }
@@ -80,38 +70,18 @@ impl Heap {
     ///
     /// `block` came from [`allocate`](Self::allocate) for this size, and is not used again.
     unsafe fn release(&mut self, block: *mut u8, size: usize) {
+        // SAFETY: the block is ours again.
+        unsafe { ptr::write_bytes(block, 0, size) };
         let (class, bytes) = class_of(size);
         if block.wrapping_add(bytes) == self.base.wrapping_add(self.used) {
-            self.touched = self.touched.max(self.used);
             self.used -= bytes;
         } else {
-            // SAFETY: the block is ours again, and at least a grain long.
+            // SAFETY: a block is aligned, and at least a grain long.
             unsafe { block.cast::<*mut u8>().write(self.free[class]) };
             self.free[class] = block;
         }
     }
-
-    /// Zeroes all free memory, but for the links of the lists.
-    fn scrub(&mut self) {
-        const LINK: usize = size_of::<*mut u8>();
-        for (class, &first) in self.free.iter().enumerate() {
-            let mut block = first;
-            while !block.is_null() {
-                // SAFETY: a listed block is ours, has its class's size, and starts with a pointer.
-                unsafe {
-                    ptr::write_bytes(block.add(LINK), 0, block_bytes(class) - LINK);
-                    block = block.cast::<*mut u8>().read();
-                }
-            }
-        }
-        let retreated = std::mem::take(&mut self.touched).saturating_sub(self.used);
-        // SAFETY: nothing from `used` on is live, and `touched` was within the heap.
-        unsafe { ptr::write_bytes(self.base.add(self.used), 0, retreated) };
-    }
 }
-
-#[cfg(target_arch = "wasm32")]
-pub use guest::zero_free_memory;
 
 /// The heap as the guest's global allocator: from the end of its data to the end of its memory.
 #[cfg(target_arch = "wasm32")]
@@ -139,12 +109,6 @@ mod guest {
     static ALLOCATOR: Allocator =
         Allocator(UnsafeCell::new(Heap { base: &raw mut __heap_base, ..Heap::EMPTY }));
 
-    /// Makes the heap ready to be kept as a task.
-    pub fn zero_free_memory() {
-        // SAFETY: there is one thread, and no method of the heap calls back into the allocator.
-        unsafe { (*ALLOCATOR.0.get()).scrub() }
-    }
-
     /// Takes in the memory that there is, and grows it if that is too little.
     #[inline(never)]
     fn extend_and_allocate(heap: &mut Heap, layout: Layout) -> *mut u8 {
@@ -163,19 +127,25 @@ mod guest {
     unsafe impl GlobalAlloc for Allocator {
         #[inline]
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-            // SAFETY: as in `zero_free_memory`.
+            // SAFETY: there is one thread, and the heap never calls back into the allocator.
             let heap = unsafe { &mut *self.0.get() };
             let block = heap.allocate(layout);
             if block.is_null() { extend_and_allocate(heap, layout) } else { block }
         }
 
+        unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+            // SAFETY: the contract is the same, and every block comes zeroed.
+            unsafe { self.alloc(layout) }
+        }
+
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-            // SAFETY: as in `zero_free_memory`, and by this trait's contract.
+            // SAFETY: as in `alloc`, and by this trait's contract.
             unsafe { (*self.0.get()).release(block, layout.size()) }
         }
 
         unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-            if class_of(size) == class_of(layout.size()) {
+            // A block that shrank in place would keep a tail that is never zeroed.
+            if size >= layout.size() && class_of(size) == class_of(layout.size()) {
                 return block;
             }
             // SAFETY: by this trait's contract; and a new block never overlaps a live one.
@@ -198,11 +168,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_class_is_large_enough_and_knows_its_size() {
+    fn a_class_has_one_size_and_that_is_large_enough() {
+        let mut sizes = [None; CLASSES];
         for size in (1..5000).chain([1 << 20, isize::MAX as usize]) {
             let (class, bytes) = class_of(size);
-            assert!(class < CLASSES && size <= bytes && bytes.is_multiple_of(GRAIN));
-            assert_eq!(block_bytes(class), bytes);
+            assert!(size <= bytes && bytes.is_multiple_of(GRAIN));
+            assert_eq!(*sizes[class].get_or_insert(bytes), bytes);
         }
     }
 
@@ -225,6 +196,7 @@ mod tests {
                         assert!(block.addr() + size <= heap.base.addr() + capacity);
                         // SAFETY: the block is within `memory`, and is the test's alone.
                         let block = unsafe { std::slice::from_raw_parts_mut(block, size) };
+                        assert!(block.iter().all(|&byte| byte == 0), "seed {seed}");
                         let mark = rng.u8(1..);
                         block.fill(mark);
                         live.push((block, mark));
@@ -235,13 +207,9 @@ mod tests {
                     // SAFETY: it came from this heap, with this size.
                     unsafe { heap.release(block.as_mut_ptr(), block.len()) };
                 }
-                if rng.u8(..50) == 0 {
-                    heap.scrub();
-                }
             }
 
             assert!(live.is_empty());
-            heap.scrub();
             let listed = heap.base.addr() as u128..(heap.base.addr() + heap.used) as u128;
             assert!(
                 memory.iter().all(|grain| *grain == 0 || listed.contains(grain)),
