@@ -6,6 +6,8 @@ mod shell;
 mod sim;
 mod test;
 
+use std::process::ExitCode;
+
 use clap::Parser;
 
 /// Builds and checks Crankworks. Each command installs what it lacks.
@@ -22,11 +24,15 @@ enum Task {
     Test(test::Options),
 }
 
-fn main() -> anyhow::Result<()> {
-    match Task::parse() {
+fn main() -> ExitCode {
+    let result = match Task::parse() {
         Task::Build(options) => options.run(),
         Task::Demo(options) => options.run(),
         Task::Sim(options) => options.run(),
         Task::Test(options) => options.run(),
-    }
+    };
+    // Not returned, since a backtrace of xtask would bury the message of the step that failed.
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
 }

@@ -26,7 +26,8 @@ impl Options {
         install("fmt", "rustfmt")?;
         install("clippy", "clippy")?;
         run(&mut cargo(&["fmt", "--all", "--check"]))?;
-        run(cargo(&["clippy", "--all-targets"]).args(EVERYTHING).args(["--", "-D", "warnings"]))?;
+        let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
+        run(clippy.args(EVERYTHING).args(["--", "-D", "warnings"]))?;
         if self.lints_only {
             return Ok(());
         }
