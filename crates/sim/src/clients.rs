@@ -26,6 +26,8 @@ pub(crate) struct Clients {
     workloads: Vec<(Box<dyn Workload>, Vec<(Call, Request)>)>,
     agenda: Agenda<Errand>,
     sent: BTreeMap<Ticket, Job>,
+    /// When to give up on a node that does not answer at all, as one that is paused does not.
+    timeouts: Agenda<Ticket>,
     /// The last key that a workload used with each actor.
     keys: BTreeMap<ActorId, Key>,
 }
@@ -49,7 +51,7 @@ impl Clients {
     pub fn new(chance: Chance, workloads: Vec<Box<dyn Workload>>) -> Self {
         let workloads = workloads.into_iter().map(|workload| (workload, Vec::new())).collect();
         let (sent, keys) = Default::default();
-        Self { chance, workloads, agenda: Agenda::new(), sent, keys }
+        Self { chance, workloads, agenda: Agenda::new(), timeouts: Agenda::new(), sent, keys }
     }
 
     /// Takes one step of the deploy, on every kernel.
@@ -85,7 +87,7 @@ impl Clients {
     }
 
     pub fn due(&self) -> Duration {
-        self.agenda.due()
+        self.agenda.due().min(self.timeouts.due())
     }
 
     pub fn are_done(&self) -> bool {
@@ -94,6 +96,9 @@ impl Clients {
 
     /// Does all that is due.
     pub fn act(&mut self, world: &mut World) {
+        while let Some((_, ticket)) = self.timeouts.take(world.now()) {
+            self.hear(world, ticket, None);
+        }
         while let Some((_, errand)) = self.agenda.take(world.now()) {
             match errand {
                 Errand::Begin => self.begin(world),
@@ -104,12 +109,12 @@ impl Clients {
 
     /// Takes the end of an operation.
     pub fn hear(&mut self, world: &mut World, ticket: Ticket, reply: Option<Reply>) {
-        let job = self.sent.remove(&ticket).expect("the judge has seen to that");
+        let Some(job) = self.sent.remove(&ticket) else { return };
         match reply {
             None | Some(Reply::Unknown(_)) => self.retry(world, job),
             Some(Reply::Refused(problem)) => match problem.code {
                 Code::Overloaded | Code::Unavailable | Code::Timeout => self.retry(world, job),
-                Code::KeyConflict => {}
+                Code::KeyConflict | Code::KeyExpired => {}
                 _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
             },
             Some(Reply::Saved(request, ..)) => {
@@ -121,7 +126,8 @@ impl Clients {
                 self.retry(world, job);
             }
             Some(Reply::Read(Answer::Request(RequestState::Absent), _)) => {
-                panic!("promise 1: a saved request is absent: {:?}", job.operation)
+                let expires = world.shape.forgets_keys();
+                assert!(expires, "promise 1: a saved request is absent: {:?}", job.operation);
             }
             Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}
         }
@@ -188,9 +194,10 @@ impl Clients {
     }
 
     /// Half are version 7 UUIDs, which would be refused as too old if a wrong clock had its way.
+    /// Where keys expire, all are, since no other kind is safe to send again after its window.
     fn fresh_key(&mut self, world: &World) -> Key {
         let random = self.chance.between(0..=u64::MAX >> 2);
-        if self.chance.one_in(2) {
+        if self.chance.one_in(2) && !world.shape.forgets_keys() {
             return Key::Text(format!("{random:x}"));
         }
         let stamp = u128::from(true_time(world.now()).0 << 16 | 0x7000);
@@ -204,7 +211,10 @@ impl Clients {
         let node = leader.unwrap_or_else(|| NodeId(self.chance.between(1..=world.shape.nodes)));
         let patience = self.chance.time(ms(20), ms(4_000));
         match world.ask(node, job.kernel, job.operation.clone(), patience) {
-            Some(ticket) => drop(self.sent.insert(ticket, job)),
+            Some(ticket) => {
+                self.timeouts.add(world.now() + patience + ms(1_000), ticket);
+                self.sent.insert(ticket, job);
+            }
             None => self.retry(world, job),
         }
     }

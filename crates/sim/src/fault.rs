@@ -16,6 +16,8 @@ pub enum Fault {
     Duplication,
     /// Messages overtake each other.
     Reordering,
+    /// A bit flips in what one archive says to another.
+    Garbling,
     /// Messages arrive again much later, even from an earlier boot.
     Echo,
     /// A node is told that a living peer has died.
@@ -56,7 +58,7 @@ pub enum Fault {
     MajorityWipe,
     /// Syncs take a long time.
     SlowDisk,
-    /// A disk has no room.
+    /// A disk has little room or none.
     FullDisk,
     /// Batches take a long time to run.
     SlowRuns,

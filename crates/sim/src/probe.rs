@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use strum::{IntoStaticStr, VariantNames};
 
+/// A node's remark that a peer has broken the protocol. Here none does, so it fails the seed.
+pub(crate) const NEVER: &str = "implausible";
+
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -25,6 +28,7 @@ pub(crate) enum Probe {
     RefusedWithoutMajority,
     RefusedOverloaded,
     RefusedKeyConflict,
+    RefusedKeyExpired,
     RefusalNotRetried,
     UnknownWasAdmitted,
     UnknownWasNotAdmitted,
@@ -33,6 +37,7 @@ pub(crate) enum Probe {
     ReadBehindLatest,
     PacketRepeatedInLog,
     WrongClockLed,
+    WorkedUnderSiege,
 }
 
 /// Where a probe is.
@@ -58,7 +63,10 @@ impl Probes {
         ];
         sites.into_iter().flat_map(move |(site, names)| {
             let count = move |name| self.0.get(&(site, name)).copied().unwrap_or(0);
-            names.iter().map(move |&name| (format!("{site}.{name}"), count(name)))
+            names
+                .iter()
+                .filter(|&&name| name != NEVER)
+                .map(move |&name| (format!("{site}.{name}"), count(name)))
         })
     }
 

@@ -108,7 +108,12 @@ impl Shape {
                     window_bytes: chance.scale(256..=1 << 22),
                     ..Quotas::default()
                 },
-                ..Settings::new(kernels)
+                key_window_ms: if chance.one_in(6) {
+                    chance.between(4_000..=8_000)
+                } else {
+                    900_000
+                },
+                kernels,
             },
             encodes: chance.one_in(3),
             ..Self::new(nodes, kernels, replicas)
@@ -123,6 +128,11 @@ impl Shape {
     /// How many replicas each kernel has.
     pub fn replicas(&self) -> usize {
         self.placement.kernels().map(|kernel| self.placement.group(kernel).len()).min().unwrap_or(0)
+    }
+
+    /// Whether keys expire within a run.
+    pub(crate) fn forgets_keys(&self) -> bool {
+        self.settings.key_window_ms < Settings::new(1).key_window_ms
     }
 
     /// How many of a group make a majority.

@@ -1,4 +1,4 @@
-//! The course of one seed: set up, storm, heal, rest, audit.
+//! The course of one seed: set up, storm, heal, siege, rest, audit.
 
 use std::time::Duration;
 
@@ -106,8 +106,8 @@ impl Simulator {
 impl Run {
     fn play(&mut self) {
         let storm = self.world.shape.timing.election * self.chance.between(6..=24) as u32;
-        let stormy_start = self.chance.one_in(4);
-        if stormy_start {
+        // A call that sets a workload up must not outlive its key.
+        if self.chance.one_in(4) && !self.world.shape.forgets_keys() {
             self.nemesis.rage(&mut self.world);
         }
         self.clients.deploy(&self.world, 0);
@@ -128,7 +128,18 @@ impl Run {
         }
         self.clients.plan(&self.world, 4, ms(500));
         self.demand("finish the clients' work", |run| run.clients.are_done());
-        self.demand("come to rest", |run| run.world.is_at_rest());
+        if self.chance.one_in(2) {
+            self.demand("recover", |run| run.world.has_recovered());
+            if self.nemesis.besiege(&mut self.world) {
+                self.clients.plan(&self.world, 12, ms(1_500));
+                self.demand("work without a minority", |run| run.clients.are_done());
+                self.world.probes.reach(Probe::WorkedUnderSiege);
+                self.nemesis.relent(&mut self.world);
+            }
+        }
+        self.demand("come to rest", |run| {
+            run.world.now() >= run.world.last_write + QUIET && run.world.has_recovered()
+        });
     }
 
     /// Waits for one stage of the set-up, and calls off a storm that does not let it end.
@@ -197,19 +208,19 @@ impl World {
         self.judge.audit(&self.app, &self.shape, &mut self.probes)
     }
 
-    /// Whether nothing has been written for a while, and every replica serves the same state from
-    /// sound files.
-    fn is_at_rest(&self) -> bool {
+    /// Whether every replica serves the same state, and has sound files if it has peers to mend them.
+    fn has_recovered(&self) -> bool {
         let agrees = |kernel| {
             let statuses = self.statuses(kernel);
             statuses.iter().all(|(node, status)| {
                 status.state == ReplicaState::Serving
                     && status.batch == self.judge.frontier(kernel)
                     && status.history >= status.checkpoint
-                    && self.machines[node].stores[&kernel].folder().files.rotten().is_empty()
+                    && (statuses.len() == 1
+                        || self.machines[node].stores[&kernel].folder().files.rotten().is_empty())
             })
         };
-        self.now() >= self.last_write + QUIET && self.shape.placement.kernels().all(agrees)
+        self.shape.placement.kernels().all(agrees)
     }
 
     /// Panics unless every replica can produce the whole of the true log.

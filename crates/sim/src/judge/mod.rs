@@ -20,7 +20,7 @@ mod twin;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crank_kernel::{Batch, BatchIndex, Hash, Input, KernelId};
+use crank_kernel::{Batch, BatchIndex, Code, Hash, Input, KernelId, Key, Problem};
 use crank_node::archive::{Order, Report};
 use crank_node::{Event, Instant, NodeId, Operation, Reply, Ticket, Write};
 
@@ -49,6 +49,7 @@ pub(crate) struct Judge {
     contact: Contact,
     dockets: BTreeMap<KernelId, Docket>,
     majority: usize,
+    key_window_ms: u64,
     /// When a stream last carried a message that it had never carried before.
     pub last_news: Duration,
 }
@@ -83,6 +84,7 @@ impl Judge {
             contact: Contact::new(shape.placement.clone()),
             dockets: shape.placement.kernels().map(|kernel| (kernel, docket(kernel))).collect(),
             majority: shape.majority(),
+            key_window_ms: shape.settings.key_window_ms,
             last_news: Duration::ZERO,
         }
     }
@@ -199,6 +201,16 @@ impl Judge {
             );
         }
         let (batch, statement) = match (operation, reply.clone()) {
+            (
+                Operation::Call(request, _),
+                Reply::Refused(Problem { code: Code::KeyExpired, .. }),
+            ) => {
+                probes.reach(Probe::RefusedKeyExpired);
+                let Key::Uuid(uuid) = request.key else { panic!("a key of text has no age") };
+                let age_ms = true_time(now).0 - (u128::from_be_bytes(uuid) >> 80) as u64;
+                let early = age_ms + EARLY_MS_MAX < self.key_window_ms;
+                return assert!(!early, "#{} has a key that expires after {age_ms} ms", ticket.0);
+            }
             (_, Reply::Refused(_) | Reply::Unknown(_)) => return,
             (Operation::Call(request, _), Reply::Saved(id, batch, hash)) => {
                 (batch, Statement::Saved(request, id, hash))

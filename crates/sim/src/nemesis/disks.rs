@@ -2,6 +2,7 @@
 
 use crank_kernel::KernelId;
 use crank_node::NodeId;
+use crank_storage::segment;
 
 use super::Nemesis;
 use crate::{Death, Disk, Fault, World};
@@ -60,10 +61,12 @@ impl Nemesis {
 
     /// Spoils a file under a running or a stopped node.
     pub(super) fn rot(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
-        if !self.wounds.may_wound(world, kernel, node) {
-            return;
-        }
-        let name = world.machines[&node].stores[&kernel].folder().files.rot(&mut self.chance);
+        // A replica that has no peers can still rebuild its checkpoint from its history.
+        let (alone, bearable) =
+            (world.shape.replicas() == 1, self.wounds.may_wound(world, kernel, node));
+        let among = |name: &str| bearable || (alone && !name.starts_with(segment::FOLDER));
+        let name =
+            world.machines[&node].stores[&kernel].folder().files.rot(&mut self.chance, among);
         if let Some(name) = name {
             world.tell(format_args!("n{node} k{kernel} rots: {name}"));
             self.wounds.wound(world, kernel, node);

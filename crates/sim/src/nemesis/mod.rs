@@ -4,6 +4,7 @@
 //! are often shorter than the last fault lasts, and each puts its own undoing on the agenda.
 
 mod disks;
+mod siege;
 mod wounds;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,10 @@ use wounds::Wounds;
 /// have healed.
 const REVIEW_INTERVAL: Duration = ms(50);
 
+/// The faults that are only ever weather.
+const WEATHER: [Fault; 5] =
+    [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::Garbling, Fault::MissedAlarm];
+
 /// The author of a storm.
 pub(crate) struct Nemesis {
     chance: Chance,
@@ -34,6 +39,8 @@ pub(crate) struct Nemesis {
     agenda: Agenda<Move>,
     /// The nodes that are down and have a start on the agenda.
     restarting: BTreeSet<NodeId>,
+    /// The boot in which each node was last told to drain.
+    drained: BTreeMap<NodeId, u64>,
     wounds: Wounds,
     /// Earlier copies of each node's disk.
     copies: BTreeMap<NodeId, Vec<Disk>>,
@@ -58,8 +65,7 @@ enum Move {
 
 impl Nemesis {
     pub fn new(mut chance: Chance, faults: Faults, world: &World) -> Self {
-        let weather = [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::MissedAlarm];
-        let striking = faults.iter().filter(|fault| !weather.contains(fault));
+        let striking = faults.iter().filter(|fault| !WEATHER.contains(fault));
         let arsenal =
             striking.flat_map(|&fault| vec![fault; chance.scale(1..=7) as usize]).collect();
         let election = world.shape.timing.election;
@@ -69,6 +75,7 @@ impl Nemesis {
             raging: false,
             agenda: Agenda::new(),
             restarting: BTreeSet::new(),
+            drained: BTreeMap::new(),
             wounds: Wounds::default(),
             copies: BTreeMap::new(),
             shut: BTreeMap::new(),
@@ -91,6 +98,7 @@ impl Nemesis {
             loss: odds(Fault::Loss, 250),
             duplication: odds(Fault::Duplication, 250),
             reordering: odds(Fault::Reordering, 400),
+            garbling: odds(Fault::Garbling, 200),
             echo: odds(Fault::Echo, 200),
             missed_alarm: odds(Fault::MissedAlarm, 1_000),
         };
@@ -112,7 +120,7 @@ impl Nemesis {
         for node in world.shape.node_ids() {
             world.machine(node).tripwire = None;
             // One that was draining would take no leadership ever again.
-            if self.restarting.remove(&node) {
+            if self.drained.get(&node) == Some(&world.machines[&node].boots) {
                 world.stop(node, Death::Killed);
             }
             for undo in [Move::Start, Move::Resume, Move::Hurry, Move::MakeRoom] {
@@ -189,7 +197,11 @@ impl Nemesis {
         let node = self.chance.pick(&[leader, leader, group[0], group[0], anyone]);
         let (now, end) = (world.now(), world.now() + self.spell(world));
         match fault {
-            Fault::Loss | Fault::Duplication | Fault::Reordering | Fault::MissedAlarm => {
+            Fault::Loss
+            | Fault::Duplication
+            | Fault::Reordering
+            | Fault::Garbling
+            | Fault::MissedAlarm => {
                 unreachable!("weather does not strike")
             }
             Fault::Echo => (0..self.chance.scale(1..=40)).for_each(|_| world.echo()),
@@ -202,7 +214,13 @@ impl Nemesis {
                 }
             }
             Fault::Partition | Fault::OneWay | Fault::PartialPartition => {
-                let links = self.links(world, fault, node);
+                let company = self.chance.pick(&[0.0, 0.0, 0.3, 0.5]);
+                let inside = world
+                    .shape
+                    .node_ids()
+                    .filter(|&id| id == node || self.chance.odds(company))
+                    .collect();
+                let links = self.links(world, fault, inside);
                 world.cut(&links);
                 self.agenda.add(end, Move::Mend(links));
             }
@@ -230,7 +248,8 @@ impl Nemesis {
                     self.restart(member, end);
                 }
             }
-            Fault::Drain if world.is_up(node) && self.restarting.insert(node) => {
+            Fault::Drain => {
+                self.drained.insert(node, world.machines[&node].boots);
                 world.tell(format_args!("n{node} drains"));
                 world.post(node, Event::Drain);
                 self.agenda.add(now + (end - now) / 4, Move::Kill(node));
@@ -270,17 +289,20 @@ impl Nemesis {
                 self.wounds.diverge(world, kernel, node);
                 world.intervene(node, kernel, Intervention::Diverge);
             }
-            Fault::Drain | Fault::ClockJump | Fault::Diverge => {}
+            Fault::ClockJump | Fault::Diverge => {}
         }
     }
 
-    /// The links that a partition around a node cuts.
-    fn links(&mut self, world: &World, fault: Fault, node: NodeId) -> BTreeSet<(NodeId, NodeId)> {
-        let company = self.chance.pick(&[0.0, 0.0, 0.3, 0.5]);
-        let (inside, outside): (Vec<_>, Vec<_>) =
-            world.shape.node_ids().partition(|&other| other == node || self.chance.odds(company));
+    /// The links that a partition around some nodes cuts.
+    fn links(
+        &mut self,
+        world: &World,
+        fault: Fault,
+        inside: BTreeSet<NodeId>,
+    ) -> BTreeSet<(NodeId, NodeId)> {
         let deaf = self.chance.one_in(2);
-        let pairs = inside.iter().flat_map(|&near| outside.iter().map(move |&far| (near, far)));
+        let outside = world.shape.node_ids().filter(|node| !inside.contains(node));
+        let pairs = outside.flat_map(|far| inside.iter().map(move |&near| (near, far)));
         let links = pairs.flat_map(|(near, far)| match fault {
             Fault::OneWay if deaf => vec![(far, near)],
             Fault::OneWay => vec![(near, far)],

@@ -41,7 +41,9 @@ impl Workload for Market {
             calls.push(Call::new("firm", firm, "open", opening));
         }
         for id in (0..chance.between(2..=6)).map(|n| format!("c{n}")) {
-            let (buyer, seller) = (chance.pick(&firms), chance.pick(&firms));
+            let buyer = chance.pick(&firms);
+            let seller =
+                if chance.one_in(10) { "never-opened".to_owned() } else { chance.pick(&firms) };
             let terms = json!({"buyer": buyer, "seller": seller, "symbol": SYMBOL});
             calls.push(Call::new("contract", &id, "open", terms));
             self.contracts.push(Contract { id, buyer, seller });
@@ -73,7 +75,10 @@ impl Workload for Market {
                 }
             }
             for (firm, sign) in [(buyer, 1), (seller, -1)] {
-                let account = books.get_mut(firm).expect("contracts are between open firms");
+                let Some(account) = books.get_mut(firm) else {
+                    assert_eq!(count, 0, "contract/{id} settles with a firm that is not open");
+                    continue;
+                };
                 account.cash -= sign * cash;
                 account.shares += sign * shares;
             }

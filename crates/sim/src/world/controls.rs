@@ -167,9 +167,7 @@ impl World {
     }
 
     pub(crate) fn set_room(&mut self, node: NodeId, room: Room) {
-        let machine = self.machine(node);
-        let before = std::mem::replace(&mut machine.room, room);
-        machine.stores.values().for_each(|store| store.folder().full = room == Room::None);
+        let before = std::mem::replace(&mut self.machine(node).room, room);
         if before != room {
             self.tell(format_args!("n{node}'s room on disk: {room:?}"));
             self.post(node, Event::DiskFull(room != Room::Plenty));

@@ -33,7 +33,7 @@ pub(crate) struct Machine {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Room {
     Plenty,
-    /// The node is warned, but writes still succeed.
+    /// The node is warned. Writes to the log still succeed, and those of archives only now and then.
     Short,
     /// Writes to the log wait, and those of archives fail.
     None,

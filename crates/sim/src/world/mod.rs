@@ -20,7 +20,7 @@ use crank_node::{Effect, Event, NodeId, Operation, Remark, ReplicaStatus, Reply,
 
 use crate::agenda::Agenda;
 use crate::judge::Judge;
-use crate::probe::{Probe, Site};
+use crate::probe::{NEVER, Probe, Site};
 use crate::trace::Trace;
 use crate::{App, Chance, Probes, Shape, Tracing};
 pub(crate) use clocks::true_time;
@@ -273,12 +273,16 @@ impl World {
                 let time = self.chance.about(self.machines[&node].pace.run);
                 self.later(node, time, Chore::Run(Box::new(run)));
             }
-            Effect::Archive(kernel, order) => {
+            Effect::Archive(kernel, mut order) => {
+                if let Order::Peer(_, bytes) = &mut order {
+                    self.network.garble(bytes);
+                }
                 self.judge.ordered(self.now, node, kernel, &order);
                 self.order(node, kernel, order);
             }
             Effect::Remark(kernel, remark) => {
                 self.tell(format_args!("n{node} k{kernel} {remark}"));
+                assert_ne!(remark.name(), NEVER, "n{node} {remark}, but all its peers are correct");
                 self.probes.remark(Site::Node, remark.name());
                 let wrong = self.machines[&node].clocks.error_ms.abs() > 60_000;
                 let leads = matches!(remark, Remark::Elected { .. });
@@ -354,6 +358,11 @@ impl World {
         let store = self.machines[&node].stores[&kernel].clone();
         let changes = store.folder().changes;
         store.folder().tripwire = self.machines[&node].tripwire;
+        store.folder().room = match self.machines[&node].room {
+            Room::Plenty => u64::MAX,
+            Room::Short => self.chance.between(0..=5),
+            Room::None => 0,
+        };
         let archivist = self.archivist(node, kernel);
         let order = archivist.orders.pop_front().expect("an archive at work has an order");
         let handled = archivist.archive.handle(order);

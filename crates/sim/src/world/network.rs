@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use crank_node::{Message, NodeId};
 
 use crate::Chance;
@@ -24,6 +25,8 @@ pub(crate) struct Weather {
     pub loss: f64,
     pub duplication: f64,
     pub reordering: f64,
+    /// For a message between archives, which check what they get. The rest trust their connection.
+    pub garbling: f64,
     /// That it is kept for an echo.
     pub echo: f64,
     /// That the news of a death does not reach a peer.
@@ -89,6 +92,15 @@ impl Network {
         let missed = self.chance.odds(self.weather.missed_alarm);
         let heard = !missed && !self.cuts.contains_key(&(dead, peer));
         heard.then(|| now + self.chance.about(self.latency))
+    }
+
+    /// Perhaps flips a bit.
+    pub fn garble(&mut self, bytes: &mut Bytes) {
+        if self.chance.odds(self.weather.garbling) {
+            let mut garbled = bytes.to_vec();
+            garbled[self.chance.index(bytes.len())] ^= 1 << self.chance.between(0..=7);
+            *bytes = garbled.into();
+        }
     }
 
     /// A message from the past, if any was kept.

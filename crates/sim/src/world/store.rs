@@ -16,7 +16,8 @@ pub(crate) struct FaultyStore(Mutex<Folder>);
 #[derive(Default)]
 pub(crate) struct Folder {
     pub files: Files,
-    pub full: bool,
+    /// How many more files fit.
+    pub room: u64,
     /// The power fails once so many more changes have been made.
     pub tripwire: Option<u64>,
     /// How many changes there have been.
@@ -50,9 +51,7 @@ impl FaultyStore {
 impl Store for FaultyStore {
     fn put(&self, name: &str, content: Bytes) -> Result<(), StoreError> {
         let mut folder = self.powered()?;
-        if folder.full {
-            return Err(StoreError::Full);
-        }
+        folder.room = folder.room.checked_sub(1).ok_or(StoreError::Full)?;
         folder.files.contents.insert(name.to_owned(), content);
         folder.deleted.clear();
         folder.changed(name);
@@ -102,10 +101,11 @@ impl Folder {
 }
 
 impl Files {
-    /// Flips a bit in some file, or cuts it short. Returns its name, if there was any to spoil.
-    pub fn rot(&mut self, chance: &mut Chance) -> Option<String> {
+    /// Flips a bit in one of some files, or cuts it short. Returns its name, if there was any.
+    pub fn rot(&mut self, chance: &mut Chance, among: impl Fn(&str) -> bool) -> Option<String> {
         let sound = self.contents.iter().filter(|(name, _)| !self.rotten.contains(*name));
-        let sound: Vec<_> = sound.filter(|(_, content)| !content.is_empty()).collect();
+        let sound: Vec<_> =
+            sound.filter(|(name, content)| among(name) && !content.is_empty()).collect();
         let (name, content) = (!sound.is_empty()).then(|| chance.pick(&sound))?;
         let (name, mut content) = (name.clone(), content.to_vec());
         // Headers are where the lengths and names are, so they get more than their share.
