@@ -2,6 +2,7 @@
 
 mod build;
 mod demo;
+mod planted;
 mod shell;
 mod sim;
 mod test;
@@ -18,6 +19,8 @@ enum Task {
     Build(build::Options),
     /// Start a real cluster, settle trades, kill a leader, and audit the history
     Demo(demo::Options),
+    /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
+    Planted(planted::Options),
     /// Run whole clusters from seeds, through storms of faults, and check every promise
     Sim(sim::Options),
     /// Run everything that CI runs: format, lints and all tests
@@ -28,6 +31,7 @@ fn main() -> ExitCode {
     let result = match Task::parse() {
         Task::Build(options) => options.run(),
         Task::Demo(options) => options.run(),
+        Task::Planted(options) => options.run(),
         Task::Sim(options) => options.run(),
         Task::Test(options) => options.run(),
     };

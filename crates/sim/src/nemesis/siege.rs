@@ -25,12 +25,13 @@ const LASTING: [Fault; 7] = [
 
 impl Nemesis {
     /// Puts up to a minority out of action until [`relent`](Self::relent). False if this seed has no
-    /// fault that could, or no minority.
+    /// fault that could, or no minority to spare.
     pub fn besiege(&mut self, world: &mut World) -> bool {
         let lasting: Vec<Fault> =
             LASTING.into_iter().filter(|it| self.faults.contains(it)).collect();
         let minority = world.shape.replicas() - world.shape.majority();
-        if lasting.is_empty() || minority == 0 {
+        // A replica that is yet to diverge would be one too many.
+        if lasting.is_empty() || minority == 0 || self.wounds.any_diverging() {
             return false;
         }
         let leader = world.leader(KernelId(0)).filter(|_| !self.chance.one_in(3));

@@ -33,6 +33,10 @@ impl Wounds {
         self.0.contains_key(&(kernel, node))
     }
 
+    pub fn any_diverging(&self) -> bool {
+        self.0.values().any(|wound| wound.diverging.is_some())
+    }
+
     pub fn wound(&mut self, world: &World, kernel: KernelId, node: NodeId) {
         self.0.entry((kernel, node)).or_default().frontier = world.judge.frontier(kernel);
     }

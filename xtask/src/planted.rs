@@ -1,0 +1,87 @@
+//! `cargo xtask planted`: a test of the simulator.
+//!
+//! Each patch in `crates/sim/planted` puts one bug into a scratch copy of the repository. The simulator
+//! is built there, and must find it.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::shell::{cargo, command, read, root};
+
+/// The search for a bug ends once this many seeds have met it, which gives a rough rate.
+const FAILURES: &str = "20";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The bugs to plant, by the names of their patches. By default, all
+    bugs: Vec<String>,
+    /// The most seeds to run against each
+    #[arg(long, default_value_t = 5_000)]
+    seeds: u64,
+}
+
+impl Options {
+    pub fn run(self) -> Result<()> {
+        let patches = root().join("crates/sim/planted");
+        let mut bugs = self.bugs;
+        if bugs.is_empty() {
+            let stem = |file: fs::DirEntry| Some(file.path().file_stem()?.to_str()?.to_owned());
+            bugs.extend(fs::read_dir(&patches)?.flatten().filter_map(stem));
+            bugs.sort();
+        }
+        let scratch = root().join("target/planted");
+        let mut survivors = Vec::new();
+        for bug in bugs {
+            copy_repository(&scratch)?;
+            let mut apply = command("git", &["apply"]);
+            // Inside a repository, git would apply the patch to that one.
+            apply.env("GIT_CEILING_DIRECTORIES", root().join("target")).current_dir(&scratch);
+            read(apply.arg(patches.join(format!("{bug}.patch"))))
+                .with_context(|| format!("the code has moved on: plant {bug} in it anew"))?;
+            println!("{bug}");
+            if !simulate(&scratch, self.seeds)? {
+                survivors.push(bug);
+            }
+        }
+        ensure!(survivors.is_empty(), "the simulator does not find {}", survivors.join(", "));
+        Ok(())
+    }
+}
+
+/// Writes only the files that differ, so that cargo rebuilds no more than it must.
+fn copy_repository(scratch: &Path) -> Result<()> {
+    let files =
+        read(&mut command("git", &["ls-files", "--cached", "--others", "--exclude-standard"]))?;
+    for file in files.lines() {
+        let (Ok(content), copy) = (fs::read(root().join(file)), scratch.join(file)) else {
+            continue;
+        };
+        if !fs::read(&copy).is_ok_and(|copied| copied == content) {
+            fs::create_dir_all(copy.parent().expect("a file is in a folder"))?;
+            fs::write(copy, content)?;
+        }
+    }
+    Ok(())
+}
+
+/// Prints how the search went, and says whether any seed failed.
+fn simulate(scratch: &Path, seeds: u64) -> Result<bool> {
+    let build = ["build", "--release", "--package", "crank-sim", "--target-dir", "target"];
+    read(cargo(&build).current_dir(scratch))?;
+    let simulator = scratch.join("target/release/simulate");
+    let arguments = ["--from", "0", "--seeds", &seeds.to_string(), "--failures", FAILURES];
+    let output = command(&simulator.to_string_lossy(), &arguments).output()?;
+    let printed = String::from_utf8(output.stdout)?;
+
+    let seed = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();
+    let first = printed.lines().filter_map(|line| Some((seed(line)?, line))).min();
+    let total = printed.lines().find(|line| line.contains(" seeds from "));
+    println!(
+        "    {}",
+        total.with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?
+    );
+    first.inspect(|(_, line)| println!("    {line:.220}"));
+    Ok(first.is_some())
+}
