@@ -28,12 +28,6 @@ impl Nemesis {
         if !kernels.iter().all(|&kernel| self.wounds.may_wound(world, kernel, node)) {
             return;
         }
-        // While a group is being founded its other disks are blank, so one that is damaged may be
-        // all that is left of an earlier life, and the kernel rightly stays shut.
-        let founded = kernels.iter().all(|&kernel| world.judge.frontier(kernel).0 > 0);
-        if fault == Fault::DamagedLog && !founded {
-            return;
-        }
         let death = self.chance.pick(&[Death::Killed, Death::PowerLoss]);
         self.take_down(world, node, death);
         let disk = match (fault, self.copies.get(&node)) {
