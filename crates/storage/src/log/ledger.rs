@@ -42,17 +42,20 @@ pub(super) struct Change {
     pub compact_to: Option<u64>,
     pub entries: Vec<Entry>,
     pub head: Vec<u8>,
+    /// Whether it does anything to the entries but add to their end and cut from their start.
+    pub rewinds: bool,
 }
 
 impl Ledger {
     pub fn apply(&mut self, write: &Write) -> Change {
         let account = self.0.entry(write.kernel).or_default();
-        let mut clean = write.clear;
+        let (mut clean, mut overwrites) = (write.clear, false);
         if clean {
             account.drop_from(account.first);
         }
         let cut = write.cut.map(|last| account.drop_until(last.0));
         if let Some(start) = write.entries.first().map(|entry| entry.position.index.0) {
+            overwrites = start < account.end();
             account.drop_from(start);
             // The engine takes no entry below a cut, nor after a gap, unless it starts afresh.
             if account.entry_checksums.is_empty() && !(account.in_step && start == account.first) {
@@ -67,12 +70,13 @@ impl Ledger {
             compact_to: cut.filter(|_| !clean),
             entries: write.entries.clone(),
             head: account.head(Some(write.label.clone()), false),
+            rewinds: clean || overwrites,
         }
     }
 
     pub fn mark_damaged(&mut self, kernel: KernelId) -> Change {
         let head = self.0.entry(kernel).or_default().head(None, true);
-        Change { kernel, clean: false, compact_to: None, entries: Vec::new(), head }
+        Change { kernel, clean: false, compact_to: None, entries: Vec::new(), head, rewinds: false }
     }
 
     /// Takes in a log as it was found. Its entries are contiguous from `head.first`.

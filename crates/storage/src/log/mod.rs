@@ -149,7 +149,7 @@ impl Log {
     fn append(&mut self) -> Result<(), LogError> {
         let stamp = Stamp { serial: self.serial + 1, digest: self.ledger.digest() };
         let mut batch = engine::batch(&self.unwritten, stamp.encode(self.salt))?;
-        let pause = self.unwritten.iter().any(|change| change.clean).then(|| self.purger.pause());
+        let pause = self.unwritten.iter().any(|change| change.rewinds).then(|| self.purger.pause());
         let bytes = engine::guard(|| self.engine.write(&mut batch, true))??;
         drop(pause);
         self.purger.count(bytes as u64);

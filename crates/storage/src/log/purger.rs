@@ -59,8 +59,8 @@ impl Purger {
         }
     }
 
-    /// Waits for any purge to end, and holds off the next. The engine panics if a log is cleaned and
-    /// refilled while it is moving that log's old entries.
+    /// Waits for any purge to end, and holds off the next. The engine panics if entries are replaced
+    /// while it is moving them. That takes a change of leader, so ordinary writes never wait.
     pub fn pause(&self) -> MutexGuard<'_, ()> {
         self.turn.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -86,13 +86,17 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogEr
     if !files.try_exists()? {
         return Err(damaged("it is missing".into()));
     }
+    // The engine's error for its lock is like some that it gives for damage, so that is ruled out first.
+    if let Ok(lock) = fs::File::open(files.join("LOCK")) {
+        lock.try_lock()
+            .map_err(|error| LogError::Failed(format!("it is open already: {error}")))?;
+    }
     // The engine keeps a cache per thread, by file number and offset, that outlives it. A new thread
     // is sure to read what is on the disk.
     let reading = thread::scope(|scope| scope.spawn(|| read(files, salt, sizes)).join());
     let (recovered, stamp) = match reading {
         Ok(Ok(found)) => found,
         Ok(Err(raft_engine::Error::Io(error))) => return Err(error.into()),
-        Ok(Err(error @ raft_engine::Error::Other(_))) => return Err(error.into()),
         Ok(Err(error)) => return Err(damaged(error.to_string())),
         Err(_) => return Err(damaged("its entries do not fit together".into())),
     };

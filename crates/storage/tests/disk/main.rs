@@ -1,8 +1,8 @@
 //! The data folder and the log, on real files.
 
 mod folder;
-mod full;
 mod log;
+mod model;
 
 use std::collections::BTreeMap;
 use std::fs;

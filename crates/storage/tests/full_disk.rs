@@ -1,4 +1,9 @@
 //! A disk that really fills up: a small tmpfs, in a mount namespace of the test's own.
+//!
+//! It is a program apart, because a child process briefly shares the locks of any test beside it.
+
+#[path = "disk/model.rs"]
+mod model;
 
 use std::fs::{self, File};
 use std::io::Write as _;
@@ -6,11 +11,11 @@ use std::path::Path;
 use std::process::Command;
 
 use bytes::Bytes;
-use crank_kernel::KernelId;
-use crank_storage::{LogError, OnDamage, Store, StoreError};
+use crank_kernel::{KernelId, Settings};
+use crank_node::NodeId;
+use crank_storage::{Folder, Identity, LogError, OnDamage, Store, StoreError};
 
-use crate::log::{KERNELS, Model, contents};
-use crate::open;
+use model::{KERNELS, Model, contents};
 
 const DISK: &str = "CRANK_TEST_SMALL_DISK";
 
@@ -33,7 +38,8 @@ fn a_full_disk_loses_nothing_and_recovers() {
 }
 
 fn fill_and_free(disk: &Path) {
-    let folder = open(&disk.join("node"));
+    let identity = Identity { cluster: "test".into(), node: NodeId(1), settings: Settings::new(4) };
+    let folder = Folder::open(disk.join("node"), &identity).unwrap();
     let store = folder.store(KernelId(0)).unwrap();
     let mut space = folder.space();
     let mut model = Model::new(0);
