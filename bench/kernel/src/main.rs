@@ -18,6 +18,10 @@ use serde_json::Value;
 
 use crate::exchange::{Contract, Exchange, Spent, cpu_time};
 
+/// The allocator that nodes run on.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// How many settlements are under way at once.
 const IN_FLIGHT: usize = 50;
 

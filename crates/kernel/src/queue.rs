@@ -4,15 +4,15 @@
 //! exists only while it holds messages. The run queue is one of these, and so is the outbox in
 //! which messages for another kernel wait for room in the stream.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::message::{Lane, Message, Sender};
+use crate::message::{Lane, Message};
 use crate::rotation::{Rotation, Turn};
 use crate::table::Table;
 use crate::{Fault, KernelId};
@@ -22,9 +22,12 @@ pub(crate) struct Queue {
     /// The kernel that these messages are for.
     kernel: KernelId,
     clock: Register<KernelId, Clock>,
-    rotation: Rotation<VatId>,
-    vats: BTreeMap<VatId, VatQueue>,
-    lanes: BTreeMap<Lane, LaneQueue>,
+    /// Rotations hold places in the slabs, so that a delivery searches for nothing.
+    rotation: Rotation,
+    vats: Slab<VatQueue>,
+    lanes: Slab<LaneQueue>,
+    vat_places: BTreeMap<VatId, usize>,
+    lane_places: BTreeMap<Lane, usize>,
     /// Vats that take messages but get no turns.
     suspended: Table<(KernelId, VatId), ()>,
     vat_turns: Changes<(KernelId, VatId), VatTurn>,
@@ -57,8 +60,8 @@ struct VatTurn {
 }
 
 struct VatQueue {
-    place: Tracked<VatTurn>,
-    rotation: Rotation<Sender>,
+    turn: Tracked<VatTurn>,
+    rotation: Rotation,
     backlog: u64,
 }
 
@@ -73,8 +76,10 @@ impl Queue {
             kernel,
             clock: Register::new(Section::Queues, kernel, None),
             rotation: Rotation::new(),
-            vats: BTreeMap::new(),
-            lanes: BTreeMap::new(),
+            vats: Slab::new(),
+            lanes: Slab::new(),
+            vat_places: BTreeMap::new(),
+            lane_places: BTreeMap::new(),
             suspended: Table::of(Section::SuspendedVats, []),
             vat_turns: Changes::new(Section::VatTurns),
             lane_turns: Changes::new(Section::LaneTurns),
@@ -88,21 +93,23 @@ impl Queue {
     pub fn push(&mut self, message: Message) -> u64 {
         let (kernel, lane, weight) = (self.kernel, message.lane, message.weight());
         let ticket = self.clock.next_ticket();
-        let vat = self.vats.entry(lane.to).or_insert_with(|| {
+        let vat = *self.vat_places.entry(lane.to).or_insert_with(|| {
             let turn = Turn::after(self.clock.round, ticket);
             if !self.suspended.contains(&(kernel, lane.to)) {
-                self.rotation.join(lane.to, turn);
+                self.rotation.join(self.vats.vacant_key(), turn);
             }
-            let place = self.vat_turns.insert((kernel, lane.to), VatTurn { turn, lane_round: 0 });
-            VatQueue { place, rotation: Rotation::new(), backlog: 0 }
+            let turn = self.vat_turns.insert((kernel, lane.to), VatTurn { turn, lane_round: 0 });
+            self.vats.insert(VatQueue { turn, rotation: Rotation::new(), backlog: 0 })
         });
-        let queue = self.lanes.entry(lane).or_insert_with(|| {
-            let turn = Turn::after(vat.place.lane_round, ticket);
-            vat.rotation.join(lane.from, turn);
+        let vat = &mut self.vats[vat];
+        let queue = *self.lane_places.entry(lane).or_insert_with(|| {
+            let turn = Turn::after(vat.turn.lane_round, ticket);
+            vat.rotation.join(self.lanes.vacant_key(), turn);
             let turn = self.lane_turns.insert((kernel, lane), turn);
-            LaneQueue { turn, messages: VecDeque::new() }
+            self.lanes.insert(LaneQueue { turn, messages: VecDeque::new() })
         });
-        queue.messages.push_back((ticket, self.messages.insert((kernel, ticket), message)));
+        let message = self.messages.insert((kernel, ticket), message);
+        self.lanes[queue].messages.push_back((ticket, message));
         self.spread_backlog += weight.min(self.vat_backlog_max.saturating_sub(vat.backlog));
         vat.backlog += weight;
         vat.backlog
@@ -110,70 +117,73 @@ impl Queue {
 
     /// The message whose turn it is. It stays in front, whatever is pushed, until [`Self::pop`].
     pub fn front(&mut self) -> Option<&Message> {
-        let (turn, to) = self.rotation.front()?;
+        let (turn, vat) = self.rotation.front()?;
         self.clock.round = turn.round;
-        let vat = self.vats.get_mut(&to).expect("a vat in line has messages");
-        let (lane_turn, from) = vat.rotation.front().expect("a vat has a lane");
-        if vat.place.lane_round != lane_turn.round {
-            let place = VatTurn { turn, lane_round: lane_turn.round };
-            self.vat_turns.replace(&(self.kernel, to), &mut vat.place, place);
+        let vat = &mut self.vats[vat];
+        let (lane_turn, lane) = vat.rotation.front().expect("a vat has a lane");
+        let message = &self.lanes[lane].messages[0].1;
+        if vat.turn.lane_round != lane_turn.round {
+            let turn = VatTurn { turn, lane_round: lane_turn.round };
+            self.vat_turns.replace(&(self.kernel, message.lane.to), &mut vat.turn, turn);
         }
-        Some(&self.lanes[&Lane { to, from }].messages[0].1)
+        Some(message)
     }
 
     /// Removes the message that [`Self::front`] gave, and charges its vat and lane for it.
     /// Returns it, and the backlog that its vat is left with.
     pub fn pop(&mut self, fuel: u64) -> (Message, u64) {
         let (kernel, ticket) = (self.kernel, self.clock.next_ticket());
-        let (turn, to) = self.rotation.front().expect("a message is in front");
-        let Entry::Occupied(mut vat_entry) = self.vats.entry(to) else { unreachable!() };
-        let vat = vat_entry.get_mut();
-        let (lane_turn, from) = vat.rotation.front().expect("a vat has a lane");
-        let lane = Lane { to, from };
-        let Entry::Occupied(mut lane_entry) = self.lanes.entry(lane) else { unreachable!() };
+        let (turn, vat_place) = self.rotation.front().expect("a message is in front");
+        let vat = &mut self.vats[vat_place];
+        let (lane_turn, lane_place) = vat.rotation.front().expect("a vat has a lane");
+        let queue = &mut self.lanes[lane_place];
 
-        let (number, message) = lane_entry.get_mut().messages.pop_front().expect("not empty");
+        let (number, message) = queue.messages.pop_front().expect("a lane has a message");
         let message = self.messages.remove(&(kernel, number), message);
         vat.backlog -= message.weight();
-        let backlog = vat.backlog;
+        let (lane, backlog) = (message.lane, vat.backlog);
         self.spread_backlog -= message.weight().min(self.vat_backlog_max.saturating_sub(backlog));
 
-        if lane_entry.get().messages.is_empty() {
+        if queue.messages.is_empty() {
             vat.rotation.remove_front();
-            self.lane_turns.remove(&(kernel, lane), lane_entry.remove().turn);
+            self.lane_places.remove(&lane);
+            self.lane_turns.remove(&(kernel, lane), self.lanes.remove(lane_place).turn);
         } else {
             let lane_turn = lane_turn.charged(fuel, ticket);
             vat.rotation.move_front(lane_turn);
-            self.lane_turns.replace(&(kernel, lane), &mut lane_entry.get_mut().turn, lane_turn);
+            self.lane_turns.replace(&(kernel, lane), &mut queue.turn, lane_turn);
         }
         if backlog == 0 {
             self.rotation.remove_front();
-            self.vat_turns.remove(&(kernel, to), vat_entry.remove().place);
+            self.vat_places.remove(&lane.to);
+            self.vat_turns.remove(&(kernel, lane.to), self.vats.remove(vat_place).turn);
         } else {
-            let place = VatTurn { turn: turn.charged(fuel, ticket), ..*vat.place };
-            self.rotation.move_front(place.turn);
-            self.vat_turns.replace(&(kernel, to), &mut vat.place, place);
+            let next = VatTurn { turn: turn.charged(fuel, ticket), ..*vat.turn };
+            self.rotation.move_front(next.turn);
+            self.vat_turns.replace(&(kernel, lane.to), &mut vat.turn, next);
         }
         (message, backlog)
     }
 
     /// Gives a vat no more turns. Not to be called between `front` and `pop`.
     pub fn suspend(&mut self, vat: VatId) {
-        if self.suspended.insert((self.kernel, vat), ()).is_none() {
-            self.rotation.leave(vat);
+        if self.suspended.insert((self.kernel, vat), ()).is_none()
+            && let Some(&place) = self.vat_places.get(&vat)
+        {
+            self.rotation.leave(place);
         }
     }
 
     /// Lets a suspended vat line up again, as a newcomer.
-    pub fn resume(&mut self, id: VatId) {
-        let key = (self.kernel, id);
+    pub fn resume(&mut self, vat: VatId) {
+        let key = (self.kernel, vat);
         if self.suspended.remove(&key).is_some()
-            && let Some(vat) = self.vats.get_mut(&id)
+            && let Some(&place) = self.vat_places.get(&vat)
         {
             let turn = Turn::after(self.clock.round, self.clock.next_ticket());
-            self.rotation.join(id, turn);
-            let place = VatTurn { turn, ..*vat.place };
-            self.vat_turns.replace(&key, &mut vat.place, place);
+            self.rotation.join(place, turn);
+            let tracked = &mut self.vats[place].turn;
+            self.vat_turns.replace(&key, tracked, VatTurn { turn, ..**tracked });
         }
     }
 
@@ -192,12 +202,12 @@ impl Queue {
 
     /// The backlog of the vat whose turn it is.
     pub fn front_backlog(&self) -> u64 {
-        self.rotation.front().map_or(0, |(_, vat)| self.backlog(vat))
+        self.rotation.front().map_or(0, |(_, place)| self.vats[place].backlog)
     }
 
     /// The weight of the messages that wait for a vat.
     pub fn backlog(&self, vat: VatId) -> u64 {
-        self.vats.get(&vat).map_or(0, |vat| vat.backlog)
+        self.vat_places.get(&vat).map_or(0, |place| self.vats[*place].backlog)
     }
 
     /// The whole backlog, but counting no vat for more than its own limit. One flooded vat thus
@@ -207,7 +217,7 @@ impl Queue {
     }
 
     pub fn messages(&self) -> impl Iterator<Item = &Message> {
-        self.lanes.values().flat_map(|lane| &lane.messages).map(|(_, message)| &**message)
+        self.lanes.iter().flat_map(|(_, lane)| &lane.messages).map(|(_, message)| &**message)
     }
 
     /// Every queue of a checkpoint, by the kernel that it is for.
@@ -234,31 +244,34 @@ impl Queue {
             });
         }
 
-        for ((kernel, id), place) in saved.take::<(KernelId, VatId), VatTurn>(Section::VatTurns)? {
+        for ((kernel, vat), turn) in saved.take::<(KernelId, VatId), VatTurn>(Section::VatTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            if !queue.is_suspended(id) {
-                queue.rotation.join(id, place.turn);
+            if !queue.is_suspended(vat) {
+                queue.rotation.join(queue.vats.vacant_key(), turn.turn);
             }
-            let place = Tracked::saved(place);
-            queue.vats.insert(id, VatQueue { place, rotation: Rotation::new(), backlog: 0 });
+            let waiting =
+                VatQueue { turn: Tracked::saved(turn), rotation: Rotation::new(), backlog: 0 };
+            queue.vat_places.insert(vat, queue.vats.insert(waiting));
         }
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            queue.vats.get_mut(&lane.to).ok_or_else(damaged)?.rotation.join(lane.from, turn);
-            let turn = Tracked::saved(turn);
-            queue.lanes.insert(lane, LaneQueue { turn, messages: VecDeque::new() });
+            let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
+            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: VecDeque::new() };
+            let place = queue.lanes.insert(waiting);
+            queue.vats[vat].rotation.join(place, turn);
+            queue.lane_places.insert(lane, place);
         }
         for ((kernel, number), message) in
             saved.take::<(KernelId, u64), Message>(Section::Messages)?
         {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            queue.vats.get_mut(&message.lane.to).ok_or_else(damaged)?.backlog += message.weight();
-            let lane = queue.lanes.get_mut(&message.lane).ok_or_else(damaged)?;
-            lane.messages.push_back((number, Tracked::saved(message)));
+            let lane = *queue.lane_places.get(&message.lane).ok_or_else(damaged)?;
+            queue.vats[queue.vat_places[&message.lane.to]].backlog += message.weight();
+            queue.lanes[lane].messages.push_back((number, Tracked::saved(message)));
         }
         for queue in queues.values_mut() {
-            let backlogs = || queue.vats.values().map(|vat| vat.backlog);
-            let empty_lane = queue.lanes.values().any(|lane| lane.messages.is_empty());
+            let backlogs = || queue.vats.iter().map(|(_, vat)| vat.backlog);
+            let empty_lane = queue.lanes.iter().any(|(_, lane)| lane.messages.is_empty());
             if empty_lane || backlogs().any(|backlog| backlog == 0) {
                 return Err(damaged());
             }
@@ -280,10 +293,11 @@ impl Part for Queue {
     fn list(&self, listing: &mut Listing) {
         self.clock.list(listing);
         self.suspended.list(listing);
-        for (id, vat) in &self.vats {
-            listing.push(Section::VatTurns, &(self.kernel, id), &*vat.place);
+        for (vat, place) in &self.vat_places {
+            listing.push(Section::VatTurns, &(self.kernel, vat), &*self.vats[*place].turn);
         }
-        for (lane, queue) in &self.lanes {
+        for (lane, place) in &self.lane_places {
+            let queue = &self.lanes[*place];
             listing.push(Section::LaneTurns, &(self.kernel, lane), &*queue.turn);
             for (number, message) in &queue.messages {
                 listing.push(Section::Messages, &(self.kernel, number), &**message);

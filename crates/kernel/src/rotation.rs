@@ -38,10 +38,11 @@ impl Turn {
     }
 }
 
-/// Members in line. This is only an index: the saved state is each member's [`Turn`].
-pub(crate) struct Rotation<M>(BinaryHeap<Reverse<(Turn, M)>>);
+/// Members in line. This is only an index: the saved state is each member's [`Turn`]. No two have
+/// the same ticket, so the numbers that stand for them here never decide the order.
+pub(crate) struct Rotation(BinaryHeap<Reverse<(Turn, usize)>>);
 
-impl<M: Copy + Ord> Rotation<M> {
+impl Rotation {
     pub fn new() -> Self {
         Self(BinaryHeap::new())
     }
@@ -50,16 +51,16 @@ impl<M: Copy + Ord> Rotation<M> {
         self.0.len()
     }
 
-    pub fn join(&mut self, member: M, turn: Turn) {
+    pub fn join(&mut self, member: usize, turn: Turn) {
         self.0.push(Reverse((turn, member)));
     }
 
-    pub fn leave(&mut self, member: M) {
+    pub fn leave(&mut self, member: usize) {
         self.0.retain(|Reverse((_, other))| *other != member);
     }
 
     /// Whose turn it is.
-    pub fn front(&self) -> Option<(Turn, M)> {
+    pub fn front(&self) -> Option<(Turn, usize)> {
         self.0.peek().map(|front| front.0)
     }
 
