@@ -24,6 +24,7 @@ pub struct Spent {
     pub cpu: Duration,
     pub deliveries: u64,
     pub fuel: u64,
+    pub longest_batch: Duration,
 }
 
 /// A contract, and the firms between which it moves `S0`.
@@ -189,7 +190,9 @@ impl Exchange {
         let batch = Batch { time: self.now, fuel: BATCH_FUEL, seed: 1, checkpoint: false, inputs };
         let start = cpu_time();
         let outputs = self.kernels[kernel].run(&batch)?;
-        self.spent.cpu += cpu_time() - start;
+        let cpu = cpu_time() - start;
+        self.spent.cpu += cpu;
+        self.spent.longest_batch = self.spent.longest_batch.max(cpu);
         self.spent.deliveries += outputs.deliveries;
         self.spent.fuel += outputs.fuel_used;
         for packet in outputs.packets {
@@ -215,7 +218,7 @@ impl Exchange {
         Ok(())
     }
 
-    fn home(&self, actor: &ActorId) -> usize {
+    pub fn home(&self, actor: &ActorId) -> usize {
         let vats = self.manifest.actor_type(&actor.actor_type).expect("a type of Tidewater").vats;
         vats.vat_of(actor.address()).slot().home(self.kernels.len() as u32) as usize
     }

@@ -6,12 +6,10 @@
 
 mod exchange;
 
-use std::mem;
-
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
-use crank_kernel::{Optimize, RootSum, Sandbox, Settings};
+use crank_kernel::{ActorId, Optimize, RootSum, Sandbox, Settings};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
@@ -47,7 +45,9 @@ enum Workload {
     BigFirm,
     /// One-way notices to one firm, cheap and costly.
     Flood,
-    /// The memory of a kept idempotency key.
+    /// The memory of a kept idempotency key, when each ends in a batch of its own.
+    LoneKeys,
+    /// The same, when many end together.
     Keys,
     /// Checkpoints with 50,000 waiting tasks.
     Checkpoint,
@@ -75,10 +75,8 @@ fn main() -> Result<()> {
             bench.one_firm("2,000 symbols, 10,000 holds", 2000, 10_000)
         }
         Workload::Flood => bench.flood(),
-        Workload::Keys => {
-            bench.keys(1)?;
-            bench.keys(IN_FLIGHT)
-        }
+        Workload::LoneKeys => bench.keys(1),
+        Workload::Keys => bench.keys(IN_FLIGHT),
         Workload::Checkpoint => bench.checkpoint(),
     }
 }
@@ -161,7 +159,7 @@ impl Bench {
         let (spent, settlements) = (exchange.spent, rounds * IN_FLIGHT);
         ensure!(spent.deliveries == 9 * settlements as u64, "a settlement is nine deliveries");
         let each_us = spent.cpu.as_secs_f64() * 1e6 / settlements as f64;
-        println!("{}, {each_us:.1} us a settlement", report(name, spent));
+        println!("{}; {each_us:.1} us a settlement", report(name, spent));
         exchange.check_books()
     }
 
@@ -175,7 +173,18 @@ impl Bench {
             println!("{}", report(name, exchange.spent));
         }
         ensure!(exchange.balance("f0")?["notices"] == count + 1000, "notices were lost");
-        exchange.check_books()
+        exchange.check_books()?;
+
+        // A flood towards a kernel that is cut off stays queued, so every list must grow to hold it.
+        let mut exchange = self.exchange(&Settings::new(2))?;
+        let away = 1 - exchange.home(&ActorId::new("drill", "d0"));
+        exchange.cut_off = Some(away);
+        exchange.flood(&exchange.ids_on(away, "firm", "f", 1)[0], count, 0)?;
+        let Spent { cpu, longest_batch, .. } = exchange.spent;
+        let each_us = cpu.as_secs_f64() * 1e6 / count as f64;
+        let name = format!("sending {count}, none taken");
+        println!("{name:<34}{each_us:6.2} us a message; longest batch {longest_batch:.1?}");
+        Ok(())
     }
 
     /// A receipt holds its batch's hash, so a key costs less the more of them end in one batch.
@@ -185,15 +194,13 @@ impl Bench {
         let contract = || Contract { id: "c0".into(), buyer: "f0".into(), seller: "f1".into() };
         exchange.open_contracts([contract()].into_iter())?;
         exchange.settle((0..per_batch).map(|_| contract()))?;
-        let (before, batches) = (resident_bytes()?, 2 * self.settlements / per_batch);
+        let (before, batches) = (resident_bytes()?, 10 * self.settlements / per_batch);
         for _ in 0..batches {
             exchange.settle((0..per_batch).map(|_| contract()))?;
         }
         let each = resident_bytes()?.saturating_sub(before) / (batches * per_batch).max(1);
         println!("{:<34}{each:6} B of memory", format!("a kept key, {per_batch} to a batch"));
-        exchange.check_books()?;
-        mem::forget(exchange);
-        Ok(())
+        exchange.check_books()
     }
 
     fn checkpoint(&self) -> Result<()> {
@@ -215,9 +222,12 @@ impl Bench {
     }
 }
 
-fn report(name: &str, Spent { cpu, deliveries, fuel }: Spent) -> String {
+fn report(name: &str, Spent { cpu, deliveries, fuel, longest_batch }: Spent) -> String {
     let each_us = cpu.as_secs_f64() * 1e6 / deliveries as f64;
-    format!("{name:<34}{each_us:6.2} us and {} fuel a delivery", fuel / deliveries)
+    format!(
+        "{name:<34}{each_us:6.2} us and {} fuel a delivery; longest batch {longest_batch:.1?}",
+        fuel / deliveries
+    )
 }
 
 fn resident_bytes() -> Result<usize> {

@@ -8,9 +8,10 @@
 use std::mem;
 use std::ops::{Deref, DerefMut};
 
-use slab::Slab;
-
 use crate::checkpoint::{Delta, Field, Listing, Section};
+
+/// The list of changes grows by this many at a time. Doubling it would stop the kernel for long.
+const CHUNK: usize = 1024;
 
 /// One record, at the last checkpoint and now.
 pub(crate) struct Change<K, V> {
@@ -48,12 +49,15 @@ pub(crate) struct Changes<K, V> {
     section: Section,
     /// Counts checkpoints from 1. Moving it on marks every value as saved at once.
     era: u32,
-    entries: Slab<Change<K, V>>,
+    /// All but the last are full.
+    chunks: Vec<Vec<Change<K, V>>>,
+    /// Entries that have neither value, and can be used again.
+    free: Vec<u32>,
 }
 
 impl<K: Field, V: Field> Changes<K, V> {
     pub fn new(section: Section) -> Self {
-        Self { section, era: 1, entries: Slab::new() }
+        Self { section, era: 1, chunks: Vec::new(), free: Vec::new() }
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Tracked<V> {
@@ -65,7 +69,7 @@ impl<K: Field, V: Field> Changes<K, V> {
     pub fn replace(&mut self, key: &K, tracked: &mut Tracked<V>, value: V) -> V {
         let after = Some(value.clone());
         if tracked.era == self.era {
-            self.entries[tracked.change as usize].after = after;
+            self.entry(tracked.change).after = after;
         } else {
             tracked.change = self.record(key.clone(), Some(tracked.value.clone()), after);
             tracked.era = self.era;
@@ -74,22 +78,23 @@ impl<K: Field, V: Field> Changes<K, V> {
     }
 
     pub fn remove(&mut self, key: &K, tracked: Tracked<V>) -> V {
-        let change = tracked.change as usize;
-        if tracked.era != self.era {
-            self.record(key.clone(), Some(tracked.value.clone()), None);
-        } else if self.entries[change].before.is_some() {
-            self.entries[change].after = None;
+        if tracked.era == self.era {
+            let change = self.entry(tracked.change);
+            change.after = None;
+            if change.before.is_none() {
+                self.free.push(tracked.change);
+            }
         } else {
-            self.entries.remove(change);
+            self.record(key.clone(), Some(tracked.value.clone()), None);
         }
         tracked.value
     }
 
     pub fn checkpoint(&mut self, delta: &mut Delta) {
-        let entries = mem::take(&mut self.entries);
-        if entries.capacity() > 0 {
+        if !self.chunks.is_empty() {
             self.era += 1;
-            delta.push(self.section, entries.into_iter().map(|(_, change)| change));
+            self.free.clear();
+            delta.push(self.section, mem::take(&mut self.chunks).into_iter().flatten());
         }
     }
 
@@ -98,8 +103,22 @@ impl<K: Field, V: Field> Changes<K, V> {
     }
 
     fn record(&mut self, key: K, before: Option<V>, after: Option<V>) -> u32 {
-        let change = self.entries.insert(Change { key, before, after });
-        u32::try_from(change).expect("four billion changes do not fit in memory")
+        let change = Change { key, before, after };
+        if let Some(place) = self.free.pop() {
+            *self.entry(place) = change;
+            return place;
+        }
+        if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK) {
+            self.chunks.push(Vec::new());
+        }
+        let last = self.chunks.len() - 1;
+        let place = last * CHUNK + self.chunks[last].len();
+        self.chunks[last].push(change);
+        u32::try_from(place).expect("four billion changes do not fit in memory")
+    }
+
+    fn entry(&mut self, place: u32) -> &mut Change<K, V> {
+        &mut self.chunks[place as usize / CHUNK][place as usize % CHUNK]
     }
 }
 

@@ -103,10 +103,10 @@ impl Delta {
     ) {
         self.sections.push(Box::new(move |sum, records| {
             for change in changes {
-                let key = record_key(section, &change.key);
                 let before = change.before.as_ref().map(record_value);
                 let after = change.after.as_ref().map(record_value);
                 if before != after {
+                    let key = record_key(section, &change.key);
                     before.inspect(|value| sum.remove(&key, value));
                     let value = after.inspect(|value| sum.add(&key, value));
                     records.push(Record { key, value });

@@ -4,7 +4,7 @@
 //! exists only while it holds messages. The run queue is one of these, and so is the outbox in
 //! which messages for another kernel wait for room in the stream.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, LinkedList};
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,8 @@ struct VatQueue {
 
 struct LaneQueue {
     turn: Tracked<Turn>,
-    messages: VecDeque<(u64, Tracked<Message>)>,
+    /// Linked, since a flood would make an array stop the kernel to double, and then keep the room.
+    messages: LinkedList<(u64, Tracked<Message>)>,
 }
 
 impl Queue {
@@ -106,7 +107,7 @@ impl Queue {
             let turn = Turn::after(vat.turn.lane_round, ticket);
             vat.rotation.join(self.lanes.vacant_key(), turn);
             let turn = self.lane_turns.insert((kernel, lane), turn);
-            self.lanes.insert(LaneQueue { turn, messages: VecDeque::new() })
+            self.lanes.insert(LaneQueue { turn, messages: LinkedList::new() })
         });
         let message = self.messages.insert((kernel, ticket), message);
         self.lanes[queue].messages.push_back((ticket, message));
@@ -121,7 +122,7 @@ impl Queue {
         self.clock.round = turn.round;
         let vat = &mut self.vats[vat];
         let (lane_turn, lane) = vat.rotation.front().expect("a vat has a lane");
-        let message = &self.lanes[lane].messages[0].1;
+        let message = &self.lanes[lane].messages.front().expect("a lane has a message").1;
         if vat.turn.lane_round != lane_turn.round {
             let turn = VatTurn { turn, lane_round: lane_turn.round };
             self.vat_turns.replace(&(self.kernel, message.lane.to), &mut vat.turn, turn);
@@ -256,7 +257,7 @@ impl Queue {
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
             let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
-            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: VecDeque::new() };
+            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: LinkedList::new() };
             let place = queue.lanes.insert(waiting);
             queue.vats[vat].rotation.join(place, turn);
             queue.lane_places.insert(lane, place);

@@ -1,8 +1,11 @@
+use std::collections::VecDeque;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::TURN_FUEL;
+use crate::message::Sender;
 use crate::shadow::Shadow;
 use crate::stored::Stored;
 
