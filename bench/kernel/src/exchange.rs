@@ -125,6 +125,12 @@ impl Exchange {
         self.expect(count, &json!({"status": "settled"}))
     }
 
+    /// Makes so many requests that each take one crank and change nothing.
+    pub fn spend_keys(&mut self, count: usize) -> Result<()> {
+        (0..count).try_for_each(|_| self.call("drill", "d0", "relay", &json!({"path": []})))?;
+        self.expect(count, &json!({"hops": 0}))
+    }
+
     /// Sends a firm notices, and waits until they are delivered.
     pub fn flood(&mut self, firm: &str, count: u64, spin: u64) -> Result<()> {
         self.call("drill", "d0", "flood", &json!({"firm": firm, "count": count, "spin": spin}))?;

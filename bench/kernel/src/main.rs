@@ -22,6 +22,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// How many settlements are under way at once.
 const IN_FLIGHT: usize = 50;
+/// How many keys one of Tidewater's 64 kernels keeps at peak.
+const KEYS: usize = 2_100_000;
 
 /// Prints what deliveries, settlements, idle actors, keys and checkpoints cost in a kernel.
 #[derive(Parser)]
@@ -189,18 +191,21 @@ impl Bench {
 
     /// A receipt holds its batch's hash, so a key costs less the more of them end in one batch.
     fn keys(&self, per_batch: usize) -> Result<()> {
-        let mut exchange = self.exchange(&Settings::new(1))?;
-        ["f0", "f1"].iter().try_for_each(|firm| exchange.open_firm(firm, 1))?;
-        let contract = || Contract { id: "c0".into(), buyer: "f0".into(), seller: "f1".into() };
-        exchange.open_contracts([contract()].into_iter())?;
-        exchange.settle((0..per_batch).map(|_| contract()))?;
-        let (before, batches) = (resident_bytes()?, 10 * self.settlements / per_batch);
-        for _ in 0..batches {
-            exchange.settle((0..per_batch).map(|_| contract()))?;
-        }
-        let each = resident_bytes()?.saturating_sub(before) / (batches * per_batch).max(1);
-        println!("{:<34}{each:6} B of memory", format!("a kept key, {per_batch} to a batch"));
-        exchange.check_books()
+        let mut exchange =
+            self.exchange(&Settings { key_window_ms: u64::MAX, ..Settings::new(1) })?;
+        // The first half uses up the memory that the compiler has freed, and the second is measured.
+        let mut spend_half = || {
+            (0..KEYS / 2 / per_batch).try_for_each(|_| exchange.spend_keys(per_batch))?;
+            resident_bytes()
+        };
+        let (half, whole) = (spend_half()?, spend_half()?);
+        let each = whole.saturating_sub(half) / (KEYS / 2);
+        let name = format!("a kept key, {per_batch} to a batch");
+        println!(
+            "{name:<34}{each:6} B of memory; longest batch {:.1?}",
+            exchange.spent.longest_batch
+        );
+        Ok(())
     }
 
     fn checkpoint(&self) -> Result<()> {

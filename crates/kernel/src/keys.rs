@@ -18,7 +18,8 @@ use crate::table::Table;
 use crate::{BatchIndex, Fault, Hash, Key, KeyDigest, Outcome, Request, Time};
 
 /// A page is closed at this size. A repeat reads a whole page, and each batch copies the open one.
-const PAGE_BYTES: usize = 4096;
+/// With its last key it must still fit 4 KiB, or the allocator rounds it up by a quarter.
+const PAGE_BYTES: usize = 3968;
 
 /// What a request says about its key.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
