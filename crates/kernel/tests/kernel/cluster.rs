@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use crank_abi::{Failure, VatId, Vats};
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
-    Notice, Optimize, Outcome, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox,
+    ActorId, Answer, Attempt, Batch, Code, Command, Event, Finished, Hash, Input, Kernel, KernelId,
+    Key, Notice, Optimize, Outcome, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox,
     Settings, StreamPosition, Time,
 };
 use rand::rngs::StdRng;
@@ -28,6 +28,15 @@ const MAX_STEPS: u64 = 200_000;
 const RESEND_AFTER_BATCHES: u64 = 8;
 
 pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
+
+/// Quotas so low that ordinary traffic shuts windows, makes vats busy and has senders parked.
+pub fn cramped(kernels: u32) -> Settings {
+    let mut settings = Settings::new(kernels);
+    settings.quotas.window_messages = 48;
+    settings.quotas.vat_backlog = 40;
+    settings.quotas.runaway_backlog = 400;
+    settings
+}
 
 pub fn encode(value: &impl Serialize) -> Bytes {
     serde_cbor_2::to_vec(value).unwrap().into()
@@ -86,15 +95,19 @@ pub struct Cluster {
 impl Cluster {
     /// Kernels with the given apps of this repository deployed.
     pub fn new(kernels: u32, apps: &[&str], weather: Weather, seed: u64) -> Self {
-        println!("{kernels} kernels, {weather:?}, seed {seed}");
+        Self::with_settings(&Settings::new(kernels), apps, weather, seed)
+    }
+
+    pub fn with_settings(settings: &Settings, apps: &[&str], weather: Weather, seed: u64) -> Self {
+        println!("{settings:?}, {weather:?}, seed {seed}");
         let member = |id| Member {
-            kernel: Kernel::new(KernelId(id), Settings::new(kernels), SANDBOX.clone()),
+            kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
             inbox: Vec::new(),
             silence: BTreeMap::new(),
         };
         let mut cluster = Self {
-            members: (0..kernels).map(member).collect(),
+            members: (0..settings.kernels).map(member).collect(),
             network: Network::default(),
             weather,
             fuel: None,
@@ -373,6 +386,10 @@ impl Cluster {
 }
 
 impl Fate {
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.code == Code::Overloaded)
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self, Self::Unheard | Self::Saved(_))
     }

@@ -1,7 +1,7 @@
 //! A flood delays nobody but its target.
 
 use crank_kernel::{Code, KernelId, TURN_FUEL};
-use probe_actors::Step::{Call, Count, Sleep};
+use probe_actors::Step::{Call, Count, Emit, Sleep};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ticket, encode};
@@ -31,7 +31,8 @@ impl Flood {
         let firm = open_firm(&mut cluster, last);
         let (caller, callee) =
             (cluster.id_on(0, "puppet", "a"), cluster.id_on(last, "puppet", "b"));
-        let bystander = cluster.begin(&caller, &[Sleep(NAP_MS), Call(callee, vec![Count])]);
+        let bystander =
+            cluster.begin(&caller, &[Sleep(NAP_MS), Call(callee, vec![Emit("reached".into())])]);
         cluster.drain();
         Self { cluster, firm, bystander }
     }
@@ -127,10 +128,16 @@ fn a_message_sent_while_the_window_is_shut_leaves_as_it_opens() {
     (0..100).for_each(|_| flood.cluster.step());
     assert_eq!(flood.cluster.streams(0)[0].sent, window, "the window is shut");
 
-    // Packets take no time here, but the harness is slow to send again. The firm runs meanwhile.
     flood.cluster.network.cut_off = None;
     flood.cluster.run_until(|cluster| cluster.streams(0)[0].sent > window);
-    flood.assert_bystander_gets_through();
+    // With no further ack, only what left just now can arrive.
+    flood.cluster.network.cut_off = Some(KernelId(0));
+    let before = flood.taken();
+    flood.cluster.run_until(|cluster| {
+        let taken = balance(cluster, &flood.firm)["notices"].as_u64().unwrap() - before;
+        assert!(taken <= 1, "the bystander waited for {taken} notices");
+        cluster.topics() == ["reached"]
+    });
 }
 
 #[test]

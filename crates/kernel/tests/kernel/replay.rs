@@ -6,13 +6,13 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, Hash, Input, Kernel, KernelId, Notice, Optimize, Outcome, Outputs, RootSum, Sandbox,
-    Settings,
+    Answer, Batch, Hash, Input, Kernel, KernelId, Notice, Optimize, Outcome, Outputs, Query,
+    RootSum, Sandbox,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::cluster::{Cluster, SANDBOX};
+use crate::cluster::{Cluster, SANDBOX, cramped};
 use crate::network::Weather;
 use crate::traffic::{Market, random_puppet, random_script, start_a_rumour};
 
@@ -24,7 +24,8 @@ type Log = Vec<(Batch, Outputs)>;
 
 /// Each kernel's log of a stormy run that used everything there is.
 static LOGS: LazyLock<Vec<Log>> = LazyLock::new(|| {
-    let mut cluster = Cluster::new(KERNELS, &["tidewater", "probe"], Weather::Stormy, 7);
+    let mut cluster =
+        Cluster::with_settings(&cramped(KERNELS), &["tidewater", "probe"], Weather::Stormy, 7);
     let mut market = Market::open(&mut cluster);
     for turn in 0..1500 {
         market.act(&mut cluster);
@@ -56,7 +57,7 @@ static LOGS: LazyLock<Vec<Log>> = LazyLock::new(|| {
 });
 
 fn genesis(id: u32, sandbox: &Sandbox) -> Kernel {
-    Kernel::new(KernelId(id), Settings::new(KERNELS), sandbox.clone())
+    Kernel::new(KernelId(id), cramped(KERNELS), sandbox.clone())
 }
 
 #[track_caller]
@@ -91,7 +92,7 @@ impl Saved {
 
     fn restore(&self, id: u32) -> Kernel {
         let records = self.records.clone().into_iter();
-        Kernel::restore(KernelId(id), Settings::new(KERNELS), SANDBOX.clone(), records).unwrap()
+        Kernel::restore(KernelId(id), cramped(KERNELS), SANDBOX.clone(), records).unwrap()
     }
 }
 
@@ -152,7 +153,7 @@ fn digest(outputs: &Outputs) -> String {
 /// checkpoints at other times. Wherever both take one, they must hold the same records.
 #[test]
 fn with_checkpoint_and_restore_at_random_batches() {
-    let mut random = StdRng::seed_from_u64(1);
+    let (mut random, mut parked_restores) = (StdRng::seed_from_u64(1), 0);
     for (id, log) in (0..).zip(&*LOGS) {
         let (mut restless, mut restless_saved) = (genesis(id, &SANDBOX), Saved::default());
         let (mut steady, mut steady_saved) = (genesis(id, &SANDBOX), Saved::default());
@@ -183,6 +184,10 @@ fn with_checkpoint_and_restore_at_random_batches() {
                     assert!(restless_saved.records == steady_saved.records);
                 }
 
+                let parked = restless.query(&Query::Parked).unwrap();
+                assert_eq!(parked, steady.query(&Query::Parked).unwrap());
+                parked_restores += u32::from(parked != Answer::Parked(Vec::new()));
+
                 // Tasks are waiting, timers are set, and neither lanes nor streams are empty.
                 let pressure = outputs.pressure;
                 let waits = !running.is_empty() && pressure.next_due.is_some();
@@ -192,6 +197,7 @@ fn with_checkpoint_and_restore_at_random_batches() {
         }
         assert!(busy_restores >= 20, "only {busy_restores} restores found the kernel busy");
     }
+    assert!(parked_restores >= 5, "only {parked_restores} restores found a vat parked");
 }
 
 #[test]

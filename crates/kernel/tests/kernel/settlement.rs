@@ -1,15 +1,19 @@
 //! Tidewater's books balance, whatever the network does.
 
+use crank_kernel::{Notice, Settings};
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, cramped};
 use crate::network::{Mishaps, Weather};
 use crate::traffic::{Market, check_send_order, start_a_rumour};
 
 #[test]
 fn random_traffic_conserves_cash_and_shares_and_keeps_send_order() {
-    for (seed, kernels) in (0..).zip([1, 2, 2, 3, 3, 4, 5, 8]) {
-        let mut cluster = Cluster::new(kernels, &["tidewater", "probe"], Weather::Stormy, seed);
+    let roomy = [1, 2, 2, 3, 3, 4, 5, 8].map(Settings::new);
+    for (seed, settings) in (0..).zip(roomy.into_iter().chain([1, 2, 3, 5].map(cramped))) {
+        let kernels = settings.kernels;
+        let mut cluster =
+            Cluster::with_settings(&settings, &["tidewater", "probe"], Weather::Stormy, seed);
         let mut market = Market::open(&mut cluster);
         for turn in 0..1200 {
             market.act(&mut cluster);
@@ -21,6 +25,9 @@ fn random_traffic_conserves_cash_and_shares_and_keeps_send_order() {
         }
         cluster.drain();
         market.check_books(&cluster);
+        let notices = cluster.outputs().flat_map(|outputs| &outputs.notices);
+        let refused = notices.filter(|notice| matches!(notice, Notice::Refused(..))).count();
+        assert_eq!(refused > 0, settings == cramped(kernels), "{refused} were refused");
         check_send_order(&cluster);
 
         let Mishaps { dropped, repeated, overtaken, recut } = cluster.network.mishaps;

@@ -35,8 +35,9 @@ struct Trade {
 pub struct Market {
     contracts: Vec<Terms>,
     trades: Vec<Trade>,
-    notices: [u64; FIRMS],
-    /// The requests that must simply succeed.
+    /// Each with its firm and its number of notices.
+    floods: Vec<(Ticket, usize, u64)>,
+    /// The requests that must succeed, unless they are turned away.
     others: Vec<Ticket>,
 }
 
@@ -57,7 +58,7 @@ impl Market {
             contracts.push(Terms { buyer, seller, symbol });
         }
         cluster.drain();
-        Self { contracts, trades: Vec::new(), notices: [0; FIRMS], others }
+        Self { contracts, trades: Vec::new(), floods: Vec::new(), others }
     }
 
     /// Submits one request: mostly a trade, else a retry of one, a flood or a relay.
@@ -67,9 +68,8 @@ impl Market {
         match random.random_range(0..20) {
             0 => {
                 let (firm, count) = (random.random_range(0..FIRMS), random.random_range(1..700));
-                self.notices[firm] += count;
                 let flood = json!({"firm": format!("f{firm}"), "count": count, "spin": 0});
-                self.others.push(cluster.start(&drill, "flood", &flood));
+                self.floods.push((cluster.start(&drill, "flood", &flood), firm, count));
             }
             1 => {
                 let path = [(); 3].map(|()| format!("d{}", random.random_range(0..4)));
@@ -105,8 +105,17 @@ impl Market {
     /// Once all is quiet, the books are the openings moved by just the trades that were reported
     /// settled, each once. That is stricter than conservation, which follows from it.
     pub fn check_books(&self, cluster: &Cluster) {
-        for &ticket in &self.others {
-            cluster.fate(ticket).bytes();
+        let admitted =
+            |ticket: Ticket| Some(cluster.fate(ticket)).filter(|fate| !fate.is_overloaded());
+        for fate in self.others.iter().copied().filter_map(admitted) {
+            fate.bytes();
+        }
+        let mut notices = [0; FIRMS];
+        for &(ticket, firm, count) in &self.floods {
+            notices[firm] += admitted(ticket).map_or(0, |fate| {
+                assert_eq!(fate.result::<Value>()["sent"], count);
+                count
+            });
         }
         let mut cash = [OPENING_CASH; FIRMS];
         let mut shares =
@@ -114,8 +123,9 @@ impl Market {
         let mut settled = [(0, 0); CONTRACTS];
         let mut short_of_cash = 0;
         for Trade { contract, qty, price, attempts, .. } in &self.trades {
-            let fate = cluster.fate(attempts[0]);
-            assert!(attempts.iter().all(|&retry| cluster.fate(retry) == fate), "a retry differs");
+            let mut fates = attempts.iter().copied().filter_map(admitted);
+            let Some(fate) = fates.next() else { continue };
+            assert!(fates.all(|retry| retry == fate), "a retry differs");
             let outcome: Value = fate.result();
             if outcome["status"] == "rejected" {
                 short_of_cash += usize::from(outcome["reason"].as_str().unwrap().contains("cash"));
@@ -135,7 +145,7 @@ impl Market {
             shares[firm].retain(|_, owned| *owned != 0);
             let expected = json!({
                 "cash": cash[firm], "holdings": shares[firm], "open_holds": 0,
-                "notices": self.notices[firm], "notices_out_of_order": 0,
+                "notices": notices[firm], "notices_out_of_order": 0,
             });
             assert_eq!(cluster.view::<Value>(&format!("firm/f{firm}"), "balance", &()), expected);
         }
