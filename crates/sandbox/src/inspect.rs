@@ -6,13 +6,14 @@
 use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasmparser::{
     BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType,
-    FunctionBody, KnownCustom, Name, Operator, Parser, Payload, SectionLimited, TypeRef, ValType,
+    KnownCustom, Name, Operator, Parser, Payload, SectionLimited, TypeRef, ValType,
 };
 
+use crate::function::Function;
 use crate::module::Pristine;
 use crate::rules::{
-    MAX_CODE_BYTES, MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, MAX_ITEMS, MAX_MEMORY_BYTES,
-    MAX_MODULE_BYTES, MAX_MODULE_COMPLEXITY, MAX_MUTABLE_GLOBALS, PAGE_BYTES,
+    MAX_CODE_BYTES, MAX_ITEMS, MAX_MEMORY_BYTES, MAX_MODULE_BYTES, MAX_MODULE_COMPLEXITY,
+    MAX_MUTABLE_GLOBALS, PAGE_BYTES,
 };
 use crate::{features, imports};
 
@@ -62,18 +63,6 @@ pub struct MutableGlobal {
     initial_bits: u64,
 }
 
-/// One function that the module defines.
-pub struct Function<'a> {
-    pub body: FunctionBody<'a>,
-    pub result: Option<ValType>,
-    /// Parameters included.
-    pub locals: u32,
-    pub instructions: u64,
-    /// Whether it calls anything. One that does not cannot recurse.
-    pub calls: bool,
-    complexity: u64,
-}
-
 /// Checks a module against every rule.
 pub fn inspect(wasm: &[u8]) -> Result<Outline<'_>, Refusal> {
     at_most("bytes", wasm.len() as u64, MAX_MODULE_BYTES as u64)?;
@@ -100,7 +89,7 @@ pub fn inspect(wasm: &[u8]) -> Result<Outline<'_>, Refusal> {
     }
 
     let complexity = outline.functions.iter().map(|function| function.complexity).sum();
-    at_most("branches times locals", complexity, MAX_MODULE_COMPLEXITY)?;
+    at_most("complexity (branches times values)", complexity, MAX_MODULE_COMPLEXITY)?;
     let run_type = FuncType::new([ValType::I32], [ValType::I32]);
     outline.run = run
         .filter(|&index| *outline.type_of(index as usize) == run_type)
@@ -237,39 +226,6 @@ impl<'a> Outline<'a> {
             _ => {}
         }
         Ok(())
-    }
-}
-
-impl<'a> Function<'a> {
-    fn measure(body: FunctionBody<'a>, signature: &FuncType) -> Result<Self, Refusal> {
-        at_most("bytes in one function", body.range().len() as u64, MAX_FUNCTION_BYTES as u64)?;
-        let mut locals = signature.params().len() as u32;
-        for group in body.get_locals_reader()? {
-            locals += group?.0;
-        }
-        let (mut instructions, mut branches, mut calls) = (0, 1, false);
-        for operator in body.get_operators_reader()? {
-            instructions += 1;
-            match operator? {
-                Operator::Call { .. } | Operator::CallIndirect { .. } => calls = true,
-                Operator::BrTable { targets } => branches += u64::from(targets.len()) + 1,
-                Operator::Block { .. } | Operator::BrIf { .. } | Operator::Br { .. } => {
-                    branches += 1
-                }
-                // These have two arms, or are given a check that has.
-                Operator::If { .. }
-                | Operator::Loop { .. }
-                | Operator::MemoryCopy { .. }
-                | Operator::MemoryFill { .. }
-                | Operator::MemoryGrow { .. } => branches += 3,
-                _ => {}
-            }
-        }
-        // The allowance stands for the locals that we add, and for what a branch costs by itself.
-        let complexity = branches * (u64::from(locals) + 64);
-        at_most("branches times locals in one function", complexity, MAX_FUNCTION_COMPLEXITY)?;
-        let result = signature.results().first().copied();
-        Ok(Self { body, result, locals, instructions, calls, complexity })
     }
 }
 

@@ -12,8 +12,9 @@
 use wasm_encoder::{BlockType, Encode, Ieee32, Ieee64, InstructionSink, MemArg, ValType};
 use wasmparser::Operator;
 
+use crate::function::{Function, nan_type};
 use crate::image::WORD_BYTES;
-use crate::inspect::{Function, Outline, Refusal};
+use crate::inspect::{Outline, Refusal};
 use crate::ledger::{self, CARD_BYTES, Verdict};
 use crate::rules::{BULK_FUEL, BYTES_PER_FUEL, PAGE_BYTES, bytes_fuel, call_fuel, frame_weight};
 
@@ -164,23 +165,23 @@ impl Writer<'_> {
             MemoryCopy { .. } | MemoryFill { .. } => self.copy_or_fill(original),
             MemoryGrow { .. } => self.grow(),
 
-            // The other operations on floats move bits exactly, or do not produce floats from floats.
-            F32Add | F32Sub | F32Mul | F32Div | F32Min | F32Max | F32Sqrt | F32Ceil | F32Floor
-            | F32Trunc | F32Nearest | F32DemoteF64 => {
+            _ => {
                 self.copy(original);
-                let value = self.index(Local::F32);
-                self.emit().local_tee(value).f32_const(Ieee32::new(CANONICAL_NAN_32));
-                self.emit().local_get(value).local_get(value).f32_eq().select();
+                self.canonicalize(nan_type(operator).map(encoded));
             }
-            F64Add | F64Sub | F64Mul | F64Div | F64Min | F64Max | F64Sqrt | F64Ceil | F64Floor
-            | F64Trunc | F64Nearest | F64PromoteF32 => {
-                self.copy(original);
-                let value = self.index(Local::F64);
-                self.emit().local_tee(value).f64_const(Ieee64::new(CANONICAL_NAN_64));
-                self.emit().local_get(value).local_get(value).f64_eq().select();
-            }
+        }
+    }
 
-            _ => self.copy(original),
+    /// Replaces the float on top of the stack if it is not equal to itself.
+    fn canonicalize(&mut self, value_type: Option<ValType>) {
+        let (single, double) = (self.index(Local::F32), self.index(Local::F64));
+        let mut sink = self.emit();
+        if value_type == Some(ValType::F32) {
+            sink.local_tee(single).f32_const(Ieee32::new(CANONICAL_NAN_32));
+            sink.local_get(single).local_get(single).f32_eq().select();
+        } else if value_type == Some(ValType::F64) {
+            sink.local_tee(double).f64_const(Ieee64::new(CANONICAL_NAN_64));
+            sink.local_get(double).local_get(double).f64_eq().select();
         }
     }
 

@@ -18,6 +18,7 @@
 
 mod cache;
 mod features;
+mod function;
 mod image;
 mod imports;
 mod inspect;

@@ -14,11 +14,18 @@ pub const MAX_FUNCTION_BYTES: usize = 256 << 10;
 pub const MAX_ITEMS: u32 = 20_000;
 /// The most mutable globals. Compilers use a handful, and all are reset after every run.
 pub const MAX_MUTABLE_GLOBALS: usize = 256;
-/// The most that one function may have of branches times locals. The compiler tracks each local
-/// along each branch, so a few kilobytes of both could otherwise keep it busy for minutes.
-pub const MAX_FUNCTION_COMPLEXITY: u64 = 4_000_000;
-/// The most complexity in all of a module's functions together.
-pub const MAX_MODULE_COMPLEXITY: u64 = 32_000_000;
+/// The most [`complexity`] in one function: twice that of the loop of a JavaScript interpreter.
+pub const MAX_FUNCTION_COMPLEXITY: u64 = 1_000_000;
+/// The most in all of a module's functions together: five times that of the whole interpreter.
+pub const MAX_MODULE_COMPLEXITY: u64 = 15_000_000;
+
+/// How much a function asks of the compiler, which tracks each live value along each branch. A few
+/// kilobytes that have many of both could otherwise keep it busy for minutes.
+///
+/// Any instruction's result may stay live, though in real code few do.
+pub const fn complexity(branches: u64, locals: u64, instructions: u64) -> u64 {
+    branches * (32 + locals + instructions / 256)
+}
 
 /// The size of a WebAssembly page.
 pub const PAGE_BYTES: usize = 64 << 10;

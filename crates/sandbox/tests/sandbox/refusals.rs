@@ -156,8 +156,13 @@ fn bombs() {
         ("(func)".repeat(20_001), "functions"),
         ("(global (mut i32) (i32.const 0))".repeat(257), "mutable globals"),
         (format!("(func {})", "nop ".repeat(270_000)), "bytes in one function"),
-        (tangle(3000, 3000), "branches times locals in one function"),
-        (tangle(1800, 2000).repeat(10), "branches times locals,"),
+        (tangle(1000, 1000), "values) in one function"),
+        (
+            format!("(func {})", "(call_indirect (i32.const 0))".repeat(5000))
+                + "(table 1 funcref)",
+            "values) in one function",
+        ),
+        (tangle(900, 1000).repeat(20), "values),"),
     ] {
         assert_refused(&format!("{MEMORY} {RUN} {items}"), &["too large", words]);
     }

@@ -1,0 +1,69 @@
+//! One function's measurements: what its frame may weigh, and what it would cost to compile.
+
+use wasmparser::{FuncType, FunctionBody, Operator, ValType};
+
+use crate::inspect::{Refusal, at_most};
+use crate::rules::{MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, complexity};
+
+/// One function that the module defines.
+pub struct Function<'a> {
+    pub body: FunctionBody<'a>,
+    pub result: Option<ValType>,
+    /// Parameters included.
+    pub locals: u32,
+    pub instructions: u64,
+    /// Whether it calls anything. One that does not cannot recurse.
+    pub calls: bool,
+    pub complexity: u64,
+}
+
+impl<'a> Function<'a> {
+    /// Measures a valid function, and refuses one that is too large.
+    pub fn measure(body: FunctionBody<'a>, signature: &FuncType) -> Result<Self, Refusal> {
+        at_most("bytes in one function", body.range().len() as u64, MAX_FUNCTION_BYTES as u64)?;
+        let mut locals = signature.params().len() as u32;
+        for group in body.get_locals_reader()? {
+            locals += group?.0;
+        }
+        let (mut instructions, mut branches, mut calls) = (0, 1, false);
+        for operator in body.get_operators_reader()? {
+            let operator = operator?;
+            instructions += 1;
+            branches += branches_in(&operator);
+            calls |= matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. });
+        }
+        let complexity = complexity(branches, locals.into(), instructions);
+        at_most(
+            "complexity (branches times values) in one function",
+            complexity,
+            MAX_FUNCTION_COMPLEXITY,
+        )?;
+        let result = signature.results().first().copied();
+        Ok(Self { body, result, locals, instructions, calls, complexity })
+    }
+}
+
+/// About how many branches an instruction becomes, with our checks and the engine's.
+fn branches_in(operator: &Operator<'_>) -> u64 {
+    use Operator::*;
+    match operator {
+        BrTable { targets } => u64::from(targets.len()) + 1,
+        MemoryCopy { .. } | MemoryFill { .. } | MemoryGrow { .. } => 6,
+        If { .. } | Loop { .. } | CallIndirect { .. } => 3,
+        Block { .. } | BrIf { .. } | Br { .. } => 1,
+        _ => nan_type(operator).is_some().into(),
+    }
+}
+
+/// The type of the result, if this is arithmetic that may make a NaN of the processor's choosing.
+/// The other operations on floats move bits exactly, or do not make floats from floats.
+pub fn nan_type(operator: &Operator<'_>) -> Option<ValType> {
+    use Operator::*;
+    match operator {
+        F32Add | F32Sub | F32Mul | F32Div | F32Min | F32Max | F32Sqrt | F32Ceil | F32Floor
+        | F32Trunc | F32Nearest | F32DemoteF64 => Some(ValType::F32),
+        F64Add | F64Sub | F64Mul | F64Div | F64Min | F64Max | F64Sqrt | F64Ceil | F64Floor
+        | F64Trunc | F64Nearest | F64PromoteF32 => Some(ValType::F64),
+        _ => None,
+    }
+}
