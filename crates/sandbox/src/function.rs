@@ -3,7 +3,7 @@
 use wasmparser::{FuncType, FunctionBody, Operator, ValType};
 
 use crate::inspect::{Refusal, at_most};
-use crate::rules::{MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, complexity};
+use crate::rules::{MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, MAX_LOOP_NESTING, complexity};
 
 /// One function that the module defines.
 pub struct Function<'a> {
@@ -26,11 +26,21 @@ impl<'a> Function<'a> {
             locals += group?.0;
         }
         let (mut instructions, mut branches, mut calls) = (0, 1, false);
+        // For each block that is open, how many loops it is within, itself included.
+        let mut loops = vec![0];
         for operator in body.get_operators_reader()? {
             let operator = operator?;
             instructions += 1;
             branches += branches_in(&operator);
             calls |= matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. });
+            let within = loops.last().copied().unwrap_or(0);
+            match operator {
+                Operator::Block { .. } | Operator::If { .. } => loops.push(within),
+                Operator::Loop { .. } => loops.push(within + 1),
+                Operator::End => _ = loops.pop(),
+                _ => {}
+            }
+            at_most("loops within one another", within, MAX_LOOP_NESTING)?;
         }
         let complexity = complexity(branches, locals.into(), instructions);
         at_most(

@@ -295,6 +295,8 @@ impl Writer<'_> {
             [Local::Address, Local::I32, Local::Length].map(|local| self.index(local));
         self.emit().local_set(length).local_set(source).local_set(address);
         self.pay_for_length(BYTES_PER_FUEL.ilog2(), 1);
+        // Saved outside the arms, or the optimiser repeats the whole sum so far in each long arm.
+        self.save_fuel();
 
         self.emit().local_get(length).i32_const(CARD_BYTES as i32).i32_le_u().if_(BlockType::Empty);
         self.emit().local_get(address).local_get(source).local_get(length);

@@ -14,6 +14,8 @@ pub const MAX_FUNCTION_BYTES: usize = 256 << 10;
 pub const MAX_ITEMS: u32 = 20_000;
 /// The most mutable globals. Compilers use a handful, and all are reset after every run.
 pub const MAX_MUTABLE_GLOBALS: usize = 256;
+/// The most loops within one another. The compiler's work grows faster than the square of this.
+pub const MAX_LOOP_NESTING: u64 = 100;
 /// The most [`complexity`] in one function: twice that of the loop of a JavaScript interpreter.
 pub const MAX_FUNCTION_COMPLEXITY: u64 = 1_000_000;
 /// The most in all of a module's functions together: five times that of the whole interpreter.

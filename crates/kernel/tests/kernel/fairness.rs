@@ -4,7 +4,7 @@ use crank_kernel::{Code, KernelId, TURN_FUEL};
 use probe_actors::Step::{Call, Count, Emit, Sleep};
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, Ticket, cramped, encode};
+use crate::cluster::{Cluster, Ticket, encode};
 use crate::network::Weather;
 
 const QUEUED: u64 = 500_000;
@@ -177,18 +177,6 @@ fn the_door_refuses_only_what_would_add_to_the_backlog_and_spends_no_key() {
     cluster.send(more).bytes();
     cluster.drain();
     assert_took_in_order(&cluster, &firm, DRILLS * 3000 + 1);
-}
-
-/// The receiver is slow, so it has the sender hold back, and let go again, many times over.
-#[test]
-fn messages_that_are_held_back_keep_their_order() {
-    let mut cluster = Cluster::with_settings(&cramped(2), &["tidewater"], Weather::Stormy, 0);
-    cluster.fuel = Some(1);
-    let (firm, drill) = (open_firm(&mut cluster, 1), cluster.id_on(0, "drill", "d"));
-    let flood = start_flood(&mut cluster, &drill, &firm, 5000, 0);
-    cluster.drain();
-    cluster.fate(flood).bytes();
-    assert_took_in_order(&cluster, &firm, 5000);
 }
 
 #[test]

@@ -156,6 +156,7 @@ fn bombs() {
         ("(func)".repeat(20_001), "functions"),
         ("(global (mut i32) (i32.const 0))".repeat(257), "mutable globals"),
         (format!("(func {})", "nop ".repeat(270_000)), "bytes in one function"),
+        (format!("(func {} {})", "loop ".repeat(101), "end ".repeat(101)), "loops within"),
         (tangle(1000, 1000), "values) in one function"),
         (
             format!("(func {})", "(call_indirect (i32.const 0))".repeat(5000))
