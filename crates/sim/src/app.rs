@@ -24,8 +24,8 @@ impl App {
     ///
     /// # Panics
     /// If a kernel would not take it.
-    pub fn new(module: Vec<u8>) -> Self {
-        let sandbox = Sandbox::new(Optimize::Speed).expect("this machine can run WebAssembly");
+    pub fn new(module: Vec<u8>, optimize: Optimize) -> Self {
+        let sandbox = Sandbox::new(optimize).expect("this machine can run WebAssembly");
         sandbox.alias(TOKEN, &sandbox.load(&module).expect("the module loads"));
         let module = Bytes::from(module);
 

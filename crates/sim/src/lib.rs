@@ -39,6 +39,7 @@ mod world;
 
 pub use app::App;
 pub use chance::Chance;
+pub use crank_kernel::Optimize;
 pub use failure::Failure;
 pub use fault::{Fault, Faults};
 pub use probe::Probes;

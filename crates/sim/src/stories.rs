@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::shape::ms;
 use crate::workload::{decode, encode};
-use crate::{App, Call, Chance, Death, Disk, Shape, Tracing, World};
+use crate::{App, Call, Chance, Death, Disk, Optimize, Shape, Tracing, World};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -208,7 +208,7 @@ fn spell(reply: Reply, member: Option<&str>) -> String {
 
 #[test]
 fn every_story_ends_as_it_is_told() -> std::io::Result<()> {
-    let app = App::new(crank_forge::app("tidewater")).abridged();
+    let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
     for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/stories"))? {
         let (app, world) = (app.clone(), world(&app, Shape::new(1, 1, 1)));
         goldenscript::run(

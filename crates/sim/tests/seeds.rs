@@ -3,10 +3,11 @@
 use std::process::Command;
 use std::sync::LazyLock;
 
-use crank_sim::{App, Simulator, Tracing, tidewater};
+use crank_sim::{App, Optimize, Simulator, Tracing, tidewater};
 
-static SIMULATOR: LazyLock<Simulator> =
-    LazyLock::new(|| Simulator::new(App::new(crank_forge::app("tidewater")), tidewater::workloads));
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| {
+    Simulator::new(App::new(crank_forge::app("tidewater"), Optimize::None), tidewater::workloads)
+});
 
 fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
