@@ -27,6 +27,9 @@ const HEDGE: Duration = Duration::from_millis(50);
 /// Long enough for an election.
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 
+/// Long enough for a few waves.
+const LISTING_PATIENCE: Duration = Duration::from_millis(300);
+
 /// The deployed apps, as last heard.
 pub struct Catalog {
     inbox: Inbox,
@@ -78,6 +81,21 @@ impl Catalog {
         let detail =
             format!("no deployed app has the actor type `{name}`; GET /v1/apps lists them");
         Err(Problem::new(Code::UnknownType, detail))
+    }
+
+    /// The apps now or, if no kernel says so soon, as last heard. Clients list them to find their
+    /// way, and must be able to while kernels are down.
+    pub async fn latest(&self) -> Result<Arc<Listing>, Problem> {
+        let refresh = self.refresh(Instant::now());
+        if self.known().apps.is_empty() {
+            match refresh.await {
+                Err(problem) if self.known().apps.is_empty() => return Err(problem),
+                _ => {}
+            }
+        } else {
+            let _ = timeout(LISTING_PATIENCE, refresh).await;
+        }
+        Ok(self.known())
     }
 
     /// Makes what is known at least as recent as `since`.

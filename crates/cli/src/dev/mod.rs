@@ -90,6 +90,7 @@ impl Options {
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         };
+        let _ = fs::remove_file(&description);
         children.stop().await;
         ended
     }

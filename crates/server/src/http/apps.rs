@@ -23,11 +23,7 @@ const BYTES_AT_ONCE: usize = 8 << 20;
 
 /// `GET /v1/apps`
 pub async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
-    let fresh = door.catalog.refresh(Instant::now()).await;
-    let known = door.catalog.known();
-    if known.apps.is_empty() {
-        fresh?;
-    }
+    let known = door.catalog.latest().await?;
     let apps = known.apps.iter();
     let apps = apps.map(|app| json!({"module": app.module.to_string(), "manifest": app.manifest}));
     Ok(Json(json!({"kernels": door.settings.kernel.kernels, "apps": apps.collect::<Value>()})))

@@ -74,6 +74,8 @@ type Shared = axum::extract::State<Arc<Door>>;
 pub async fn serve(listener: TcpListener, door: Arc<Door>) {
     let service = TowerToHyperService::new(routes(Arc::clone(&door)));
     let mut protocols = auto::Builder::new(TokioExecutor::new());
+    // A client that has shut its side after sending still wants its answers.
+    protocols.http1().half_close(true);
     protocols.http2().max_concurrent_streams(STREAMS_MAX);
     let connections = GracefulShutdown::new();
     loop {

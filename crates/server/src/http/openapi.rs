@@ -5,7 +5,6 @@ use axum::Json;
 use axum::extract::State;
 use crank_abi::{Access, ActorType, Method, MethodKind};
 use serde_json::{Value, json};
-use tokio::time::Instant;
 
 use super::Shared;
 
@@ -15,8 +14,7 @@ const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 /// `GET /openapi.json`
 pub async fn describe(State(door): Shared) -> Json<Value> {
     // The fixed routes are worth having even while no kernel can list the apps.
-    let _ = door.catalog.refresh(Instant::now()).await;
-    let known = door.catalog.known();
+    let known = door.catalog.latest().await.unwrap_or_default();
     Json(document(known.apps.iter().flat_map(|app| &app.manifest.types)))
 }
 
