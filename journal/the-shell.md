@@ -56,3 +56,9 @@ They are off. These runs were short and held 20,000 contracts; with millions, hu
 
 Any panic aborts the process. The first version set that up before reading the log, which would have turned damage that
 storage catches, and repairs from peers, into a node that can never start. It is set up just after.
+
+## Free ports
+
+`crank dev --port 0` first took any ports that it could bind. In a run of 27 tests side by side, two clusters picked the same ones
+before either's nodes had started; the port of a killed node was open to the same theft for much longer. Each cluster now holds one
+extra port, for as long as it runs, that stands for a block of 200. That leaves room for 100 such clusters at once.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use crank_client::api::Problem;
+use crank_client::api::{Outcome, Problem};
 use crank_client::{Client, Config, Endpoint, Error, Method, TransportError};
 use serde::de::DeserializeOwned;
 
@@ -24,7 +24,11 @@ pub struct Remote {
 impl Remote {
     /// A client that finds leaders and retries.
     pub async fn client(&self) -> Result<Client> {
-        Ok(Client::connect(self.url.clone().timeout(self.timeout())).await?)
+        let connected = Client::connect(self.url.clone().timeout(self.timeout())).await;
+        // However the greeting ended, the request itself was never sent.
+        let unsent =
+            |error: Error| Problem { outcome: Outcome::Refused, status: 503, ..error.problem };
+        Ok(connected.map_err(|error| Error::from(unsent(error)))?)
     }
 
     /// Sends an operator's request once, to the first node that takes a connection. Unlike the

@@ -20,6 +20,9 @@ const DEFAULT_PORT: u16 = 7401;
 /// Below the ports that systems give to outgoing connections, one of which could otherwise take the
 /// port of a node that is down.
 const FREE_PORTS: Range<u16> = 10_000..30_000;
+/// A port that is free may be another local cluster's, whose node is down or has yet to start. So each
+/// cluster keeps to one block of this many ports, and marks it as taken by listening on the first.
+const BLOCK: u16 = 200;
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -30,6 +33,11 @@ pub struct Plan {
     key_window_ms: Option<NonZeroU64>,
     /// The first node's HTTP port.
     port: u16,
+    /// Whether `port` was picked for it, and not given.
+    picked: bool,
+    /// The first port of its block.
+    #[serde(skip)]
+    mark: Option<TcpListener>,
 }
 
 /// One node, as `cluster.json` lists it.
@@ -55,10 +63,14 @@ impl Plan {
         }
         .with_context(|| format!("cannot read {}", path.display()))?;
         plan.check(dir, options)?;
-        plan.port = options.port.filter(|&port| port != 0).unwrap_or(plan.port);
-        match plan.port {
-            0 => plan.pick_ports()?,
-            _ => plan.try_ports()?,
+        if let Some(port @ 1..) = options.port {
+            (plan.port, plan.picked) = (port, false);
+        }
+        if plan.port == 0 || (options.port == Some(0) && plan.try_ports().is_err()) {
+            plan.pick_ports()?;
+        } else {
+            plan.try_ports()?;
+            plan.mark = if plan.picked { plan.mark_block() } else { None };
         }
         write_json(&path, &plan)?;
         Ok(plan)
@@ -109,6 +121,8 @@ impl Plan {
             replicas: options.replicas.unwrap_or(default_replicas(nodes.into())),
             key_window_ms: options.tuning.key_window_ms,
             port: options.port.unwrap_or(DEFAULT_PORT),
+            picked: false,
+            mark: None,
         }
     }
 
@@ -130,13 +144,22 @@ impl Plan {
     }
 
     fn pick_ports(&mut self) -> Result<()> {
-        for _ in 0..100 {
-            self.port = rand::random_range(FREE_PORTS);
-            if self.try_ports().is_ok() {
+        self.picked = true;
+        for _ in 0..1000 {
+            let block = rand::random_range(FREE_PORTS) / BLOCK * BLOCK;
+            // Anywhere in it, so that a cluster that is stopped seldom loses its ports.
+            let slack = BLOCK.saturating_sub(self.peer_offset() + self.nodes).max(1);
+            self.port = block + rand::random_range(1..=slack);
+            self.mark = self.mark_block();
+            if self.mark.is_some() && self.try_ports().is_ok() {
                 return Ok(());
             }
         }
         bail!("found no free ports in {FREE_PORTS:?}")
+    }
+
+    fn mark_block(&self) -> Option<TcpListener> {
+        TcpListener::bind((Ipv4Addr::LOCALHOST, self.port / BLOCK * BLOCK)).ok()
     }
 
     fn try_ports(&self) -> Result<()> {
@@ -166,4 +189,19 @@ fn unchanged<T: PartialEq + Display>(
         ),
         _ => Ok(()),
     }
+}
+
+#[test]
+fn picked_ports_are_distinct_before_any_node_listens_on_them() {
+    let pick = |_| {
+        let (cluster, key_window_ms) = (String::new(), None);
+        let (nodes, port, picked, mark) = (40, 0, false, None);
+        let mut plan =
+            Plan { cluster, nodes, kernels: 1, replicas: 1, key_window_ms, port, picked, mark };
+        plan.pick_ports().unwrap();
+        plan
+    };
+    let mut plans: Vec<Plan> = (0..30).map(pick).collect();
+    plans.sort_by_key(|plan| plan.port);
+    assert!(plans.windows(2).all(|pair| pair[0].port + 140 <= pair[1].port));
 }
