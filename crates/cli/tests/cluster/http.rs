@@ -173,24 +173,27 @@ fn a_batch_answers_each_line_by_its_index_in_the_order_that_they_end() {
 #[test]
 fn a_lone_replica_answers_a_min_batch_read_but_no_linearizable_one() {
     let mut cluster = market(&["--request-timeout-ms", "3000"]);
-    let call = body(&post(&cluster, 1, "contract/c/settle", &[], TRADE), 200);
+    // A call that sends nothing, so that its batch is its kernel's last. A replica that is left alone
+    // with a later batch, which no majority has attested, is right to answer nothing at all.
+    let call = body(&post(&cluster, 1, "firm/z/open", &[], r#"{"cash": 7, "holdings": {}}"#), 200);
     let (kernel, batch) =
         (call["kernel"].as_u64().unwrap() as u32, call["batch"].as_u64().unwrap());
     let read = |cluster: &Cluster, node, query: &str| {
-        cluster.get(node, &format!("/v1/actors/contract/c/summary{query}")).unwrap()
+        cluster.get(node, &format!("/v1/actors/firm/z/balance{query}")).unwrap()
     };
-    let shows_the_trade = |cluster: &Cluster, node| {
+    let shows_the_call = |cluster: &Cluster, node| {
         let answer = body(&read(cluster, node, &format!("?min_batch={batch}")), 200);
-        assert!(answer["result"]["settled_count"] == 1 && answer["batch"].as_u64() >= Some(batch));
+        assert!(answer["result"]["cash"] == 7 && answer["batch"].as_u64() >= Some(batch));
     };
-    cluster.all().into_iter().for_each(|node| shows_the_trade(&cluster, node));
+    cluster.all().into_iter().for_each(|node| shows_the_call(&cluster, node));
 
     let leader = cluster.leader(kernel).unwrap();
     let hosts = hosts(&cluster.describe().unwrap().kernels[kernel as usize]);
     let follower = hosts.into_iter().find(|&node| node != leader).unwrap();
     let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != follower).collect();
+    cluster.hash_at(follower, kernel, batch).unwrap();
     cluster.kill(&others).unwrap();
-    shows_the_trade(&cluster, follower);
+    shows_the_call(&cluster, follower);
     for query in ["", "?min_batch=1000000"] {
         let response = read(&cluster, follower, query);
         assert!([503, 504].contains(&response.status), "{query}: {response:?}");
