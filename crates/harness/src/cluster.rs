@@ -95,6 +95,11 @@ impl Cluster {
         &self.nodes[&id]
     }
 
+    /// All that a node has logged, through all its restarts.
+    pub fn log(&self, id: u64) -> Result<String> {
+        Ok(fs::read_to_string(log_path(self.folder(), id))?)
+    }
+
     /// Kills nodes with `SIGKILL`, all at once, and waits until they are gone.
     pub fn kill(&mut self, nodes: &[u64]) -> Result<()> {
         self.end(nodes, Signal::KILL)
@@ -120,7 +125,7 @@ impl Cluster {
         for id in nodes {
             let node = self.nodes.get_mut(id).context("no such node")?;
             ensure!(node.state == State::Down, "node {id} is not down");
-            let log = self.pen.folder().join(format!("node-{id}.log"));
+            let log = log_path(self.pen.folder(), *id);
             node.pid =
                 self.pen.spawn(Command::new(&node.command[0]).args(&node.command[1..]), &log)?;
             node.state = State::Running;
@@ -231,6 +236,11 @@ pub(crate) fn poll<T>(what: &str, mut ask: impl FnMut() -> Result<Option<T>>) ->
 
 fn urls(nodes: &BTreeMap<u64, Node>) -> String {
     nodes.values().map(|node| node.url.as_str()).collect::<Vec<_>>().join(",")
+}
+
+/// Where `crank dev` has a node log.
+fn log_path(folder: &Path, node: u64) -> PathBuf {
+    folder.join(format!("node-{node}.log"))
 }
 
 fn log_tails(folder: &Path) -> String {

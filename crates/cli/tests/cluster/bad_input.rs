@@ -129,10 +129,7 @@ fn garbage_on_the_peer_port_is_logged_and_hung_up_on() {
                     "{ended:?}"
                 );
             }
-            let log = cluster.folder().join(format!("node-{node}.log"));
-            let logged = |_: &Cluster| {
-                std::fs::read_to_string(&log).unwrap().contains("on the peer port").then_some(())
-            };
+            let logged = |cluster: &Cluster| cluster.log(node).ok()?.find("on the peer port");
             cluster.wait_for("a line in the log", logged).unwrap();
         }
     });

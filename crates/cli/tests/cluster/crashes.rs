@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use crank_client::api::Kernel;
 use crank_harness::Cluster;
 use tidewater::actors::{self, Balance};
 
-use crate::stage::{Trading, body, open_firm_on, start};
+use crate::stage::{Trading, body, open_firm_on, setup, start};
 
 const KERNELS: u32 = 6;
 
@@ -50,16 +51,19 @@ fn settlements_go_on_while_every_disk_is_replaced_in_turn() {
 }
 
 #[test]
-fn a_node_that_is_asked_to_stop_leaves_its_kernels_with_leaders() {
-    // Elections are too slow to happen here, so any new leader was handed its place.
-    let setup = crate::stage::setup(3, KERNELS).flags(["--election-ms", "5000"]);
-    let mut cluster = setup.start().unwrap();
+fn a_node_that_is_asked_to_stop_hands_its_kernels_over() {
+    // So that a busy machine causes no election of its own.
+    let mut cluster = setup(3, KERNELS).flags(["--election-ms", "5000"]).start().unwrap();
     let trading = Trading::begin(&mut cluster);
     let leader = cluster.leader(0).unwrap();
+    let earlier = cluster.log(leader).unwrap().len();
     cluster.terminate(&[leader]).unwrap();
 
+    // Its peers would also elect a leader as soon as its connections closed, so only it can tell.
+    let last_words = cluster.log(leader).unwrap().split_off(earlier);
+    assert!(last_words.contains("kernel 0: no longer leads"), "{last_words}");
     let description = cluster.describe().unwrap();
-    let is_led = |kernel: &crank_client::api::Kernel| kernel.leader.is_some_and(|it| it != leader);
+    let is_led = |kernel: &Kernel| kernel.leader.is_some_and(|it| it != leader);
     assert!(description.kernels.iter().all(is_led), "{description:#?}");
     trading.goes_on(&mut cluster);
     trading.finish();
