@@ -18,7 +18,7 @@ pub const VERSION: u16 = 1;
 /// Nothing unpacks to more than this, whatever its bytes claim.
 const UNPACKED_BYTES_MAX: u64 = 1 << 30;
 
-/// Higher levels cost several times the CPU and save a few percent: most of what is left is random keys.
+/// The cheapest ordinary level: this runs on the same cores as the kernels.
 const ZSTD_LEVEL: i32 = 1;
 
 /// Four letters that say what a file holds.

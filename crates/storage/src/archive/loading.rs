@@ -63,12 +63,12 @@ impl Archive {
             return self.loaded(self.newborn(), RootSum::default());
         }
         let patience = if self.config.peers.is_empty() { 0 } else { REPLAY_EVERY_TICKS };
-        self.phase = Phase::Loading(Loading {
+        self.phase = Phase::Loading(Box::new(Loading {
             at_least,
             transfer: None,
             shunned: BTreeMap::new(),
             replay_at_tick: self.ticks + patience,
-        });
+        }));
         self.tick_loading()
     }
 
@@ -128,7 +128,8 @@ impl Archive {
         file: File,
         chunk: Option<&Chunk>,
     ) -> Result {
-        if let Phase::Loading(Loading { transfer: Some(transfer), .. }) = &mut self.phase
+        if let Phase::Loading(loading) = &mut self.phase
+            && let Some(transfer) = &mut loading.transfer
             && let (Some(download), File::Piece(id)) = (&mut transfer.download, file)
         {
             let step =
@@ -190,10 +191,8 @@ impl Archive {
     }
 
     fn transfer(&mut self) -> &mut Transfer {
-        match &mut self.phase {
-            Phase::Loading(Loading { transfer: Some(transfer), .. }) => transfer,
-            _ => unreachable!("a transfer is under way"),
-        }
+        let Phase::Loading(loading) = &mut self.phase else { unreachable!("a load is under way") };
+        loading.transfer.as_mut().expect("a transfer is under way")
     }
 
     /// Rebuilds the newest checkpoint that the history leads to and holds the agreed root of.

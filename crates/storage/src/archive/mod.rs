@@ -70,7 +70,7 @@ pub struct Tuning {
     pub sealed_bytes: usize,
 }
 
-/// See the [module](self).
+/// Keeps one kernel's checkpoints and history: an order goes in, and reports come out.
 pub struct Archive {
     config: ArchiveConfig,
     store: Arc<dyn Store>,
@@ -93,7 +93,7 @@ pub struct Archive {
 enum Phase {
     /// Before the first `Load`, and after `Broken`.
     Idle,
-    Loading(Loading),
+    Loading(Box<Loading>),
     Keeping(Box<Keeping>),
 }
 

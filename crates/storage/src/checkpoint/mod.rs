@@ -1,6 +1,6 @@
 //! A checkpoint on disk: a [`Manifest`] that lists layers of sorted records, cut into pieces.
 //!
-//! Each checkpoint adds one layer, of what changed. A key's newest layer wins. [Merging](merge) keeps the
+//! Each checkpoint adds one layer, of what changed. A key's newest layer wins. Merging keeps the
 //! layers few. Pieces are small and named by their hash, so one is the unit of memory, of transfer and of
 //! repair, and whoever has one can supply it.
 

@@ -1,8 +1,8 @@
 //! The Raft logs of all of a node's replicas, in one set of files with one sync.
 //!
 //! raft-engine does the framing, the recycling of files and the moving of idle replicas' entries out of
-//! old ones. It is not trusted to notice loss: every write ends with a [stamp](stamp) that sums up all
-//! the logs, and [recovery](recovery) holds whatever the engine finds against it.
+//! old ones. It is not trusted to notice loss: every write ends with a [stamp] that sums up all
+//! the logs, and [recovery] holds whatever the engine finds against it.
 
 mod dry_run;
 mod engine;

@@ -54,8 +54,13 @@ pub fn script(id: KernelId, settings: Settings, batches: u64, trades: u64) -> Ve
             inputs.push(call("contract", contract, "settle", json!({"qty": 1, "price": trade})));
         }
         let time = Time(1_800_000_000_000 + index * 1000);
-        let batch =
-            Batch { time, fuel: BATCH_FUEL, seed: index, checkpoint: index % SPAN == 0, inputs };
+        let batch = Batch {
+            time,
+            fuel: BATCH_FUEL,
+            seed: index,
+            checkpoint: index.is_multiple_of(SPAN),
+            inputs,
+        };
         let hash = kernel.run(&batch).unwrap().hash;
         Recorded { index: BatchIndex(index), batch: batch.encode(), hash }
     };
