@@ -22,14 +22,19 @@ use crate::{Action, Aftermath, App, Call, Chance, Workload, World};
 /// All the clients of one run.
 pub(crate) struct Clients {
     chance: Chance,
-    /// Each workload, with every call that it has made.
-    workloads: Vec<(Box<dyn Workload>, Vec<(Call, Request)>)>,
+    workloads: Vec<Activity>,
     agenda: Agenda<Errand>,
     sent: BTreeMap<Ticket, Job>,
     /// When to give up on a node that does not answer at all, as one that is paused does not.
     timeouts: Agenda<Ticket>,
     /// The last key that a workload used with each actor.
     keys: BTreeMap<ActorId, Key>,
+}
+
+/// A workload, with every call that it has made.
+struct Activity {
+    workload: Box<dyn Workload>,
+    calls: Vec<(Call, Request)>,
 }
 
 enum Errand {
@@ -49,7 +54,10 @@ struct Job {
 
 impl Clients {
     pub fn new(chance: Chance, workloads: Vec<Box<dyn Workload>>) -> Self {
-        let workloads = workloads.into_iter().map(|workload| (workload, Vec::new())).collect();
+        let workloads = workloads
+            .into_iter()
+            .map(|workload| Activity { workload, calls: Vec::new() })
+            .collect();
         let (sent, keys) = Default::default();
         Self { chance, workloads, agenda: Agenda::new(), timeouts: Agenda::new(), sent, keys }
     }
@@ -65,7 +73,7 @@ impl Clients {
     /// Makes every workload's first calls.
     pub fn set_up(&mut self, world: &World) {
         for workload in 0..self.workloads.len() {
-            for call in self.workloads[workload].0.set_up(&mut self.chance) {
+            for call in self.workloads[workload].workload.set_up(&mut self.chance) {
                 let key = self.fresh_key(world);
                 let job = self.call(world, workload, call, key, Until::Finished);
                 self.agenda.add(world.now(), Errand::Send(job));
@@ -135,7 +143,7 @@ impl Clients {
 
     /// Has each workload check what the true log made of its calls.
     pub fn check(&self, app: &App, replays: &[Replay]) {
-        for (workload, calls) in &self.workloads {
+        for Activity { workload, calls } in &self.workloads {
             let mut ended = BTreeMap::new();
             for (call, request) in calls {
                 let replay = &replays[app.home(&call.actor, replays.len() as u32).0 as usize];
@@ -155,7 +163,7 @@ impl Clients {
 
     fn begin(&mut self, world: &mut World) {
         let workload = self.chance.index(self.workloads.len());
-        let mut job = match self.workloads[workload].0.next(&mut self.chance) {
+        let mut job = match self.workloads[workload].workload.next(&mut self.chance) {
             Action::Read(view) => self.read(world, &view),
             Action::Call(call) => {
                 let used = self.keys.get(&call.actor).filter(|_| self.chance.one_in(12)).cloned();
@@ -178,7 +186,7 @@ impl Clients {
         let (actor, method) = (call.actor.clone(), call.method.clone());
         let argument = encode(&call.argument);
         let request = Request { principal: String::new(), key, actor, method, argument };
-        self.workloads[workload].1.push((call, request.clone()));
+        self.workloads[workload].calls.push((call, request.clone()));
         Job::new(kernel, Operation::Call(request, until))
     }
 

@@ -121,8 +121,8 @@ impl Run {
             self.nemesis.rage(&mut self.world);
             self.clients.plan(&self.world, self.chance.scale(24..=200), storm);
             self.pass(storm, |_| false);
-            self.nemesis.relent(&mut self.world);
         }
+        self.nemesis.relent(&mut self.world);
         if !self.nemesis.shut.is_empty() {
             return self.stay_shut();
         }

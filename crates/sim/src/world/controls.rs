@@ -182,21 +182,6 @@ impl World {
             self.agenda.add(self.now, Step::Arrive(letter));
         }
     }
-
-    /// Counts a persistence step, and cuts the power if it is the fatal one.
-    pub(super) fn trips(&mut self, node: NodeId, step: Probe) -> bool {
-        let trips = self.machine(node).trips();
-        if trips {
-            self.trip(node, step);
-        }
-        trips
-    }
-
-    pub(super) fn trip(&mut self, node: NodeId, step: Probe) {
-        self.tell(format_args!("n{node} trips: {step:?}"));
-        self.probes.reach(step);
-        self.stop(node, Death::PowerLoss);
-    }
 }
 
 /// Prints links as `1>2`.

@@ -1,0 +1,46 @@
+# Bugs, and what found them
+
+Every bug found in the system once its parts ran together. A seed is given for the build on which it failed; on a later build it
+is another run.
+
+## Wrong answers, or a way to them
+
+**A restored kernel admitted what one that never stopped refused.** The door's test for overload depended on whether an *empty*
+outbox existed, and a checkpoint does not keep empty ones. It showed only where `kernel_backlog` is no more than the stream's
+window. Two replicas that had both restarted agreed with each other, so no gate stopped them, and their history did not replay
+from the start. Found by the simulator's replay (seed 189, one of 2,000) and, apart from that, while the kernel's own tests were
+written. That the two were one bug is inferred: the seed passed after the fix, which came in with another change. The replay now
+restores a twin at every checkpoint, and names the records that differ.
+
+**A new leader could take a clock that was hours behind for the group's time.** Just restarted, with one peer heard and the two
+clocks far apart, it chose the lower. When the third was heard the time jumped forward, which would fire the timers set meanwhile
+and expire the keys, so that a retry could apply twice. It needs a kernel that is new or long idle, since batch time never goes
+back. Now such a leader cuts no batch until it hears a third. Found by the check on batch time (seed 5824, one of 8,000).
+
+**A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
+term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken
+after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one
+position (seed 332, one of 400).
+
+## Crashes
+
+**A follower that was told to skip ahead panicked in raft-rs.** We called a snapshot applied before it was synced, which the
+library does not allow. Every catch-up from a checkpoint died. Found by seed 1, and by 88 of the first 400.
+
+## Stalls
+
+**A replica that replayed from an old checkpoint stopped for good.** It runs no further while three checkpoints wait to be sealed,
+and counted those held at its gate. The gate opens on a hash that the leader can confirm, and a leader that had itself restarted
+held none that old. Now only those with the archive count. Found by the demand for rest (seeds 455, 951 and 1270 of 2,000).
+
+**An archive gave up on a checkpoint that was larger than its budget**, as soon as the next one came, and before any vote could
+come back. The replica loaded again, sealed the same two and gave up again: 2,000 elections in a minute. It took a budget of 11 KB
+to show, and would take a checkpoint of 512 MB in production. Eight may now wait whatever their size. Found by the demand that
+clients finish (seeds 329 and 1623 of 2,000).
+
+**A drill given to a halted replica struck after its repair.** So three of five diverged at once, no hash had a majority, and the
+kernel rightly stopped. A drill is now for the kernel that is there. Found by the same demand (seed 804 of 2,000).
+
+**One damaged log kept a group shut that had never been founded.** The other disks were blank, so all three looked lost. It now
+takes a majority of damaged ones. Found by seed 250 of 400, where it was at first put down to the simulator, and fixed with the
+model check of rejoining.
