@@ -44,3 +44,9 @@ kernel rightly stopped. A drill is now for the kernel that is there. Found by th
 **One damaged log kept a group shut that had never been founded.** The other disks were blank, so all three looked lost. It now
 takes a majority of damaged ones. Found by seed 250 of 400, where it was at first put down to the simulator, and fixed with the
 model check of rejoining.
+
+**A leader that was hemmed in refused for ever.** In a group of five it could reach two followers, one of them with a full disk.
+That was a majority for keeping its office and none for writing, while three healthy replicas could all reach each other. It now
+hands over when it is blocked and some followers are out of its hearing. If it is the preferred leader it gets the office back,
+so for as long as both faults last the kernel serves only part of the time. Found by the siege (seeds 5010455 and 5015053, two of
+30,000).

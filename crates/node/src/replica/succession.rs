@@ -32,8 +32,19 @@ impl Succession {
 }
 
 impl Replica {
+    /// Whether this leader can take no input, and cannot hear some followers that another might. It
+    /// keeps its office on the word of replicas that are halted or full, so no election would help.
+    fn is_hemmed_in(&self, cx: &Context) -> bool {
+        self.lead.as_ref().is_some_and(|lead| {
+            cx.since(lead.elected) > cx.config.timing.election * 2
+                && lead.count(cx, |_| true) < self.peers.len()
+                && self.obstacle(cx, true).is_some()
+        })
+    }
+
     pub(super) fn arrange_succession(&mut self, cx: &mut Context) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
+        let is_hemmed_in = self.is_hemmed_in(cx);
         let Some(lead) = &mut self.lead else { return };
         let succession = &mut lead.succession;
 
@@ -47,7 +58,7 @@ impl Replica {
                     && juror.heard.is_some_and(|heard| now - heard < timing.heartbeat * 2)
             };
             let mut ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
-            let successor = if has_kernel && cx.is_fit() {
+            let successor = if has_kernel && cx.is_fit() && !is_hemmed_in {
                 // A node that has only just come back may be about to go again.
                 let preferred = cx.config.placement.group(self.id)[0];
                 let is_ready = ready.any(|node| node == preferred);
