@@ -7,13 +7,13 @@ use crank_client::api::Outcome;
 use crank_harness::Cluster;
 use tidewater::actors;
 
-use crate::stage::{expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, start};
+use crate::stage::{
+    Act, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, start,
+};
 
 /// From this long after the loss, the promise is `refused`. Before it, `unknown` is allowed too.
 const GRACE: Duration = Duration::from_secs(2);
 const NOTICES: u64 = 5_000;
-
-type Act = fn(&mut Cluster, &[u64]) -> anyhow::Result<()>;
 
 fn lose_a_majority(leader_survives: bool, lose: Act, regain: Act) {
     let mut cluster = start(5, 5);

@@ -15,6 +15,9 @@ use tidewater::{Load, Report, Skew, Watch};
 /// Small enough that every test with traffic takes checkpoints and cuts its logs.
 const CHECKPOINT_BYTES: &str = "200000";
 
+/// Something done to nodes, such as [`Cluster::kill`].
+pub type Act = fn(&mut Cluster, &[u64]) -> anyhow::Result<()>;
+
 /// A cluster with Tidewater deployed, and the default settings.
 pub fn setup(nodes: u32, kernels: u32) -> Setup {
     Setup::new(env!("CARGO_BIN_EXE_crank"))

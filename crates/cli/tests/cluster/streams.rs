@@ -5,32 +5,42 @@ use serde_json::{Value, json};
 use tidewater::Relay;
 use tidewater::actors::{self, Balance};
 
-use crate::stage::{expect_notices, fresh_id, hosts, open_firm_on, start};
+use crate::stage::{Act, expect_notices, fresh_id, hosts, open_firm_on, start};
 
-/// The receiver is frozen while the sender sends, so every message is certain to be unacknowledged
-/// at the kill. The old leader's copies lie in the receiver's sockets, and the new one has them too.
-#[test]
-fn a_senders_leader_dies_with_thousands_of_messages_unacknowledged() {
+/// The receiver is away while the sender sends, so every message is certain to be unacknowledged
+/// when the sender's leader is killed.
+fn kill_the_sender_with_thousands_unacknowledged(lose: Act, regain: Act) {
     const NOTICES: u64 = 8_000;
     let mut cluster = start(6, 6);
     let kernels = cluster.wait_until_serving().unwrap().kernels;
-    let (receiver, frozen) = (0, hosts(&kernels[0]));
-    let apart = kernels.iter().find(|kernel| hosts(kernel).iter().all(|it| !frozen.contains(it)));
+    let (receiver, away) = (0, hosts(&kernels[0]));
+    let apart = kernels.iter().find(|kernel| hosts(kernel).iter().all(|it| !away.contains(it)));
     let sender = apart.expect("two kernels share no node").id;
     let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, receiver));
 
     for round in 0..3 {
         cluster.send(&actors::flood(&drill, &firm, 0, 0)).unwrap();
         let leader = cluster.leader(sender).unwrap();
-        cluster.pause(&frozen).unwrap();
+        lose(&mut cluster, &away).unwrap();
         cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
         cluster.kill(&[leader]).unwrap();
-        cluster.resume(&frozen).unwrap();
+        regain(&mut cluster, &away).unwrap();
 
         expect_notices(&mut cluster, &drill, &firm, round * (NOTICES + 1) + NOTICES);
         cluster.restart(&[leader]).unwrap();
         cluster.wait_until_serving().unwrap();
     }
+}
+
+/// The old leader's packets lie in the frozen receiver's sockets, and the new one has them too.
+#[test]
+fn a_new_leader_does_not_repeat_what_arrived_unacknowledged() {
+    kill_the_sender_with_thousands_unacknowledged(Cluster::pause, Cluster::resume);
+}
+
+#[test]
+fn a_new_leader_sends_again_what_never_arrived() {
+    kill_the_sender_with_thousands_unacknowledged(Cluster::kill, Cluster::restart);
 }
 
 /// Here the stream is flowing at each kill, so some messages are applied and not yet acknowledged.
