@@ -20,3 +20,9 @@ executing, so all are hashed, and the checkpoint is restored and compared even w
 **Exporting twice to one folder.** Overwriting could destroy the only copy of another cluster's history, and refusing would make
 regular exports cost the whole history each time. One chain hash vouches for all before it, so the export looks up the old index's
 last hash in the live history. If it is there, the old segments are reused; if not, nothing is written.
+
+## Numbers
+
+One run by hand, in a development build on an overloaded machine: four kernels, about 41,000 settlements in 52,861 small batches.
+History was 10.3 MB, or about 250 B a settlement with the opening of the population counted in. A batch's chain hash does not compress,
+and at so light a load those alone are 40 B of it. Export took 0.6 s, replay from the checkpoints 0.5 s, and from the start 2.0 s.

@@ -59,3 +59,10 @@ Four bugs came from trusting the engine further than it deserves, and one from m
    the first one's cache. Avoided rather than seen: recovery runs on a new thread.
 5. **One flipped header bit says "compressed"**, and that error is of the same kind as "cannot lock". We took the kind for a fault
    of the machine, so the node would have failed to start instead of being rebuilt. Found by flipping bits.
+
+## On real processes
+
+Tried once by hand, on three nodes with four kernels under 2,000 requests a second. A node was killed, and a bit flipped in its log, in a
+piece, in a segment and in a manifest. It set the log aside, fetched two checkpoints in 0.6 s, mended the segment and served again. With
+`strace` failing its `fdatasync`, it stopped at once; the engine panics there, so the last words are the engine's and not ours. No test
+in the repository makes a real sync fail yet.
