@@ -50,3 +50,6 @@ That was a majority for keeping its office and none for writing, while three hea
 hands over when it is blocked and some followers are out of its hearing. If it is the preferred leader it gets the office back,
 so for as long as both faults last the kernel serves only part of the time. Found by the siege (seeds 5010455 and 5015053, two of
 30,000).
+
+**Four in the log, and one in filling in history**, found by the storage crate's own tests and by reading raft-engine: see
+[log-recovery.md](log-recovery.md) and [checkpoint-layers.md](checkpoint-layers.md).
