@@ -77,7 +77,10 @@ impl Vouch {
 
 /// What the operator is agreeing to.
 fn risk(kernel: &Kernel) -> String {
-    let mut risk = format!("kernel {} would go on from the furthest log among these:\n", kernel.id);
+    let mut risk = format!(
+        "kernel {} would go on from the furthest log or checkpoint among these:\n",
+        kernel.id
+    );
     for replica in &kernel.replicas {
         let standing = match replica.committed {
             None => "unreachable, so its log is left out".to_owned(),
@@ -90,7 +93,8 @@ fn risk(kernel: &Kernel) -> String {
     }
     risk + "Any later batch that only lost or unreachable disks hold is given up for good. Requests in it \
             were confirmed to clients and will be gone, and messages that it sent or received may be \
-            lost or repeated. If a node or disk can still be brought back, do that instead."
+            lost or repeated. If a node or disk can still be brought back, do that instead. A node \
+            that is left out now must have its data folder wiped before it is started again."
 }
 
 async fn intervene(remote: &Remote, node: u64, kernel: u32, intervention: &str) -> Result<Value> {

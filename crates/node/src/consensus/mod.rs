@@ -182,6 +182,12 @@ impl Consensus {
         raft.vote = raft.id;
     }
 
+    /// Drops the log, and goes on from a later batch that is known to be committed.
+    pub fn skip_to(&mut self, base: Position) {
+        let snapshot = wire::snapshot(base, self.raw.store().voters());
+        self.raw.raft.restore(snapshot);
+    }
+
     /// Forgets all that a peer has acknowledged or voted, for it may have forgotten too.
     pub fn distrust(&mut self, peer: NodeId) {
         self.raw.raft.msgs.retain(|message| message.to != peer.0);

@@ -96,6 +96,9 @@ pub enum Directive {
         /// No lower than the replica's own term.
         term: u64,
     },
+    /// Only after [`Rejoin::vouch`]: drop the log and go on from this position, as a follower in its
+    /// term that has already voted. Some member holds a checkpoint of that batch.
+    Resume(Position),
     /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
     /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
     MarkWhole,
@@ -165,7 +168,8 @@ impl Rejoin {
     }
 
     /// The operator's word that the replicas that can be reached hold all that is worth keeping.
-    /// After a last round of questions this one joins, with the furthest of their logs as its floor.
+    /// After a last round of questions this one joins, with the furthest of their logs as its floor,
+    /// or resumes from the furthest of their checkpoints if that is further.
     /// It must be given to each replica that has not caught up, and it does not outlast a restart.
     pub fn vouch(&mut self) {
         if !self.has_reached_floor() {
@@ -274,18 +278,27 @@ impl Rejoin {
         let verdict = if heard.len() < members && self.patience_ticks > 0 {
             Verdict::Wait
         } else if self.vouched {
-            self.committed = Position::default();
-            verdict::on_trust(&heard)
+            verdict::on_trust(&heard, members)
         } else {
             verdict::on_evidence(&heard, members)
         };
+        if self.vouched && matches!(verdict, Verdict::Join { .. } | Verdict::Resume(_)) {
+            // The operator's word holds for those who can be reached now, not after some later cut.
+            (self.vouched, self.committed) = (false, Position::default());
+        }
         self.loss = None;
         match verdict {
             Verdict::Wait => {}
             Verdict::Found if self.marking || self.disk == Disk::Whole => {}
             Verdict::Found => self.mark_whole(),
+            // It has joined, and some log reaches its floor: catching up needs no operator.
+            Verdict::Shut(loss) if self.may_vote_for(loss.survives()) => {}
             Verdict::Shut(loss) => self.loss = Some(loss),
             Verdict::Join { term, floor } => self.join(term, floor),
+            Verdict::Resume(start) => {
+                self.join(start.term, start);
+                self.directives.push_back(Directive::Resume(start));
+            }
         }
         if self.may_campaign(log.last) {
             self.finish();

@@ -84,15 +84,22 @@ impl Member {
     fn boot(place: usize, members: usize, boots: u64, disk: Disk, length: u64) -> Self {
         let peers: Vec<_> = (0..members).filter(|&peer| peer != place).map(node).collect();
         let rejoin = Rejoin::new(node(place), &peers, Boot(boots * 10 + place as u64), disk);
-        let log = Log { term: at(length).term, last: at(length), committed: at(0) };
+        let log = Log {
+            term: at(length).term,
+            last: at(length),
+            committed: at(0),
+            checkpoint: Some(at(0).index),
+        };
         Self { rejoin, log, is_up: true, syncs: true, directives: Vec::new() }
     }
 
     fn obey(&mut self, place: usize) -> Vec<(usize, usize, Hello)> {
         while let Some(directive) = self.rejoin.poll_directive() {
             self.directives.push(directive);
-            if directive == Directive::MarkWhole && self.syncs {
-                self.rejoin.marked(self.log);
+            match directive {
+                Directive::MarkWhole if self.syncs => self.rejoin.marked(self.log),
+                Directive::Resume(start) => (self.log.term, self.log.last) = (start.term, start),
+                _ => {}
             }
         }
         let hellos = std::iter::from_fn(|| self.rejoin.poll_hello(self.log));
@@ -158,6 +165,31 @@ fn a_lost_majority_stays_shut_until_vouched_for_and_then_defers_to_the_survivor(
     group.tick(1);
     assert_eq!(group.standing(0), "caught up");
     assert_eq!(group.standing(1), "catching up to batch 7 of term 1");
+
+    // Cut off from the survivor later on, it does not take the operator's word again.
+    group.members[0].is_up = false;
+    group.restart(2, Disk::Damaged, 0);
+    group.tick(100);
+    assert_eq!(group.standing(1), "catching up to batch 7 of term 1");
+}
+
+#[test]
+fn a_group_whose_logs_are_lost_resumes_from_its_furthest_checkpoint() {
+    let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Damaged, 0), (Disk::Damaged, 0)]);
+    group.members[1].log.checkpoint = Some(BatchIndex(10));
+    group.members[2].log.checkpoint = None;
+    group.members.iter_mut().for_each(|member| member.rejoin.vouch());
+    group.tick(100);
+    assert!(group.standing(0).starts_with("shut"), "a checkpoint is still being loaded");
+
+    group.members[2].log.checkpoint = Some(BatchIndex(20));
+    group.tick(2);
+    let start = Position { term: 2, index: BatchIndex(20) };
+    assert!(group.members.iter().any(|member| member.log.last == start));
+    for Member { rejoin, log, .. } in &group.members {
+        assert!(rejoin.may_vote_for(start));
+        assert!(log.last == start || !rejoin.may_vote_for(at(19)));
+    }
 }
 
 #[test]

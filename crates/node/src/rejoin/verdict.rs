@@ -8,6 +8,7 @@
 //! - Hear from **every** member, joined or not. Each majority holds a good disk, so long as only a
 //!   minority are bad. This is how a whole group restarts, and how a new one forms.
 
+use crank_kernel::BatchIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Position};
@@ -25,7 +26,7 @@ pub enum Disk {
     Whole,
 }
 
-/// Where a replica's Raft stands, counting what it has not saved yet.
+/// Where a replica stands, counting what it has not saved yet.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Log {
     /// Its current term.
@@ -34,6 +35,8 @@ pub struct Log {
     pub last: Position,
     /// The last entry that it knows to be committed.
     pub committed: Position,
+    /// Its newest checkpoint, which may have outlived its log. `None` while that is being loaded.
+    pub checkpoint: Option<BatchIndex>,
 }
 
 /// What a witness says of itself.
@@ -71,6 +74,14 @@ pub enum Loss {
     },
 }
 
+impl Loss {
+    /// The end of the furthest log that is left.
+    pub fn survives(&self) -> Position {
+        let (Self::Disks { survives, .. } | Self::Batches { survives, .. }) = self;
+        *survives
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     Wait,
@@ -81,6 +92,8 @@ pub(super) enum Verdict {
         term: u64,
         floor: Position,
     },
+    /// A checkpoint lies beyond every log, so each log starts again here.
+    Resume(Position),
     Shut(Loss),
 }
 
@@ -103,7 +116,20 @@ pub(super) fn on_evidence(heard: &Heard, members: usize) -> Verdict {
 }
 
 /// The verdict once an operator has written off whatever these witnesses do not hold.
-pub(super) fn on_trust(heard: &Heard) -> Verdict {
+pub(super) fn on_trust(heard: &Heard, members: usize) -> Verdict {
+    let checkpoints = heard.iter().map(|(_, witness)| witness.log.checkpoint);
+    let Some(checkpoints) = checkpoints.collect::<Option<Vec<_>>>() else {
+        return on_evidence(heard, members);
+    };
+    let index = checkpoints.into_iter().max().unwrap_or_default();
+    if index > furthest(heard, |witness| witness.log.last).index {
+        // The batch's own term went with the logs. One that no leader has had will do as well.
+        return Verdict::Resume(Position { term: highest_term(heard) + 1, index });
+    }
+    by_logs(heard)
+}
+
+fn by_logs(heard: &Heard) -> Verdict {
     Verdict::Join { term: highest_term(heard), floor: furthest(heard, |witness| witness.log.last) }
 }
 
@@ -124,7 +150,7 @@ fn of_all(heard: &Heard, majority: usize) -> Verdict {
     } else if nodes.len() >= majority {
         Verdict::Shut(Loss::Disks { nodes, survives })
     } else {
-        on_trust(heard)
+        by_logs(heard)
     }
 }
 

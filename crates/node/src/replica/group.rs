@@ -153,6 +153,8 @@ impl Replica {
             term: consensus.term(),
             last: consensus.last(),
             committed: consensus.last_committed(),
+            checkpoint: (self.executor.has_kernel() || self.label.halt.is_some())
+                .then(|| self.keeper.kept_batch()),
         }
     }
 
@@ -172,6 +174,10 @@ impl Replica {
                     // may have led in a term that the disk never saw.
                     self.consensus.abstain_through(term + u64::from(self.peers.is_empty()));
                     self.office.vacant(cx);
+                }
+                Directive::Resume(start) => {
+                    self.consensus.abstain_through(start.term);
+                    self.consensus.skip_to(start);
                 }
                 Directive::MarkWhole => {
                     (self.label.disk, self.label_changed) = (Disk::Whole, true);

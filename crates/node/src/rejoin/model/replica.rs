@@ -228,6 +228,7 @@ impl Replica {
                     self.follow(term as u8);
                     self.saved.vote = Some(self.seat).filter(|_| !self.breaks(Rule::CountAsVoted));
                 }
+                Directive::Resume(_) => unreachable!("there are no checkpoints"),
                 Directive::Forget(peer) => {
                     let met = peer == node(partner);
                     if !self.breaks(if met { Rule::ForgetOnMeeting } else { Rule::ForgetOnHearsay })
@@ -287,6 +288,7 @@ impl Replica {
             term: (*term).into(),
             last: end_of(entries),
             committed: end_of(&entries[..*committed]),
+            checkpoint: Some(BatchIndex(0)),
         }
     }
 
