@@ -8,6 +8,7 @@ mod bad_input;
 mod crashes;
 mod full_size;
 mod http;
+mod lost_disks;
 mod lost_majority;
 mod stage;
 mod streams;

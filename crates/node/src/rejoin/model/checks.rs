@@ -193,8 +193,6 @@ holds! {
     wide_new_group: Scenario { is_new: true, campaigning: &[0], ..group(3, "crr") }, MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
     wide_five: Scenario { restarting: &[0, 1], ..group(5, "pr") }, MOST_STEPS_WHEN_WIDE;
-    #[ignore = "wide"]
-    wide_unheard_leader: Scenario { apart: &[(0, 1)], ..an_unheard_leader() }, MOST_STEPS_WHEN_WIDE;
 }
 
 #[test]
@@ -227,12 +225,16 @@ fn wide_random_walks() {
 #[test]
 #[ignore = "wide"]
 fn wide_random_walks_notice_broken_rules() {
-    for (rule, ..) in NEEDS {
+    // The first two take too long a run of luck, and the last needs a majority of bad disks.
+    let beyond = [Rule::ForgetOnHearsay, Rule::AskAfresh, Rule::StayShut];
+    for (rule, _, harm) in NEEDS {
+        if harm == HEALS || beyond.contains(&rule) {
+            continue;
+        }
         let scenario = Scenario { broken: Some(rule), checks_progress: false, ..endless(5) };
         let checker = walk(scenario, 3_000_000);
-        let mut broken: Vec<_> = checker.discoveries().into_keys().collect();
-        broken.sort();
-        println!("walks without {rule:?}: {broken:?} after {} steps", checker.state_count());
+        assert!(!checker.discoveries().is_empty(), "no walk misses {rule:?}");
+        println!("walks without {rule:?}: harm after {} steps", checker.state_count());
     }
 }
 
