@@ -53,3 +53,8 @@ so for as long as both faults last the kernel serves only part of the time. Foun
 
 **Four in the log, and one in filling in history**, found by the storage crate's own tests and by reading raft-engine: see
 [log-recovery.md](log-recovery.md) and [checkpoint-layers.md](checkpoint-layers.md).
+
+**A leader's queue, once long in time, never cleared.** It was bounded in requests and bytes. With a kernel that took 30 a second
+and room for 99, each waited three seconds; by then its door had sent it again and its client had given up and retried, so the queue
+stayed full of copies a minute after the last fault. A leader now also refuses input while the oldest request has waited half an
+election timeout. Found by the demand that clients finish (seed 5029601, one of 30,000).

@@ -53,6 +53,12 @@ impl Intake {
         self.queued_waiters + self.attempts.len()
     }
 
+    /// When the client that has waited longest for a batch came.
+    pub fn queued_since(&self) -> Option<Instant> {
+        let mut waiters = self.queue.iter().filter_map(|(_, waiter)| waiter.as_ref());
+        (self.queued_waiters > 0).then(|| waiters.next()).flatten().map(|waiter| waiter.since)
+    }
+
     pub fn push(&mut self, input: Input, waiter: Option<Waiter>) {
         self.queued_bytes += size(&input);
         self.queued_waiters += usize::from(waiter.is_some());

@@ -130,9 +130,12 @@ impl Replica {
 
     fn has_too_much_input(&self, cx: &Context) -> bool {
         let limits = &cx.config.limits;
+        // Beyond this wait doors and clients send again, and a queue full of their copies never clears.
+        let is_stale = |since| cx.since(since) > cx.config.timing.election / 2;
         self.lead.as_ref().is_some_and(|lead| {
             lead.intake.undecided() >= limits.queued_requests
                 || lead.intake.queued_bytes() >= limits.queued_bytes()
+                || lead.intake.queued_since().is_some_and(is_stale)
         })
     }
 
