@@ -137,6 +137,12 @@ impl Clients {
                 let expires = world.shape.forgets_keys();
                 assert!(expires, "promise 1: a saved request is absent: {:?}", job.operation);
             }
+            Some(Reply::Finished(finished)) if self.chance.one_in(4) => {
+                // The surest way to meet a stale read is to look at once for what has just happened.
+                let operation =
+                    Operation::Read(Query::Request(finished.request), Freshness::Linearizable);
+                self.send(world, Job { persistent: false, ..Job::new(job.kernel, operation) });
+            }
             Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}
         }
     }
@@ -214,8 +220,13 @@ impl Clients {
 
     fn send(&mut self, world: &mut World, mut job: Job) {
         job.attempts += 1;
-        // The leader is where a well-informed client goes. The rest knock anywhere.
-        let leader = self.chance.one_in(3).then(|| world.leader(job.kernel)).flatten();
+        // Some clients know the leader, some still believe in one that was deposed, and the rest
+        // knock anywhere.
+        let leader = match self.chance.between(1..=4) {
+            1 => world.leader(job.kernel),
+            2 => world.claimants(job.kernel).first().copied(),
+            _ => None,
+        };
         let node = leader.unwrap_or_else(|| NodeId(self.chance.between(1..=world.shape.nodes)));
         let patience = self.chance.time(ms(20), ms(4_000));
         match world.ask(node, job.kernel, job.operation.clone(), patience) {

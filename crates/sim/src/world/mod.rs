@@ -142,11 +142,16 @@ impl World {
 
     /// The node that leads a kernel in the highest term, as far as the nodes that are up know.
     pub fn leader(&self, kernel: KernelId) -> Option<NodeId> {
+        self.claimants(kernel).pop()
+    }
+
+    /// The nodes that believe that they lead a kernel, in the order of their terms.
+    pub(crate) fn claimants(&self, kernel: KernelId) -> Vec<NodeId> {
         let claims = self.shape.placement.group(kernel).iter().filter_map(|&node| {
             let status = self.status(node, kernel)?;
             (status.leader == Some(node)).then_some((status.term, node))
         });
-        claims.max().map(|(_, node)| node)
+        claims.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
     /// Adds a line to the run's story.
