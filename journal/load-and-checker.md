@@ -65,10 +65,22 @@ buffer, and the connection takes all that has gathered whenever it can write. No
 own: one 100 ms tick for each stream expires them. HTTP/2 with a request for each call was not built. It would pay for
 headers and a stream's state on every call, at both ends.
 
-COST
+Single runs, with every answer checked, on a 32-core machine that had twice that many threads of other work:
+
+| Against | Market | Due | Answered | Generator's CPU |
+|---|---|---|---|---|
+| The stand-in, one sending thread | 300 firms, 3,000 contracts | saturating | 139,000 a second | 0.70 cores: 5 us a request |
+| The stand-in, four | the same | 150,000 a second | 143,000 a second, the rest just after | 1.65 cores: 11 us, in smaller bursts |
+| The stand-in, four | 30,000 firms, 200,000 contracts | 150,000 a second | 87,000 a second: the stand-in has one lock | 1.4 cores |
+| A cluster that was swamped | 30,000 firms, 2,000,000 contracts | 150,000 a second | 19,000 a second, with 1.8 million refusals to retry | 3.1 cores |
+
+Nothing that we have yet answers 150,000 a second on the full market, so the generator has not been seen to keep that pace
+there. The 2,000,000 contracts opened in 4.4 s on eight nodes with one replica of each kernel.
 
 ## What went wrong
 
 - With every connection down and a timeout too short for any pause, a send failed without ever waiting. The saturating
   loop then spun on its thread, and the task that would have reconnected never ran. A test that should have taken a second
   took its whole five minutes, and passed. The client now yields before it gives up.
+- `longest_gap_ms` was meant to measure failover, and mostly cannot. In an open loop, trades on healthy kernels keep being
+  answered while others wait, so it sees only an outage that stops them all. `max_ms` is the figure that cannot hide one.
