@@ -25,6 +25,7 @@ pub(crate) enum Probe {
     HaltedAcrossRestart,
     WoundHealed,
     KernelStayedShut,
+    KernelReopened,
     RefusedWithoutMajority,
     RefusedOverloaded,
     RefusedKeyConflict,

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Hash, KernelId};
-use crank_node::{NodeId, ReplicaState, ReplicaStatus};
-use crank_storage::Store;
-use crank_storage::segment::{self, Segment};
+use crank_kernel::Hash;
+use crank_node::Intervention;
 
 use crate::clients::Clients;
 use crate::failure::catch;
@@ -110,12 +108,9 @@ impl Run {
         if self.chance.one_in(4) && !self.world.shape.forgets_keys() {
             self.nemesis.rage(&mut self.world);
         }
-        self.clients.deploy(&self.world, 0);
-        self.prepare(storm, "install the app");
-        self.clients.deploy(&self.world, 1);
-        self.prepare(storm, "activate the app");
-        self.clients.set_up(&self.world);
-        self.prepare(storm, "set the workloads up");
+        self.prepare(storm, "install the app", |clients, world| clients.deploy(world, 0));
+        self.prepare(storm, "activate the app", |clients, world| clients.deploy(world, 1));
+        self.prepare(storm, "set the workloads up", Clients::set_up);
 
         if self.nemesis.shut.is_empty() {
             self.nemesis.rage(&mut self.world);
@@ -124,7 +119,8 @@ impl Run {
         }
         self.nemesis.relent(&mut self.world);
         if !self.nemesis.shut.is_empty() {
-            return self.stay_shut();
+            self.stay_shut();
+            return self.reopen();
         }
         self.clients.plan(&self.world, 4, ms(500));
         self.demand("finish the clients' work", |run| run.clients.are_done());
@@ -142,8 +138,12 @@ impl Run {
         });
     }
 
-    /// Waits for one stage of the set-up, and calls off a storm that does not let it end.
-    fn prepare(&mut self, storm: Duration, what: &str) {
+    /// Sees one stage of the set-up through, and calls off a storm that does not let it end.
+    fn prepare(&mut self, storm: Duration, what: &str, begin: fn(&mut Clients, &World)) {
+        if !self.nemesis.shut.is_empty() {
+            return;
+        }
+        begin(&mut self.clients, &self.world);
         if !self.pass(storm, |run| run.clients.are_done()) {
             self.nemesis.relent(&mut self.world);
             self.demand(what, |run| run.clients.are_done() || !run.nemesis.shut.is_empty());
@@ -162,6 +162,24 @@ impl Run {
             assert!(reasons.any(|reason| reason.contains("shut")), "no reason in {statuses:?}");
             self.world.probes.reach(Probe::KernelStayedShut);
         }
+    }
+
+    /// The operator accepts the loss. No promise covers what follows, but the kernels must work again,
+    /// unless a survivor was still fetching the checkpoint that its log goes on from.
+    fn reopen(&mut self) {
+        if !self.nemesis.shut.keys().all(|&kernel| self.world.logs_have_a_start(kernel)) {
+            return;
+        }
+        self.world.judge.adjourned = true;
+        self.clients = Clients::new(self.chance.fork(), Vec::new());
+        for &kernel in self.nemesis.shut.keys() {
+            for node in self.world.shape.placement.group(kernel).to_vec() {
+                self.world.intervene(node, kernel, Intervention::Vouch);
+            }
+        }
+        self.clients.deploy(&self.world, 0);
+        self.demand("reopen", |run| run.clients.are_done() && run.world.agrees());
+        self.world.probes.reach(Probe::KernelReopened);
     }
 
     /// The checks that need a cluster at rest.
@@ -199,81 +217,5 @@ impl Run {
             assert!(!spins, "the cluster spins{}", self.world.describe());
         }
         true
-    }
-}
-
-impl World {
-    /// Replays the true logs, and panics if anyone was told anything else.
-    pub(crate) fn audit(&mut self) -> Vec<Replay> {
-        self.judge.audit(&self.app, &self.shape, &mut self.probes)
-    }
-
-    /// Whether every replica serves the same state, and has sound files if it has peers to mend them.
-    fn has_recovered(&self) -> bool {
-        let agrees = |kernel| {
-            let statuses = self.statuses(kernel);
-            statuses.iter().all(|(node, status)| {
-                status.state == ReplicaState::Serving
-                    && status.batch == self.judge.frontier(kernel)
-                    && status.history >= status.checkpoint
-                    && (statuses.len() == 1
-                        || self.machines[node].stores[&kernel].folder().files.rotten().is_empty())
-            })
-        };
-        self.shape.placement.kernels().all(agrees)
-    }
-
-    /// Panics unless every replica can produce the whole of the true log.
-    fn assert_histories(&self, replays: &[Replay]) {
-        for (kernel, replay) in self.shape.placement.kernels().zip(replays) {
-            for node in self.shape.placement.group(kernel) {
-                let machine = &self.machines[node];
-                let process = machine.process.as_ref().expect("every node is up in the end");
-                let store = &machine.stores[&kernel];
-                let mut history = Vec::new();
-                for name in store.list(segment::FOLDER).expect("the power is on") {
-                    let file = store.get(&name).expect("the power is on").expect("it is listed");
-                    let batches = Segment::decode(kernel, &file).and_then(|found| found.batches());
-                    history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
-                }
-                history.extend(process.node.tail(kernel));
-                history.sort_by_key(|recorded| recorded.index);
-                history.dedup();
-                let pairs = history.iter().zip(replay.history());
-                let same = pairs.take_while(|(held, true_batch)| held == true_batch).count();
-                assert!(
-                    same == history.len() && same == replay.history().len(),
-                    "promise 2: n{node}'s history of kernel {kernel} has {} batches, of which the \
-                     first {same} are among the {} committed",
-                    history.len(),
-                    replay.batch(),
-                );
-            }
-        }
-    }
-
-    fn statuses(&self, kernel: KernelId) -> Vec<(NodeId, ReplicaStatus)> {
-        let group = self.shape.placement.group(kernel).iter();
-        group.filter_map(|&node| Some((node, self.status(node, kernel)?))).collect()
-    }
-
-    /// Every replica's status, a line each.
-    fn describe(&self) -> String {
-        let mut text = format!(" (last write at {:.6}):", self.last_write.as_secs_f64());
-        for kernel in self.shape.placement.kernels() {
-            for (node, status) in self.statuses(kernel) {
-                let ReplicaStatus { state, term, batch, committed, checkpoint, history, .. } =
-                    status;
-                text += &format!(
-                    "\n  n{node} k{kernel} {state:?} term {term} leader {} batch {batch} committed \
-                     {committed}/{} checkpoint {checkpoint} history {history} rotten {:?} {}",
-                    status.leader.map_or(0, |leader| leader.0),
-                    self.judge.frontier(kernel),
-                    self.machines[&node].stores[&kernel].folder().files.rotten(),
-                    status.reason.unwrap_or_default(),
-                );
-            }
-        }
-        text
     }
 }

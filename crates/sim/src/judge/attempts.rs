@@ -81,15 +81,13 @@ impl Attempts {
         self.open.remove(&node).unwrap_or_default()
     }
 
-    pub fn answered(
-        &mut self,
-        node: NodeId,
-        ticket: Ticket,
-        reply: &Reply,
-        probes: &mut Probes,
-    ) -> &Attempt {
+    /// Checks that an operation is answered only once, and by the node that was asked.
+    pub fn close(&mut self, node: NodeId, ticket: Ticket) {
         let open = self.open.entry(node).or_default().remove(&ticket);
-        assert!(open, "n{node} answers #{} again, or never had it: {reply:?}", ticket.0);
+        assert!(open, "n{node} answers #{} again, or never had it", ticket.0);
+    }
+
+    pub fn answered(&mut self, ticket: Ticket, reply: &Reply, probes: &mut Probes) -> &Attempt {
         let attempt = &mut self.attempts[ticket.0 as usize];
         attempt.fate = match reply {
             Reply::Refused(problem) => Fate::Refused(problem.code),

@@ -52,6 +52,8 @@ pub(crate) struct Judge {
     key_window_ms: u64,
     /// When a stream last carried a message that it had never carried before.
     pub last_news: Duration,
+    /// An operator has written off part of a true log, so nothing more is held against the ledgers.
+    pub adjourned: bool,
 }
 
 /// All that is known and claimed of one kernel.
@@ -86,6 +88,7 @@ impl Judge {
             majority: shape.majority(),
             key_window_ms: shape.settings.key_window_ms,
             last_news: Duration::ZERO,
+            adjourned: false,
         }
     }
 
@@ -121,6 +124,9 @@ impl Judge {
 
     /// A node has asked for a write.
     pub fn writing(&mut self, now: Duration, node: NodeId, write: &Write, probes: &mut Probes) {
+        if self.adjourned {
+            return;
+        }
         let (kernel, majority) = (write.kernel, self.majority);
         probes.reach_if(write.clear, Probe::LogCleared);
         if let Some(cut) = write.cut.filter(|_| !write.clear) {
@@ -177,6 +183,9 @@ impl Judge {
 
     /// A write has become durable.
     pub fn synced(&mut self, node: NodeId, write: &Write) {
+        if self.adjourned {
+            return;
+        }
         let ledger = &mut self.docket(write.kernel).ledger;
         write.entries.iter().for_each(|entry| ledger.sync(node, entry.position));
     }
@@ -190,7 +199,11 @@ impl Judge {
         reply: &Reply,
         probes: &mut Probes,
     ) {
-        let attempt = self.clients.answered(node, ticket, reply, probes);
+        self.clients.close(node, ticket);
+        if self.adjourned {
+            return;
+        }
+        let attempt = self.clients.answered(ticket, reply, probes);
         let (kernel, operation, taken_at) =
             (attempt.kernel, attempt.operation.clone(), attempt.taken_at);
         if matches!(operation, Operation::Call(..)) && self.contact.alone(node, kernel, taken_at) {
@@ -230,6 +243,9 @@ impl Judge {
 
     /// A node has given its archive an order.
     pub fn ordered(&mut self, at: Duration, by: NodeId, kernel: KernelId, order: &Order) {
+        if self.adjourned {
+            return;
+        }
         let docket = self.docket(kernel);
         match order {
             Order::Seal { batches, .. } => {
@@ -249,6 +265,9 @@ impl Judge {
 
     /// An archive has made a report.
     pub fn reported(&mut self, at: Duration, by: NodeId, kernel: KernelId, report: &Report) {
+        if self.adjourned {
+            return;
+        }
         let docket = self.docket(kernel);
         match report {
             Report::Sealed(checkpoint) => {
@@ -273,6 +292,9 @@ impl Judge {
         for status in machine.statuses() {
             let (by, statement) = (machine.id, Statement::Hash(status.hash));
             let news = self.replicas.inspect(machine, &status, probes);
+            if self.adjourned {
+                continue;
+            }
             let docket = self.docket(status.kernel);
             docket.ledger.pin(status.committed, &format_args!("the commit index of n{by}"));
             if news && status.batch > BatchIndex(0) {

@@ -11,6 +11,7 @@ mod machine;
 mod network;
 mod persistence;
 mod store;
+mod survey;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;

@@ -1,0 +1,104 @@
+//! How the cluster stands as a whole, once the faults are over.
+
+use crank_kernel::KernelId;
+use crank_node::{NodeId, ReplicaState, ReplicaStatus};
+use crank_storage::Store;
+use crank_storage::segment::{self, Segment};
+
+use super::World;
+use crate::judge::Replay;
+
+impl World {
+    /// Replays the true logs, and panics if anyone was told anything else.
+    pub(crate) fn audit(&mut self) -> Vec<Replay> {
+        self.judge.audit(&self.app, &self.shape, &mut self.probes)
+    }
+
+    /// Whether every replica serves the same state, and has sound files if it has peers to mend them.
+    pub(crate) fn has_recovered(&self) -> bool {
+        let agrees = |kernel| {
+            let statuses = self.statuses(kernel);
+            statuses.iter().all(|(node, status)| {
+                status.state == ReplicaState::Serving
+                    && status.batch == self.judge.frontier(kernel)
+                    && status.history >= status.checkpoint
+                    && (statuses.len() == 1
+                        || self.machines[node].stores[&kernel].folder().files.rotten().is_empty())
+            })
+        };
+        self.shape.placement.kernels().all(agrees)
+    }
+
+    /// Whether the replicas of each kernel all serve, and show the same batch and hash.
+    pub(crate) fn agrees(&self) -> bool {
+        self.shape.placement.kernels().all(|kernel| {
+            let statuses = self.statuses(kernel);
+            let view = |(_, status): &(_, ReplicaStatus)| (status.state, status.batch, status.hash);
+            let (_, batch, hash) = view(&statuses[0]);
+            statuses.iter().all(|status| view(status) == (ReplicaState::Serving, batch, hash))
+        })
+    }
+
+    /// Whether each replica's log goes on from a checkpoint that it has.
+    pub(crate) fn logs_have_a_start(&self, kernel: KernelId) -> bool {
+        self.statuses(kernel).iter().all(|(node, status)| {
+            let log = self.machines[node].log.synced.get(&kernel);
+            let first = log.and_then(|log| log.entries.first());
+            first.is_none_or(|first| first.position.index <= status.checkpoint.next())
+        })
+    }
+
+    /// Panics unless every replica can produce the whole of the true log.
+    pub(crate) fn assert_histories(&self, replays: &[Replay]) {
+        for (kernel, replay) in self.shape.placement.kernels().zip(replays) {
+            for node in self.shape.placement.group(kernel) {
+                let machine = &self.machines[node];
+                let process = machine.process.as_ref().expect("every node is up in the end");
+                let store = &machine.stores[&kernel];
+                let mut history = Vec::new();
+                for name in store.list(segment::FOLDER).expect("the power is on") {
+                    let file = store.get(&name).expect("the power is on").expect("it is listed");
+                    let batches = Segment::decode(kernel, &file).and_then(|found| found.batches());
+                    history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
+                }
+                history.extend(process.node.tail(kernel));
+                history.sort_by_key(|recorded| recorded.index);
+                history.dedup();
+                let pairs = history.iter().zip(replay.history());
+                let same = pairs.take_while(|(held, true_batch)| held == true_batch).count();
+                assert!(
+                    same == history.len() && same == replay.history().len(),
+                    "promise 2: n{node}'s history of kernel {kernel} has {} batches, of which the \
+                     first {same} are among the {} committed",
+                    history.len(),
+                    replay.batch(),
+                );
+            }
+        }
+    }
+
+    pub(crate) fn statuses(&self, kernel: KernelId) -> Vec<(NodeId, ReplicaStatus)> {
+        let group = self.shape.placement.group(kernel).iter();
+        group.filter_map(|&node| Some((node, self.status(node, kernel)?))).collect()
+    }
+
+    /// Every replica's status, a line each.
+    pub(crate) fn describe(&self) -> String {
+        let mut text = format!(" (last write at {:.6}):", self.last_write.as_secs_f64());
+        for kernel in self.shape.placement.kernels() {
+            for (node, status) in self.statuses(kernel) {
+                let ReplicaStatus { state, term, batch, committed, checkpoint, history, .. } =
+                    status;
+                text += &format!(
+                    "\n  n{node} k{kernel} {state:?} term {term} leader {} batch {batch} committed \
+                     {committed}/{} checkpoint {checkpoint} history {history} rotten {:?} {}",
+                    status.leader.map_or(0, |leader| leader.0),
+                    self.judge.frontier(kernel),
+                    self.machines[&node].stores[&kernel].folder().files.rotten(),
+                    status.reason.unwrap_or_default(),
+                );
+            }
+        }
+        text
+    }
+}
