@@ -1,6 +1,7 @@
 //! The repository's own commands. Each is one file, with an `Options` and its `run`.
 
 mod build;
+mod chaos;
 mod demo;
 mod planted;
 mod shell;
@@ -17,6 +18,8 @@ use clap::Parser;
 enum Task {
     /// Build target/release/crank, target/release/tidewater and target/apps/tidewater.wasm
     Build(build::Options),
+    /// Hurt a real cluster under load, and judge what its clients saw against every promise
+    Chaos(chaos::Options),
     /// Start a real cluster, settle trades, kill a leader, and audit the history
     Demo(demo::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
@@ -30,6 +33,7 @@ enum Task {
 fn main() -> ExitCode {
     let result = match Task::parse() {
         Task::Build(options) => options.run(),
+        Task::Chaos(options) => options.run(),
         Task::Demo(options) => options.run(),
         Task::Planted(options) => options.run(),
         Task::Sim(options) => options.run(),

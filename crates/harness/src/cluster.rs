@@ -133,6 +133,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Changes the value of a flag in a node's command, from its next start on.
+    pub fn set_flag(&mut self, id: u64, flag: &str, value: &str) -> Result<()> {
+        let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;
+        let mut words = command.iter_mut().skip_while(|word| *word != flag);
+        *words.nth(1).with_context(|| format!("node {id} has no {flag}"))? = value.to_owned();
+        Ok(())
+    }
+
     /// Deletes the data of a node that is down.
     pub fn wipe(&mut self, id: u64) -> Result<()> {
         ensure!(self.node(id).state == State::Down, "node {id} is not down");

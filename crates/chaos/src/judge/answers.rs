@@ -1,0 +1,78 @@
+//! Every answer is right, and a key has only one.
+
+use serde_json::{Value, json};
+
+use super::story::{Call, Story};
+use super::{Check, Verdict};
+use crate::market::{Action, DRILLS};
+use crate::record::{Attempt, Moment, Reply};
+
+/// How far batch time may be from the recorder's clock.
+const CLOCK_SLACK_MS: i64 = 2_000;
+
+pub fn check(story: &Story, verdict: &mut Verdict) {
+    let reads = story.attempts.iter().filter(|attempt| attempt.request.key.is_none());
+    for attempt in reads.chain(story.calls.iter().flat_map(|call| &call.attempts)) {
+        verdict.demand(Check::Answers, is_right(attempt), || format!("{attempt:?}"));
+    }
+    for call in &story.calls {
+        check_key(call, verdict);
+        check_timer(call, verdict);
+    }
+}
+
+fn is_right(Attempt { request, reply, .. }: &Attempt) -> bool {
+    match (request.action, reply) {
+        (_, Reply::Refused { status, .. }) => matches!(status, 429 | 503),
+        (_, Reply::Other { .. }) | (Action::Read { .. }, Reply::Unknown) => false,
+        (Action::Reopen, Reply::Ended(_, ending)) => ending.is_err(),
+        (_, Reply::Ended(_, Err(_))) => false,
+        (Action::Settle(_), Reply::Ended(_, Ok(it))) => *it == json!({"status": "settled"}),
+        (Action::Overdraw(_), Reply::Ended(_, Ok(it))) => it["status"] == "rejected",
+        (Action::Flood { count, .. }, Reply::Ended(_, Ok(it))) => it["sent"] == count,
+        (Action::Relay { .. }, Reply::Ended(_, Ok(it))) => it["hops"] == DRILLS,
+        _ => true,
+    }
+}
+
+fn check_key(call: &Call, verdict: &mut Verdict) {
+    let saved = || call.attempts.iter().filter(|attempt| attempt.reply.receipt().is_some());
+    for (number, one) in saved().enumerate() {
+        for other in saved().skip(number + 1) {
+            verdict.demand(Check::Keys, agree(&one.reply, &other.reply), || {
+                format!("two answers: {one:?} and {other:?}")
+            });
+        }
+    }
+    for impostor in &call.impostors {
+        let is_turned_away = match &impostor.reply {
+            Reply::Refused { status, .. } => matches!(status, 409 | 429 | 503),
+            Reply::Unsent | Reply::Unanswered | Reply::Unknown => true,
+            _ => false,
+        };
+        verdict.demand(Check::Keys, is_turned_away, || format!("a used key: {impostor:?}"));
+    }
+}
+
+/// A 202 names a batch by which the call was saved, and that need not be the batch of its end.
+fn agree(one: &Reply, other: &Reply) -> bool {
+    match (one, other) {
+        (Reply::Ended(..), Reply::Ended(..)) => one == other,
+        _ => one.receipt().map(|it| &it.request) == other.receipt().map(|it| &it.request),
+    }
+}
+
+fn check_timer(call: &Call, verdict: &mut Verdict) {
+    let (Action::Nap { ms }, Some(earliest)) = (call.request.action, call.earliest()) else {
+        return;
+    };
+    for attempt in &call.attempts {
+        let Reply::Ended(_, Ok(nap)) = &attempt.reply else { continue };
+        let time = |time: &Value| Moment(0).plus_ms(time.as_i64().unwrap_or(0));
+        let (from, until) = (time(&nap["from_ms"]), time(&nap["until_ms"]));
+        let is_true = earliest.plus_ms(-CLOCK_SLACK_MS) <= from
+            && from.plus_ms(ms as i64) <= until
+            && until <= attempt.ended.plus_ms(CLOCK_SLACK_MS);
+        verdict.demand(Check::Timers, is_true, || format!("from {earliest:?}: {attempt:?}"));
+    }
+}
