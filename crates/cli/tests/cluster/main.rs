@@ -5,6 +5,7 @@
 
 mod audit;
 mod bad_input;
+mod chaos;
 mod crashes;
 mod full_size;
 mod http;

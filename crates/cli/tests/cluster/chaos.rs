@@ -1,0 +1,27 @@
+//! The shortest run of `cargo xtask chaos`: every kind of fault once.
+
+use crank_chaos::{Run, Workload};
+
+fn every_fault_once(replicas: u32) {
+    let run = Run {
+        crank: env!("CARGO_BIN_EXE_crank").into(),
+        app: crank_forge::app_path("tidewater"),
+        replicas,
+        nodes: Some(replicas + 1),
+        kernels: 3,
+        out: env!("CARGO_TARGET_TMPDIR").into(),
+        workload: Workload { seconds: 0, seed: replicas.into(), desks: 4, rate: 100 },
+    };
+    let verdict = run.run().unwrap();
+    assert!(verdict.is_ok() && verdict.idle().is_empty(), "{verdict}");
+}
+
+#[test]
+fn groups_of_three_keep_every_promise() {
+    every_fault_once(3);
+}
+
+#[test]
+fn groups_of_five_keep_every_promise() {
+    every_fault_once(5);
+}
