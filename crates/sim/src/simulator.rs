@@ -152,7 +152,7 @@ impl Run {
 
     /// A kernel that may have lost committed batches must not go on as if it had not.
     fn stay_shut(&mut self) {
-        self.clients.plan(&self.world, 10, ms(2_000));
+        self.clients.deploy(&self.world, 0);
         self.pass(Duration::from_secs(6), |_| false);
         for (&kernel, &since) in &self.nemesis.shut {
             let cut = self.world.judge.last_cut(kernel);
