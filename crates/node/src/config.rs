@@ -48,6 +48,8 @@ pub struct Limits {
     pub queued_requests: usize,
     /// Batches that were cut but have not passed the gate.
     pub batches_in_flight: u64,
+    /// Whether a batch is run while it is being saved, or only once it is committed.
+    pub run_ahead: bool,
     /// A batch takes no more inputs once it is this large.
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
@@ -113,6 +115,7 @@ impl Default for Limits {
             operations: 100_000,
             queued_requests: 10_000,
             batches_in_flight: 4,
+            run_ahead: true,
             batch_bytes: 1 << 20,
             batch_fuel: crank_kernel::BATCH_FUEL,
             checkpoint_bytes: 8 << 20,

@@ -55,7 +55,7 @@ pub(crate) enum Speech {
     },
 }
 
-/// The chain hashes of consecutive committed batches, as one replica computed them.
+/// The chain hashes of consecutive batches, as one replica computed them.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hashes {
     /// The batch before the first.
@@ -66,7 +66,9 @@ pub(crate) struct Hashes {
 /// What a follower tells its leader: what it computed, and what it holds.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Testimony {
-    /// Its latest hashes, ending with the last batch that it ran.
+    /// The term whose leader it is meant for. Another's log may hold other batches.
+    pub term: u64,
+    /// Its latest hashes, of batches that it knows to be in that leader's log.
     pub hashes: Hashes,
     /// The last batch that has passed its gate.
     pub released: BatchIndex,
@@ -149,6 +151,11 @@ impl Hashes {
     pub fn iter(&self) -> impl Iterator<Item = (BatchIndex, Hash)> {
         let indexes = (self.after.0..self.last().0).map(|before| BatchIndex(before + 1));
         indexes.zip(self.hashes.iter().copied())
+    }
+
+    /// Drops the hashes after this batch.
+    pub fn truncate(&mut self, last: BatchIndex) {
+        self.hashes.truncate(last.0.saturating_sub(self.after.0).try_into().unwrap_or(usize::MAX));
     }
 
     pub fn get(&self, batch: BatchIndex) -> Option<Hash> {

@@ -43,6 +43,8 @@ pub enum Remark {
     CheckpointKept(BatchIndex),
     #[error("needs a peer's checkpoint, for the log now starts after batch {0}")]
     LeftBehind(BatchIndex),
+    #[error("had run up to batch {0}, which a new leader replaced, and loads its kernel again")]
+    RolledBack(BatchIndex),
     #[error("must load its kernel again: {0}")]
     ArchiveBroken(String),
     #[error("halted: {0}")]
@@ -89,7 +91,7 @@ impl Remark {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
             LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | HandoverFailed
             | ArchiveBroken(_) => Level::WARN,
-            Elected(_) | SteppedDown(_) | LeftBehind(_) | Repairing => Level::INFO,
+            Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
             | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,
             PacketDropped(_) | DoorFull | Overloaded | InputRefused | ForwardedAgain

@@ -64,7 +64,13 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(me: NodeId, group: &[NodeId], memory: Memory, entries: Vec<Entry>) -> Self {
+    pub fn new(
+        me: NodeId,
+        group: &[NodeId],
+        memory: Memory,
+        entries: Vec<Entry>,
+        run_ahead: bool,
+    ) -> Self {
         let hard = HardState {
             term: memory.term,
             vote: memory.vote.map_or(INVALID_ID, |node| node.0),
@@ -77,6 +83,8 @@ impl Consensus {
             pre_vote: true,
             // This is what makes a replica ignore candidates while it has a leader.
             check_quorum: true,
+            // Followers run a batch before it is committed, so the news can wait for a ride.
+            skip_bcast_commit: run_ahead,
             max_size_per_msg: APPEND_BYTES,
             max_inflight_msgs: APPENDS_IN_FLIGHT,
             ..Default::default()
@@ -143,13 +151,13 @@ impl Consensus {
         }
     }
 
-    /// The committed entries after the given one, as of the last [`advance`](Self::advance).
-    pub fn committed_after(&self, index: BatchIndex) -> impl Iterator<Item = &Entry> {
-        assert!(self.raw.raft.raft_log.unstable_entries().is_empty(), "the store is out of date");
-        self.entries(index, self.committed())
+    /// Whether the log still has the entry that it once had here, or has cut it.
+    pub fn holds(&self, Position { term, index }: Position) -> bool {
+        let log = &self.raw.raft.raft_log;
+        index.0 < log.first_index() || log.match_term(index.0, term)
     }
 
-    /// The entries after one index and up to another, both known to be committed.
+    /// The entries after one index and up to another, as of the last [`advance`](Self::advance).
     pub fn entries(&self, after: BatchIndex, through: BatchIndex) -> impl Iterator<Item = &Entry> {
         self.raw.store().after(after).take_while(move |entry| entry.position.index <= through)
     }

@@ -20,7 +20,7 @@ impl Replica {
             cx.routes.heard(self.id, Leader { node: from, term }, cx.now.steady);
         }
         if self.consensus.leader() == Some(from) {
-            self.owes_testimony |= verdict.roll_call;
+            self.called |= verdict.roll_call;
             self.archived = verdict.archived;
             self.leader_released = verdict.leading.map(|_| verdict.released);
             if let Some(time) = verdict.time {
@@ -31,7 +31,9 @@ impl Replica {
             return;
         }
         // What a majority once agreed on stays true, so even a deposed leader is believed.
-        let comparison = self.gate.compare(&verdict.hashes);
+        let mut agreed = verdict.hashes;
+        agreed.truncate(self.ran_in_log_of(verdict.leading));
+        let comparison = self.gate.compare(&agreed);
         self.gate.release(comparison.same_through.unwrap_or_default());
         if let Some(batch) = comparison.differs_at {
             self.outvoted(cx, batch);
@@ -40,18 +42,33 @@ impl Replica {
         }
     }
 
-    pub(super) fn testify(&mut self, cx: &mut Context) {
+    /// How many of the batches that were run are known to be in the log of a term's leader. Only
+    /// for those does another hash mean divergence, and not just another batch.
+    fn ran_in_log_of(&self, term: Option<u64>) -> BatchIndex {
+        match term == Some(self.started.term) {
+            true => self.gate.ran(),
+            false => self.gate.ran().min(self.consensus.committed().max(self.gate.released())),
+        }
+    }
+
+    /// Tells the leader what is new. It is of no use before the acknowledgement that is about to
+    /// follow it, so it waits to share that packet, unless the disk is slow.
+    pub(super) fn testify(&mut self, cx: &mut Context, has_spoken: bool) {
         let Some(leader) = self.consensus.leader().filter(|&leader| leader != cx.config.me) else {
             return;
         };
-        if !std::mem::take(&mut self.owes_testimony) {
+        let called = std::mem::take(&mut self.called);
+        if !(called || (self.owes_testimony && (has_spoken || self.consensus.is_synced()))) {
             return;
         }
-        let (ran, released) = (self.gate.ran(), self.gate.released());
+        self.owes_testimony = false;
+        let term = self.consensus.term();
+        let (ran, released) = (self.ran_in_log_of(Some(term)), self.gate.released());
         let after =
             released.0.min(ran.0.saturating_sub(1)).max(ran.0.saturating_sub(TESTIMONY_HASHES));
         let has_kernel = self.executor.has_kernel();
         let testimony = Testimony {
+            term,
             hashes: match has_kernel {
                 true => self.gate.hashes(BatchIndex(after), ran),
                 false => Default::default(),

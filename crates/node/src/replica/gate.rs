@@ -1,6 +1,6 @@
 //! The gate: nothing that a kernel computes leaves until a majority has computed the same.
 //!
-//! Only committed batches are run, so a batch that a majority agrees on is also saved on a majority.
+//! A batch is run while it is being saved, and released once it is both committed and agreed on.
 //! The leader finds the agreement by counting testimonies; followers take it from the leader's verdict.
 
 use std::collections::VecDeque;

@@ -49,7 +49,7 @@ impl Replica {
             Speech::Raft(message) => self.hear_raft(cx, from, message),
             Speech::Verdict(verdict) => self.hear_verdict(cx, from, verdict),
             Speech::Testimony(testimony) => {
-                if let Some(lead) = &mut self.lead {
+                if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == testimony.term) {
                     lead.jury.hear(from, testimony, &self.gate, cx.now.steady);
                 }
             }
@@ -98,6 +98,7 @@ impl Replica {
         {
             self.leave_office(cx);
         }
+        self.roll_back_if_overtaken(cx);
         if self.consensus.leads() && self.lead.is_none() {
             self.take_office(cx);
         } else if from_leader && self.consensus.leader() == Some(from) {

@@ -152,9 +152,11 @@ impl Replica {
     /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
     pub(super) fn count_votes(&mut self, cx: &mut Context) {
         let Some(lead) = self.lead.as_mut().filter(|_| self.executor.has_kernel()) else { return };
+        let committed = self.consensus.committed();
         let agreed = match lead.jury.count(&self.gate) {
-            Finding::Agreed(batch) => batch,
-            Finding::Outvoted(batch) => return self.outvoted(cx, batch),
+            Finding::Agreed(batch) => batch.min(committed),
+            Finding::Outvoted(batch) if batch <= committed => return self.outvoted(cx, batch),
+            Finding::Outvoted(_) => return,
         };
         if agreed > self.gate.released() || self.gate.released() >= self.consensus.last().index {
             lead.progressed = cx.now.steady;
@@ -212,14 +214,22 @@ impl Replica {
             let seed = cx.random.next_u64();
             let batch = Batch { time, fuel: limits.batch_fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
+            for (query, origin) in lead.reads.ride() {
+                self.executor.ask(last.next(), query, Asker::Client(origin));
+            }
         }
         lead.wake = pressure.next_due.filter(|&due| due > time).map(|Time(due)| {
             cx.now.steady + Duration::from_millis(due - time.0).min(cx.config.timing.heartbeat)
         });
     }
 
-    pub(super) fn confirm_reads(&mut self) {
+    /// Starts a round of heartbeats for the reads that no batch is coming to confirm.
+    pub(super) fn confirm_reads(&mut self, cx: &Context) {
+        let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.succession.is_under_way();
+        let batch_is_coming =
+            self.lead.as_ref().is_some_and(has_input) && self.obstacle(cx, true).is_none();
         if let Some(lead) = &mut self.lead
+            && !batch_is_coming
             && self.consensus.committed() >= lead.first
             && let Some(round) = lead.reads.start_round()
         {

@@ -44,8 +44,8 @@ use crate::context::Context;
 use crate::message::Response;
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
 use crate::{
-    Effect, Instant, Intervention, NodeId, Ran, Remark, ReplicaState, ReplicaStatus, Reply,
-    SavedLog,
+    Effect, Instant, Intervention, NodeId, Position, Ran, Remark, ReplicaState, ReplicaStatus,
+    Reply, SavedLog,
 };
 
 /// The most batches in one run. The first one's outputs wait for the last, so it is few, unless the
@@ -68,6 +68,8 @@ pub struct Replica {
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
     loading: bool,
+    /// The last entry that the kernel was given. It may not be committed yet.
+    started: Position,
     gate: Gate,
     keeper: Keeper,
     /// How far a majority has archived, by the leader's count.
@@ -78,7 +80,9 @@ pub struct Replica {
     register: Register,
     /// How far the leader's gate was when it last said.
     leader_released: Option<BatchIndex>,
+    /// Whether there is news for the leader, and whether it has called the roll.
     owes_testimony: bool,
+    called: bool,
     /// Whether the operator has been told that the kernel is shut.
     reported_shut: bool,
 }
@@ -108,7 +112,13 @@ impl Replica {
             id,
             rejoin: Rejoin::new(me, &peers, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
-            consensus: Consensus::new(me, &group, label.raft, saved.entries),
+            consensus: Consensus::new(
+                me,
+                &group,
+                label.raft,
+                saved.entries,
+                cx.config.limits.run_ahead,
+            ),
             office: Office::new(cx, &group),
             peers,
             label,
@@ -116,6 +126,7 @@ impl Replica {
             clock: Clock::default(),
             executor: Executor::new(),
             loading: false,
+            started: Position::default(),
             gate: Gate::new(batch, hash),
             keeper: Keeper::default(),
             archived: BatchIndex::default(),
@@ -123,6 +134,7 @@ impl Replica {
             register: Register::default(),
             leader_released: None,
             owes_testimony: false,
+            called: false,
             reported_shut: false,
         }
     }
@@ -137,14 +149,14 @@ impl Replica {
         let roll_call = self.beat(cx);
         self.arrange_succession(cx);
         self.cut_batches(cx);
-        self.confirm_reads();
+        self.confirm_reads(cx);
         self.cut_log();
         let spoken_to = self.flush(cx);
 
         self.keep_kernel_loaded(cx);
         self.lend_kernel(cx);
         self.pronounce(cx, roll_call, &spoken_to);
-        self.testify(cx);
+        self.testify(cx, !spoken_to.is_empty());
         if let Some(lead) = &mut self.lead {
             lead.streams.poll(cx);
         }
@@ -232,7 +244,7 @@ impl Replica {
             term: self.consensus.term(),
             batch,
             hash,
-            committed: self.consensus.committed(),
+            committed: self.consensus.committed().max(batch),
             checkpoint: self.keeper.kept_batch(),
             history: self.keeper.history,
         }
@@ -299,8 +311,19 @@ impl Replica {
             false if self.is_behind() => BATCHES_A_RUN_WHEN_BEHIND,
             false => BATCHES_A_RUN,
         };
-        let batches = self.consensus.committed_after(self.gate.ran()).take(most);
-        let run = self.executor.lend(self.id, batches.map(|entry| entry.batch.clone()).collect());
+        // A log that ends in the current term is a stretch of the leader's, and will almost surely be
+        // committed as it stands. Any other may end in entries that are about to be replaced.
+        let last = self.consensus.last();
+        let promising = last.term == self.consensus.term() && self.consensus.leader().is_some();
+        let through = if promising && cx.config.limits.run_ahead {
+            last.index
+        } else {
+            self.consensus.committed()
+        };
+        let entries = self.consensus.entries(self.gate.ran(), through).take(most);
+        let batches =
+            entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());
+        let run = self.executor.lend(self.id, batches.collect());
         cx.effects.extend(run.map(Effect::Run));
     }
 }

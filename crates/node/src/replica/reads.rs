@@ -2,6 +2,9 @@
 //!
 //! A read must not share a round that began before it arrived: another leader may have answered a
 //! write in between. So reads gather while a round is out, and go together in the next.
+//!
+//! A batch that is cut after a read has arrived is as good as a round, and costs nothing: whatever was
+//! answered before the read began is earlier in the log. So a busy kernel needs no rounds at all.
 
 use std::collections::VecDeque;
 
@@ -29,6 +32,11 @@ impl Reads {
 
     pub fn push(&mut self, query: Query, origin: Origin) {
         self.gathering.push((query, origin));
+    }
+
+    /// The reads that a batch which is cut now will confirm.
+    pub fn ride(&mut self) -> impl Iterator<Item = Read> {
+        self.gathering.drain(..)
     }
 
     /// The number of a round that should start now.

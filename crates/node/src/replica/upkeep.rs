@@ -9,7 +9,7 @@ use super::keeper::Agreement;
 use crate::archive::{Checkpoint, Order, Recorded, Report};
 use crate::context::Context;
 use crate::message::Body;
-use crate::{Effect, Remark};
+use crate::{Effect, Position, Remark};
 
 /// Why a replica has stopped running its kernel. It is saved, and only repair removes it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,17 @@ impl Replica {
         if self.executor.is_empty() && !self.loading && self.label.halt.is_none() {
             self.loading = true;
             self.order(cx, Order::Load { at_least: base });
+        }
+    }
+
+    /// Starts again from the last checkpoint if a new leader has replaced a batch that was run.
+    ///
+    /// That is slow, but nobody waits for it: a leader is elected by a majority whose logs are not
+    /// ahead of its own, so as a rule those have nothing to take back, and carry on.
+    pub(super) fn roll_back_if_overtaken(&mut self, cx: &mut Context) {
+        if self.executor.has_kernel() && !self.consensus.holds(self.started) {
+            cx.remark(self.id, Remark::RolledBack(self.started.index));
+            self.drop_kernel(cx);
         }
     }
 
@@ -149,6 +160,7 @@ impl Replica {
         let mut askers = self.executor.unseat();
         askers.extend(self.gate.abandon());
         self.keeper.reset(None);
+        self.started = Position::default();
         self.resign(cx);
         self.disappoint(cx, askers);
         self.owes_testimony = true;
