@@ -53,6 +53,9 @@ pub struct Tuning {
     /// Threads for sockets and HTTP
     #[arg(long, env = "CRANK_IO_THREADS", value_name = "N")]
     io_threads: Option<NonZeroUsize>,
+    /// Threads for consensus and streams
+    #[arg(long, env = "CRANK_NODE_THREADS", value_name = "N")]
+    node_threads: Option<NonZeroUsize>,
     /// Threads for kernels
     #[arg(long, env = "CRANK_RUN_THREADS", value_name = "N")]
     run_threads: Option<NonZeroUsize>,
@@ -97,6 +100,7 @@ impl Tuning {
 
     pub fn threads(&self) -> Threads {
         let mut threads = Threads::default();
+        set(&mut threads.shards, self.node_threads);
         set(&mut threads.io, self.io_threads);
         set(&mut threads.runs, self.run_threads);
         set(&mut threads.archives, self.archive_threads);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Shard};
 
 /// Everything that a node needs besides its disk.
 #[derive(Debug, Clone)]
@@ -16,6 +16,8 @@ pub struct Config {
     pub boot: u64,
     /// Where the replicas are.
     pub placement: Placement,
+    /// Which of them this is to host.
+    pub shard: Shard,
     /// How long to wait for things.
     pub timing: Timing,
     /// How large things may grow.

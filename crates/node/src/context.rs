@@ -28,7 +28,7 @@ pub struct Context {
 impl Context {
     pub fn new(config: Config, now: Now) -> Self {
         Self {
-            random: rand_core::SeedableRng::seed_from_u64(config.boot),
+            random: rand_core::SeedableRng::seed_from_u64(config.boot ^ config.shard.index as u64),
             routes: Routes::new(&config),
             config,
             now,
@@ -43,7 +43,8 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, kernel: KernelId, body: Body) {
         let message = Message { kernel, body };
-        if to == self.config.me {
+        let shard = &self.config.shard;
+        if to == self.config.me && shard.shards.of_message(&message) == Some(shard.index) {
             self.loopback.push_back(message);
         } else {
             self.effects.push(Effect::Send(to, message));

@@ -10,7 +10,8 @@ use crate::{Message, NodeId, Remark, Reply, Run, Ticket, Write, archive};
 /// between effects of different kinds.
 #[derive(Debug)]
 pub enum Effect {
-    /// Send a message to another node, or drop it if the connection is down or full.
+    /// Send a message to another node, or drop it if the connection is down or full. One for this node
+    /// is for another of its [`Shards`](crate::Shards).
     Send(NodeId, Message),
     /// Answer a client.
     Reply(Ticket, Reply),

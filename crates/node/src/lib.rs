@@ -21,6 +21,7 @@ mod remark;
 mod replica;
 mod routes;
 mod run;
+mod shard;
 mod status;
 
 pub use client::{Freshness, Operation, Reply, Ticket, Until};
@@ -33,4 +34,5 @@ pub use message::Message;
 pub use node::Node;
 pub use remark::Remark;
 pub use run::{Ran, Run};
+pub use shard::{Shard, Shards};
 pub use status::{ReplicaState, ReplicaStatus};

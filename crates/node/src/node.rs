@@ -37,7 +37,8 @@ pub struct Node {
 impl Node {
     /// A node that has just started, with whatever logs its disk held.
     pub fn new(config: Config, mut logs: BTreeMap<KernelId, SavedLog>, now: Now) -> Self {
-        let hosted: Vec<_> = config.placement.hosted_by(config.me).collect();
+        let hosted: Vec<_> =
+            config.placement.hosted_by(config.me).filter(|&id| config.shard.has(id)).collect();
         let mut cx = Context::new(config, now);
         let replicas = hosted
             .into_iter()

@@ -38,6 +38,13 @@ pub(crate) struct RanBatch {
     pub delta: Option<Delta>,
 }
 
+impl Ran {
+    /// Whose run it was.
+    pub fn kernel(&self) -> KernelId {
+        self.id
+    }
+}
+
 impl Run {
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.
     pub fn perform(self) -> Ran {

@@ -105,7 +105,7 @@ impl Turn {
             metrics.remark(kernel, remark.name(), remark.level(), &remark);
         }
         for report in handled.reports {
-            inbox.report(Event::Archive(kernel, report));
+            inbox.report(kernel, Event::Archive(kernel, report));
         }
         let mut waiting = seat.lock();
         match waiting.orders.pop_front() {

@@ -1,7 +1,7 @@
 //! Where a node answers operators' questions, whether they come through its own door or a peer's.
 
 use crank_kernel::KernelId;
-use crank_node::{Event, Intervention, Node, ReplicaState, ReplicaStatus};
+use crank_node::{Event, Intervention, ReplicaState, ReplicaStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
@@ -51,7 +51,7 @@ impl Desk {
 
     /// Answers one question.
     pub async fn respond(&self, question: Question) -> Response {
-        let replicas = self.inbox.inspect(Node::status).await;
+        let replicas = self.inbox.status().await;
         let halted = |kernel| {
             let replica = replicas.iter().find(|replica| replica.kernel == kernel);
             replica.is_some_and(|replica| replica.state == ReplicaState::Halted)
@@ -67,7 +67,7 @@ impl Desk {
             Question::Intervene(kernel, intervention) => {
                 tracing::warn!(%kernel, "an operator intervenes: {intervention:?}");
                 // Mail is read in order, so whatever the operator does next comes after this.
-                self.inbox.report(Event::Intervene(kernel, intervention));
+                self.inbox.report(kernel, Event::Intervene(kernel, intervention));
                 Response::Done
             }
         }

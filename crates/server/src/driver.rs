@@ -1,4 +1,4 @@
-//! The thread that owns the node.
+//! The thread that owns the node, or one shard of it.
 //!
 //! Each round takes in all the mail that has come, polls once, and hands out the effects. So the
 //! busier the node, the more a round carries, and each round costs at most one wake-up of the log and
@@ -16,7 +16,7 @@ use crank_node::{
 use rustc_hash::FxHashMap;
 
 use crate::archives::Archives;
-use crate::inbox::{Errand, Mail, ReplyTo};
+use crate::inbox::{Errand, Inbox, Mail, ReplyTo};
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
 use crate::peer::{Channel, Peers};
@@ -25,7 +25,7 @@ use crate::pool::Pool;
 /// Mail that keeps coming must not keep the node from ever being polled.
 const MAIL_PER_ROUND_MAX: usize = 4096;
 /// The node bounds how many operations are in progress. This bounds their size.
-const OPERATION_BYTES_MAX: usize = 256 << 20;
+const OPERATION_BYTES_MAX: usize = 128 << 20;
 
 /// Those who carry out the node's effects.
 pub struct Hands {
@@ -34,13 +34,16 @@ pub struct Hands {
     pub runs: Arc<Pool<Run>>,
     pub archives: Archives,
     pub peers: Arc<Peers>,
+    /// For messages to the other shards.
+    pub inbox: Inbox,
 }
 
 /// The node and its loop.
 pub struct Driver {
     node: Node,
+    me: NodeId,
     started: std::time::Instant,
-    hands: Hands,
+    hands: Arc<Hands>,
     metrics: Arc<Metrics>,
     /// The operations in progress. Tickets are ours, so no client can choose their hashes.
     waiting: FxHashMap<Ticket, Waiting>,
@@ -64,12 +67,13 @@ impl Driver {
         config: Config,
         logs: BTreeMap<KernelId, SavedLog>,
         mail: mpsc::Receiver<Mail>,
-        hands: Hands,
+        hands: Arc<Hands>,
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
         let live = move || {
             let started = std::time::Instant::now();
             let driver = Self {
+                me: config.me,
                 node: Node::new(config, logs, now(started)),
                 started,
                 hands,
@@ -143,11 +147,12 @@ impl Driver {
 
     /// What takes longest is set going first: the sync, then the network, and replies last.
     fn carry_out(&mut self, effects: &mut Vec<Effect>) {
-        let mut writes = Vec::new();
+        let (mut writes, mut relayed) = (Vec::new(), Vec::new());
         for effect in effects.drain(..) {
             match effect {
                 Effect::Write(write) => writes.push(write),
                 Effect::Run(run) => self.hands.runs.submit(run),
+                Effect::Send(to, message) if to == self.me => relayed.push(message),
                 Effect::Send(to, message) => {
                     self.unflushed.push((to, self.hands.peers.send(to, message)));
                 }
@@ -160,6 +165,9 @@ impl Driver {
         }
         if !writes.is_empty() {
             self.hands.log.write(writes);
+        }
+        if !relayed.is_empty() {
+            self.hands.inbox.relay(self.me, relayed);
         }
         self.unflushed.sort_unstable();
         self.unflushed.dedup();

@@ -1,6 +1,6 @@
-//! The one way to the node's thread.
+//! The one way to the node's threads: one for each of its shards.
 //!
-//! The channel itself has no bound; each kind of mail has its own. Peers and clients each have an
+//! The channels themselves have no bound; each kind of mail has its own. Peers and clients each have an
 //! allowance of bytes and wait for it, which stops their sockets being read, and neither can starve the
 //! other. The rest answers something that the node asked for, and is bounded by that.
 
@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use crank_kernel::{Command, KernelId, Query};
-use crank_node::{Event, Message, Node, NodeId, Operation, Reply};
+use crank_node::{Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Write};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
@@ -19,18 +19,22 @@ const OVERHEAD_BYTES: usize = 256;
 /// Sends mail to the node's thread. Clones share the allowances.
 #[derive(Clone)]
 pub struct Inbox {
-    mail: mpsc::Sender<Mail>,
+    shards: Shards,
+    mail: Arc<[mpsc::Sender<Mail>]>,
     peers: Arc<Semaphore>,
     clients: Arc<Semaphore>,
 }
 
-/// Something for the node's thread. Dropping a permit returns its bytes to the allowance.
+/// Something for the node's thread.
 pub enum Mail {
     Event(Event),
-    Messages(NodeId, Vec<Message>, OwnedSemaphorePermit),
-    Errands(Vec<Errand>, OwnedSemaphorePermit),
-    Inspect(Box<dyn FnOnce(&Node) + Send>, OwnedSemaphorePermit),
+    Messages(NodeId, Vec<Message>, Allowance),
+    Errands(Vec<Errand>, Allowance),
+    Inspect(Box<dyn FnOnce(&Node) + Send>, Allowance),
 }
+
+/// Bytes of an allowance, which go back to it when the last shard has read its part of the mail.
+pub type Allowance = Option<Arc<OwnedSemaphorePermit>>;
 
 /// A client's operation, and where its reply goes.
 pub struct Errand {
@@ -56,27 +60,51 @@ pub struct LineReply {
 }
 
 impl Inbox {
-    /// An inbox, and the end of it that the node's thread reads.
-    pub fn new() -> (Self, mpsc::Receiver<Mail>) {
-        let (mail, receiver) = mpsc::channel();
+    /// An inbox, and the ends of it that the shards' threads read.
+    pub fn new(shards: Shards) -> (Self, Vec<mpsc::Receiver<Mail>>) {
+        let (mail, receivers): (Vec<_>, _) = shards.iter().map(|_| mpsc::channel()).unzip();
         let allowance = || Arc::new(Semaphore::new(ALLOWANCE_BYTES));
-        (Self { mail, peers: allowance(), clients: allowance() }, receiver)
+        (Self { shards, mail: mail.into(), peers: allowance(), clients: allowance() }, receivers)
     }
 
-    /// Tells the node of an event.
-    pub fn report(&self, event: Event) {
-        self.post(Mail::Event(event));
+    /// Tells the node of an event that concerns one kernel.
+    pub fn report(&self, kernel: KernelId, event: Event) {
+        self.post(self.shards.of_kernel(kernel), Mail::Event(event));
+    }
+
+    /// Tells it of one that concerns them all.
+    pub fn announce(&self, event: impl Fn() -> Event) {
+        (0..self.mail.len()).for_each(|shard| self.post(shard, Mail::Event(event())));
+    }
+
+    /// Tells it that these writes are synced.
+    pub fn written(&self, writes: &[Write]) {
+        for shard in 0..self.mail.len() {
+            if let Some(last) =
+                writes.iter().rfind(|write| self.shards.of_kernel(write.kernel) == shard)
+            {
+                self.post(shard, Mail::Event(Event::Written(last.id)));
+            }
+        }
     }
 
     /// Passes on messages that took so many bytes on the wire.
     pub async fn deliver(&self, from: NodeId, messages: Vec<Message>, bytes: usize) {
-        self.post(Mail::Messages(from, messages, reserve(&self.peers, bytes).await));
+        self.distribute(from, messages, reserve(&self.peers, bytes).await);
+    }
+
+    /// Passes on messages between this node's shards. Doors and stream windows bound those.
+    pub fn relay(&self, me: NodeId, messages: Vec<Message>) {
+        self.distribute(me, messages, None);
     }
 
     /// Starts operations. Each gets exactly one reply.
     pub async fn submit(&self, errands: Vec<Errand>) {
-        let bytes = errands.iter().map(Errand::bytes).sum();
-        self.post(Mail::Errands(errands, reserve(&self.clients, bytes).await));
+        let allowance = reserve(&self.clients, errands.iter().map(Errand::bytes).sum()).await;
+        let sort = |errand: Errand, piles: &mut [Vec<_>]| {
+            piles[self.shards.of_kernel(errand.kernel)].push(errand)
+        };
+        self.deal(errands, sort, |pile| Mail::Errands(pile, allowance.clone()));
     }
 
     /// Starts one operation and waits for its reply.
@@ -92,19 +120,61 @@ impl Inbox {
         reply.await.expect("the node answers every operation")
     }
 
-    /// Looks at the node, between two of its rounds.
+    /// Looks at the shard that has a kernel, between two of its rounds.
     pub async fn inspect<T: Send + 'static>(
         &self,
+        kernel: KernelId,
+        look: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        self.inspect_shard(self.shards.of_kernel(kernel), look).await
+    }
+
+    /// How each replica on this node is doing.
+    pub async fn status(&self) -> Vec<ReplicaStatus> {
+        let shards = (0..self.mail.len()).map(|shard| self.inspect_shard(shard, Node::status));
+        let mut replicas = futures_util::future::join_all(shards).await.concat();
+        replicas.sort_by_key(|replica| replica.kernel);
+        replicas
+    }
+
+    async fn inspect_shard<T: Send + 'static>(
+        &self,
+        shard: usize,
         look: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> T {
         let (inspector, seen) = oneshot::channel();
         let look = Box::new(move |node: &Node| drop(inspector.send(look(node))));
-        self.post(Mail::Inspect(look, reserve(&self.clients, 0).await));
-        seen.await.expect("the node's thread lives as long as the process")
+        self.post(shard, Mail::Inspect(look, reserve(&self.clients, 0).await));
+        seen.await.expect("the node's threads live as long as the process")
     }
 
-    fn post(&self, mail: Mail) {
-        self.mail.send(mail).expect("the node's thread lives as long as the process");
+    fn distribute(&self, from: NodeId, messages: Vec<Message>, allowance: Allowance) {
+        let sort = |message: Message, piles: &mut [Vec<_>]| match self.shards.of_message(&message) {
+            Some(shard) => piles[shard].push(message),
+            None => piles.iter_mut().for_each(|pile| pile.push(message.clone())),
+        };
+        self.deal(messages, sort, |pile| Mail::Messages(from, pile, allowance.clone()));
+    }
+
+    /// Sorts things into a pile for each shard, and posts each pile as one piece of mail.
+    fn deal<T>(
+        &self,
+        things: Vec<T>,
+        sort: impl Fn(T, &mut [Vec<T>]),
+        wrap: impl Fn(Vec<T>) -> Mail,
+    ) {
+        if self.mail.len() == 1 {
+            return self.post(0, wrap(things));
+        }
+        let mut piles: Vec<_> = self.mail.iter().map(|_| Vec::new()).collect();
+        things.into_iter().for_each(|thing| sort(thing, &mut piles));
+        for (shard, pile) in piles.into_iter().enumerate().filter(|(_, pile)| !pile.is_empty()) {
+            self.post(shard, wrap(pile));
+        }
+    }
+
+    fn post(&self, shard: usize, mail: Mail) {
+        self.mail[shard].send(mail).expect("the node's threads live as long as the process");
     }
 }
 
@@ -135,7 +205,8 @@ impl ReplyTo {
     }
 }
 
-async fn reserve(allowance: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+async fn reserve(allowance: &Arc<Semaphore>, bytes: usize) -> Allowance {
     let bytes = (OVERHEAD_BYTES + bytes).min(ALLOWANCE_BYTES) as u32;
-    Arc::clone(allowance).acquire_many_owned(bytes).await.expect("allowances are never closed")
+    let permit = Arc::clone(allowance).acquire_many_owned(bytes).await;
+    Some(Arc::new(permit.expect("allowances are never closed")))
 }

@@ -84,10 +84,12 @@ impl Writer {
 
     /// Whether there was room for what is pending.
     fn sync(&mut self) -> bool {
-        let Some(last) = self.pending.last() else { return true };
+        if self.pending.is_empty() {
+            return true;
+        }
         let began = Instant::now();
         match self.log.write(&self.pending) {
-            Ok(()) => self.inbox.report(Event::Written(last.id)),
+            Ok(()) => self.inbox.written(&self.pending),
             Err(LogError::Full) => return false,
             // After a failed sync the system may drop the pages and report the next one as good.
             Err(error) => fail(format_args!("the log cannot be written: {error}")),
@@ -108,7 +110,7 @@ impl Writer {
         } else {
             tracing::info!("the disk has room again");
         }
-        self.inbox.report(Event::DiskFull(full));
+        self.inbox.announce(|| Event::DiskFull(full));
     }
 
     fn close(self, done: oneshot::Sender<()>) {

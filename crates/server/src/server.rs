@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Optimize, Sandbox};
-use crank_node::{Config, Event, Node, ReplicaStatus, Run};
+use crank_node::{Config, Event, ReplicaStatus, Run, Shards};
 use crank_storage::{Folder, Identity, OnDamage};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -133,28 +133,43 @@ fn start(
     let hosted: Vec<KernelId> = placement.hosted_by(me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.
     let on_damage = if settings.replicas > 1 { OnDamage::SetAside } else { OnDamage::Refuse };
-    let (log, saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
+    let (log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
     let sandbox =
         Sandbox::new(Optimize::Speed).map_err(|fault| StartError::Sandbox(fault.to_string()))?;
 
-    let (inbox, mail) = Inbox::new();
+    let shards = Shards::new(&placement, me, settings.threads.shards.min(hosted.len()).max(1));
+    let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
     let (archives, histories) =
         Archives::start(&settings, &placement, folder, &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
     let ran = inbox.clone();
-    let perform = move |run: Run, _: &_| ran.report(Event::Ran(run.perform()));
+    let perform = move |run: Run, _: &_| {
+        let done = run.perform();
+        ran.report(done.kernel(), Event::Ran(done));
+    };
     let runs = Pool::start("run", settings.threads.runs.min(hosted.len()), perform)?;
     let desk = Arc::new(Desk::new(&settings, inbox.clone()));
     let peers =
         Peers::start(&settings, boot, peer_listener, inbox.clone(), desk, Arc::clone(&metrics));
 
-    let (timing, limits) = (settings.timing, settings.limits);
-    let config = Config { me, boot, placement: placement.clone(), timing, limits };
-    let hands = Hands { log: log.clone(), runs, archives, peers: Arc::clone(&peers) };
-    Driver::start(config, saved, mail, hands, Arc::clone(&metrics))?;
+    let hands = Arc::new(Hands {
+        log: log.clone(),
+        runs,
+        archives,
+        peers: Arc::clone(&peers),
+        inbox: inbox.clone(),
+    });
+    let (timing, mut limits) = (settings.timing, settings.limits);
+    limits.operations = limits.operations.div_ceil(mail.len());
+    for (shard, mail) in shards.iter().zip(mail) {
+        let logs =
+            saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
+        let config = Config { me, boot, placement: placement.clone(), shard, timing, limits };
+        Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
+    }
 
     let door = Door {
         catalog: Catalog::new(&settings, &placement, inbox.clone()),
@@ -174,13 +189,13 @@ fn start(
 /// Returns once other nodes lead all that this one did.
 async fn hand_over(door: &Door) {
     let me = door.settings.me;
-    door.inbox.report(Event::Drain);
+    door.inbox.announce(|| Event::Drain);
     if door.settings.replicas == 1 {
         return;
     }
     // A successor may need this node's vote, so it is not enough to have stepped down.
     let led_elsewhere = |replica: &ReplicaStatus| replica.leader.is_some_and(|id| id != me);
-    while !door.inbox.inspect(Node::status).await.iter().all(led_elsewhere) {
+    while !door.inbox.status().await.iter().all(led_elsewhere) {
         sleep(Duration::from_millis(10)).await;
     }
 }

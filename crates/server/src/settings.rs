@@ -41,9 +41,11 @@ pub struct Settings {
     pub allow_faults: bool,
 }
 
-/// The sizes of the pools. The node and the log have one thread each besides.
+/// The sizes of the pools. The log has one thread besides.
 #[derive(Debug, Clone, Copy)]
 pub struct Threads {
+    /// For consensus, doors and streams: each has some of the kernels.
+    pub shards: usize,
     /// For sockets and HTTP.
     pub io: usize,
     /// For kernels. No more are started than the node has replicas.
@@ -83,7 +85,12 @@ impl Default for Threads {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         // Even one core gets two threads for slow work, so that a compile or a merge for one kernel
         // does not stop all the others.
-        Self { io: (cores / 4).clamp(1, 4), runs: cores.max(2), archives: (cores / 4).clamp(2, 8) }
+        Self {
+            shards: (cores / 8).clamp(1, 8),
+            io: (cores / 4).clamp(1, 4),
+            runs: cores.max(2),
+            archives: (cores / 4).clamp(2, 8),
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Handing leadership over: to get it off a node that is unfit, and to keep leaders spread evenly.
 
+use rand_core::Rng;
+
 use super::Replica;
 use super::jury::Juror;
 use crate::context::Context;
@@ -67,9 +69,9 @@ impl Replica {
                 let settled = |since: &Instant| now - *since > timing.election * 2;
                 succession.preferred_ready.filter(settled).map(|_| preferred)
             } else {
-                // Each kernel picks another, so that one node does not inherit them all.
+                // Any of them, so that one node does not inherit them all.
                 let ready: Vec<_> = ready.collect();
-                (self.id.0 as usize).checked_rem(ready.len()).map(|pick| ready[pick])
+                (cx.random.next_u32() as usize).checked_rem(ready.len()).map(|pick| ready[pick])
             };
             succession.handover =
                 successor.map(|successor| Handover { successor, began: now, announced: false });

@@ -56,7 +56,7 @@ pub async fn route(
     let kernel = door.kernel_of(&actor, vats);
     let group = door.placement.group(kernel);
     let leader = if group.contains(&door.settings.me) {
-        door.inbox.inspect(move |node| node.leader(kernel)).await
+        door.inbox.inspect(kernel, move |node| node.leader(kernel)).await
     } else {
         Survey::of(&door, group).await.leader(kernel, group)
     };

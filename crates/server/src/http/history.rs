@@ -24,7 +24,7 @@ pub async fn hash(
     let Path((kernel, batch)) = target?;
     let (kernel, batch) = (KernelId(kernel), BatchIndex(batch));
     let history = history_of(&door, kernel)?;
-    let hash = match door.inbox.inspect(move |node| node.hash(kernel, batch)).await {
+    let hash = match door.inbox.inspect(kernel, move |node| node.hash(kernel, batch)).await {
         Some(hash) => Some(hash),
         None => on_disk(move || history.hash(batch)).await?,
     };
@@ -41,7 +41,7 @@ pub async fn inventory(
     let kernel = KernelId(kernel?.0);
     let history = history_of(&door, kernel)?;
     // The tail comes first: batches move from it to the files, never back.
-    let tail = door.inbox.inspect(move |node| node.tail(kernel)).await;
+    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
     on_disk(move || history.inventory(tail)).await
 }
 

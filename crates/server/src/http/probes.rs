@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use crank_node::{Node, ReplicaState};
+use crank_node::ReplicaState;
 
 use super::error::ApiError;
 use super::{Phase, Shared};
@@ -18,7 +18,7 @@ pub async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
     if *door.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
     }
-    for replica in door.inbox.inspect(Node::status).await {
+    for replica in door.inbox.status().await {
         let why = match (replica.state, replica.leader) {
             (ReplicaState::Serving, Some(_)) => continue,
             (ReplicaState::Serving, None) => "it has no leader",
@@ -34,7 +34,7 @@ pub async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
 
 /// `GET /metrics`
 pub async fn metrics(State(door): Shared) -> impl IntoResponse {
-    let replicas = door.inbox.inspect(Node::status).await;
+    let replicas = door.inbox.status().await;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
     (content_type, door.metrics.render(door.settings.me, &replicas))
 }

@@ -260,7 +260,7 @@ impl Peers {
     /// A bulk connection says little of a peer: it can be choked by its own traffic.
     fn report_lost(&self, peer: NodeId, channel: Channel) {
         if channel == Channel::Urgent {
-            self.inbox.report(Event::PeerLost(peer));
+            self.inbox.announce(|| Event::PeerLost(peer));
         }
     }
 

@@ -59,13 +59,20 @@ impl Member {
             allow_faults: false,
         };
         let (boot, placement) = (rand::random(), settings.shape().placement());
-        let config =
-            Config { me, boot, placement, timing: settings.timing, limits: settings.limits };
-        let ((inbox, mail), (lose, lost)) = (Inbox::new(), mpsc::channel());
+        let shard = crank_node::Shard::whole();
+        let config = Config {
+            me,
+            boot,
+            placement,
+            shard: shard.clone(),
+            timing: settings.timing,
+            limits: settings.limits,
+        };
+        let ((inbox, mail), (lose, lost)) = (Inbox::new(shard.shards), mpsc::channel());
         std::thread::spawn(move || {
             let now = Now { steady: Default::default(), wall: Default::default() };
             let node = Node::new(config, BTreeMap::new(), now);
-            for letter in mail {
+            for letter in &mail[0] {
                 match letter {
                     Mail::Inspect(look, _) => look(&node),
                     Mail::Event(Event::PeerLost(peer)) => drop(lose.send(peer)),

@@ -77,7 +77,14 @@ impl Machine {
     pub fn boot(&mut self, now: Duration, shape: &Shape, app: &App, boot: u64) {
         let Shape { placement, timing, limits, settings, .. } = shape;
         let (me, timing, limits) = (self.id, *timing, *limits);
-        let config = Config { me, boot, placement: placement.clone(), timing, limits };
+        let config = Config {
+            me,
+            boot,
+            placement: placement.clone(),
+            shard: crank_node::Shard::whole(),
+            timing,
+            limits,
+        };
         let archives = self.stores.iter().map(|(&kernel, store)| {
             let config = ArchiveConfig {
                 kernel,
