@@ -58,3 +58,9 @@ so for as long as both faults last the kernel serves only part of the time. Foun
 and room for 99, each waited three seconds; by then its door had sent it again and its client had given up and retried, so the queue
 stayed full of copies a minute after the last fault. A leader now also refuses input while the oldest request has waited half an
 election timeout. Found by the demand that clients finish (seed 5029601, one of 30,000).
+
+**A replica that replayed from far back gave up, loaded the same checkpoint and gave up again.** The gate released a hundred batches
+at once, their checkpoints overran the archive's budget before the next heartbeat could bring a vote, and the leader no longer knew
+the early roots anyway. Allowing eight checkpoints had only made this rarer. A replica now loads nothing older than what it knows a
+majority to have archived, so the second try fetches a peer's. Found by the demand to recover, in 25,000 seeds with concentrated
+mixes (40004095, with `--only rollback,diverge,pause,partial-partition,kill,echo,slow-disk`).

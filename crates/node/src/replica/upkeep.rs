@@ -64,7 +64,9 @@ impl Replica {
         }
         if self.executor.is_empty() && !self.loading && self.label.halt.is_none() {
             self.loading = true;
-            self.order(cx, Order::Load { at_least: base });
+            // Our own checkpoint may do for the log, but to replay from far back is to seal many that
+            // nobody can confirm any more, and the archive gives up on those.
+            self.order(cx, Order::Load { at_least: base.max(self.archived) });
         }
     }
 
