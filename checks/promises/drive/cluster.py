@@ -1,0 +1,135 @@
+"""A real cluster: founded by `crank dev`, then run from the commands in its `cluster.json`."""
+
+import contextlib
+import json
+import os
+import signal
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from .network import Network
+from .record import PATIENCE_S, Stuck
+
+# Longer than any run, and shorter than the jumps that clocks are given.
+KEY_WINDOW_MS = 2 * 3600 * 1000
+REQUEST_TIMEOUT_MS = 3000
+
+
+def _thread_states(pid):
+    states = set()
+    with contextlib.suppress(OSError):
+        for task in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError, IndexError):
+                states.add(Path(f"/proc/{pid}/task/{task}/stat").read_text().rsplit(")", 1)[1].split()[0])
+    return states
+
+
+class Cluster:
+    def __init__(self, programs, folder, record):
+        self.programs, self.folder, self.record = programs, folder, record
+        self.nodes, self.processes, self.dev = {}, {}, None
+        # A user's own CRANK_* settings must not reach the nodes.
+        self.environment = {name: value for name, value in os.environ.items() if not name.startswith("CRANK_")}
+
+    def found(self, nodes, replicas, kernels):
+        flags = dict(nodes=nodes, replicas=replicas, kernels=kernels, port=0, dir=self.folder / "dev", app=self.programs.app)
+        flags |= {"checkpoint-bytes": 30_000, "key-window-ms": KEY_WINDOW_MS, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
+        command = [self.programs.crank, "dev", "--allow-faults", *(f"--{name}={value}" for name, value in flags.items())]
+        with open(self.folder / "dev.log", "w") as log:
+            self.dev = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
+        described = self.folder / "dev" / "cluster.json"
+        self.record.wait("commands", "crank dev writes cluster.json", described.exists)
+        self.nodes = {node["id"]: node for node in json.loads(described.read_text())["nodes"]}
+        self.ids, self.kernels = sorted(self.nodes), range(kernels)
+        self.network = Network({id: node["peer"] for id, node in self.nodes.items()})
+
+    def move_behind_proxies(self):
+        for id in self.ids:
+            os.kill(self.nodes[id]["pid"], signal.SIGKILL)
+        for id in self.ids:
+            self._await_threads(self.nodes[id]["pid"], "ZX")
+            self.set_machine(id)
+        self.start(*self.ids)
+
+    def command(self, id):
+        command = list(self.nodes[id]["command"])
+        command[command.index("--peers") + 1] = self.network.peers_of(id)
+        return command + ["--request-timeout-ms", str(REQUEST_TIMEOUT_MS)]
+
+    def start(self, *ids):
+        for id in ids:
+            machine = {"LD_PRELOAD": str(self.programs.machine), "PROMISES_MACHINE": str(self.folder / f"machine-{id}")}
+            self.record.add("fault", what="start", node=id)
+            with open(self.log(id), "a") as log:
+                self.processes[id] = subprocess.Popen(self.command(id), stdout=log, stderr=log, env=self.environment | machine)
+
+    def kill(self, *ids, how=signal.SIGKILL):
+        for id in ids:
+            self.note_whether_running(id)
+            self.record.add("fault", what=how.name, node=id)
+            self.processes[id].send_signal(how)
+        for id in ids:
+            self.record.wait("stays-up", f"node {id} ends on {how.name}", lambda: self.processes[id].poll() is not None)
+            del self.processes[id]
+
+    def note_whether_running(self, id):
+        status = self.processes[id].poll()
+        last_words = self.log(id).read_text(errors="replace")[-600:] if status is not None else None
+        self.record.observe("stays-up", f"node {id} runs until it is stopped", {"exit": None}, {"exit": status, "log": last_words})
+
+    def pause(self, *ids):
+        for id in ids:
+            self.record.add("fault", what="pause", node=id)
+            self.processes[id].send_signal(signal.SIGSTOP)
+            self._await_threads(self.processes[id].pid, "TtZX")
+
+    def resume(self, *ids):
+        for id in ids:
+            self.processes[id].send_signal(signal.SIGCONT)
+            self.record.add("fault", what="resume", node=id)
+
+    def set_machine(self, id, clock_offset_s=0, syncs_fail=False):
+        """Gives machine.c its orders. The file is mapped, so it is never truncated."""
+        with os.fdopen(os.open(self.folder / f"machine-{id}", os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+            file.write(struct.pack("qq", clock_offset_s, syncs_fail))
+        self.record.add("fault", what="machine", node=id, clock_offset_s=clock_offset_s, syncs_fail=syncs_fail)
+
+    def disk(self, id):
+        return Path(self.nodes[id]["data_dir"])
+
+    def log(self, id):
+        return self.folder / f"node-{id}.log"
+
+    def urls(self):
+        return ",".join(node["url"] for node in self.nodes.values())
+
+    def crank(self, *arguments):
+        """Runs a command, and gives its exit status with what it reported."""
+        done = subprocess.run(
+            [self.programs.crank, "--json", *map(str, arguments)],
+            env=self.environment | {"CRANK_URL": self.urls(), "CRANK_TIMEOUT_MS": str(PATIENCE_S * 1000)},
+            capture_output=True, text=True, timeout=5 * PATIENCE_S,
+        )
+        try:
+            report = json.loads(done.stdout)
+        except ValueError:
+            report = done.stdout
+        return {"exit": done.returncode, "report": report, "errors": done.stderr[-500:]}
+
+    def stop(self):
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        if self.dev:
+            self.dev.terminate()
+            self.dev.wait()
+
+    @staticmethod
+    def _await_threads(pid, states):
+        deadline = time.monotonic() + PATIENCE_S
+        while not _thread_states(pid) <= set(states):
+            if time.monotonic() > deadline:
+                raise Stuck(f"process {pid} ignores a signal")
+            time.sleep(0.005)

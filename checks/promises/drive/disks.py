@@ -1,0 +1,158 @@
+"""Disks that come back empty, old or damaged, or that fail."""
+
+import shutil
+
+from . import closing
+
+
+def _copy(stage, node):
+    """A copy from the same boot, as a snapshot of a running machine's disk would be."""
+    copy = stage.cluster.folder / f"old-{node}"
+    stage.cluster.pause(node)
+    shutil.copytree(stage.cluster.disk(node), copy)
+    stage.cluster.resume(node)
+    return copy
+
+
+def _replace(stage, node, copy=None):
+    stage.record.add("fault", what="old disk" if copy else "wipe", node=node)
+    shutil.rmtree(stage.cluster.disk(node))
+    if copy:
+        copy.rename(stage.cluster.disk(node))
+
+
+def wipe_minority(stage):
+    """The first is killed again while it is being rebuilt."""
+    victims = stage.cast()[1][:stage.minority]
+    stage.cluster.kill(*victims)
+    for node in victims:
+        _replace(stage, node)
+    stage.cluster.start(*victims)
+    stage.linger(0.6)
+    stage.cluster.kill(victims[0])
+    stage.cluster.start(victims[0])
+    stage.recovered("bad-disks")
+
+
+def _forget(stage, old):
+    """The way in which plain Raft loses data.
+
+    A bare majority commits. All of it dies, and one member returns without those batches. With the
+    laggards it makes a majority that has never heard of them, and that must not answer.
+    """
+    kernel, group = stage.cast()
+    holders, laggards = group[:stage.majority], group[stage.majority:]
+    forgetful = stage.chance.choice(holders)
+    copy = _copy(stage, forgetful) if old else None
+    stage.cut_off(laggards)
+    stage.goes_on(stage.others(laggards))
+    stage.linger()
+    stage.cluster.kill(*holders)
+    _replace(stage, forgetful, copy)
+    # Bytes that the proxies still hold would tell the laggards what they missed.
+    stage.network.cut(laggards, holders, breaking=True)
+    stage.heal()
+    stage.cluster.start(forgetful)
+    with stage.outage("bad-disks", stage.nodes, [kernel]):
+        stage.wait("bad-disks", f"node {forgetful} says why it waits", lambda: stage.replica(forgetful, kernel).get("reason"))
+        stage.stays_shut("bad-disks", [forgetful, *laggards], [kernel])
+        stage.linger(1.5)
+    stage.cluster.start(*(node for node in holders if node != forgetful))
+    stage.recovered("bad-disks")
+
+
+def forget_by_wipe(stage):
+    _forget(stage, old=False)
+
+
+def forget_by_old_disk(stage):
+    _forget(stage, old=True)
+
+
+def roll_back_minority(stage):
+    victims = stage.cast()[1][:stage.minority]
+    copies = {node: _copy(stage, node) for node in victims}
+    stage.linger(2)
+    stage.cluster.kill(*victims)
+    for node in victims:
+        _replace(stage, node, copies[node])
+    stage.cluster.start(*victims)
+    stage.recovered("bad-disks")
+
+
+def _spoil(chance, file, how):
+    data = bytearray(file.read_bytes())
+    # A log file is longer than what has been written to it.
+    used = len(data.rstrip(b"\0"))
+    if how == "delete":
+        file.unlink()
+    elif how == "truncate":
+        file.write_bytes(data[:chance.randrange(used + 1)])
+    elif used:
+        data[chance.randrange(used)] ^= 1 << chance.randrange(8)
+        file.write_bytes(data)
+
+
+def _damage(stage, patterns):
+    """Spoils files of a node that is down, and sees that spoilt history is put right."""
+    node = stage.cast()[1][0]
+    stage.cluster.kill(node)
+    disk, segments = stage.cluster.disk(node), {}
+    for pattern in patterns:
+        files = sorted(file for file in disk.glob(pattern) if file.is_file())
+        for file in stage.chance.sample(files, min(3, len(files))):
+            how = stage.chance.choice(["flip", "flip", "flip", "truncate", "delete"])
+            if file.parent.name == "history" and file.name.replace("-", "").isdigit():
+                segments[file] = file.read_bytes()
+            stage.record.add("fault", what=how, node=node, file=str(file.relative_to(disk)))
+            _spoil(stage.chance, file, how)
+    stage.cluster.start(node)
+    stage.recovered("damage")
+    for file, whole in segments.items():
+        stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: file.exists() and file.read_bytes() == whole)
+
+
+def damage_log(stage):
+    _damage(stage, ["log/*.raftlog"])
+
+
+def damage_archive(stage):
+    _damage(stage, ["kernels/*/pieces/*", "kernels/*/history/*"])
+
+
+def damage_everything(stage):
+    _damage(stage, ["log/*.raftlog", "identity.json", "kernels/*/checkpoint", "kernels/*/pieces/*", "kernels/*/history/*"])
+
+
+def fail_a_sync(stage):
+    node = stage.cast()[1][0]
+    process = stage.cluster.processes[node]
+    stage.cluster.set_machine(node, syncs_fail=True)
+    stage.wait("failed-sync", f"node {node} stops", lambda: process.poll() is not None)
+    stage.record.observe("failed-sync", "its status is not 0", {"clean": False}, {"clean": process.returncode == 0})
+    del stage.cluster.processes[node]
+    stage.cluster.set_machine(node)
+    stage.cluster.start(node)
+
+
+def lose_most_disks(stage):
+    """For a cluster at rest whose nodes all hold every kernel: the disks that are left lack nothing."""
+    victims = stage.cast()[1][:stage.majority]
+    stage.cluster.kill(*stage.nodes)
+    for node in victims:
+        _replace(stage, node)
+    stage.cluster.start(*stage.nodes)
+    with stage.outage("lost-disks", stage.nodes, list(stage.groups)):
+        for kernel in stage.groups:
+            for node in stage.nodes:
+                stage.wait("lost-disks", f"node {node} says that kernel {kernel} is shut", lambda: "shut" in (stage.replica(node, kernel).get("reason") or ""))
+        said = stage.cluster.crank("vouch", "--kernel", 0)
+        stage.record.observe("lost-disks", "vouch alone says what may be lost", {"warns": True}, said | {"warns": "los" in str(said)})
+        stage.stays_shut("lost-disks", stage.nodes, list(stage.groups))
+    for kernel in stage.groups:
+        stage.record.observe("lost-disks", "vouch --accept-loss", {"exit": 0}, stage.cluster.crank("vouch", "--kernel", kernel, "--accept-loss"))
+    stage.recovered("lost-disks")
+    for node in stage.nodes * 4:
+        stage.traffic.trade(node)
+    stage.traffic.stop()
+    closing.close_books(stage)

@@ -1,0 +1,87 @@
+"""Which clusters are started, and what befalls each."""
+
+import random
+import signal
+import sys
+import time
+import traceback
+from dataclasses import dataclass, replace
+
+from . import closing, contract, disks, divergence, outages
+from .client import Client
+from .cluster import Cluster
+from .record import Record
+from .stage import Stage
+from .traffic import Traffic
+
+
+@dataclass(frozen=True)
+class Story:
+    name: str
+    nodes: int
+    replicas: int
+    kernels: int
+    faults: tuple
+    afterwards: tuple = ()
+
+
+EVERY_FAULT = (
+    outages.kill_minority, outages.kill_majority, outages.kill_all, outages.stop_gracefully,
+    outages.wake_a_deposed_leader, outages.pause_majority, outages.partition, outages.partition_one_way,
+    outages.jump_a_clock, outages.storm,
+    disks.wipe_minority, disks.roll_back_minority, disks.forget_by_wipe, disks.forget_by_old_disk,
+    disks.damage_log, disks.damage_archive, disks.damage_everything, disks.fail_a_sync,
+    divergence.diverge_leader, divergence.diverge_followers, divergence.diverge_majority,
+)
+
+THREE = Story("three", 3, 3, 4, EVERY_FAULT, (disks.lose_most_disks,))
+FIVE = Story("five", 5, 5, 3, EVERY_FAULT, (disks.lose_most_disks,))
+# Groups of three on five nodes: some kernels fail while others go on, and some nodes only forward.
+SPREAD = Story("spread", 5, 3, 5, EVERY_FAULT, (contract.everything,))
+
+FULL = (THREE, FIVE, SPREAD)
+QUICK = (
+    replace(THREE, faults=(disks.forget_by_old_disk, divergence.diverge_majority, disks.fail_a_sync, outages.kill_all)),
+    replace(FIVE, faults=(divergence.diverge_leader, outages.wake_a_deposed_leader, disks.forget_by_wipe, disks.damage_everything), afterwards=()),
+    replace(SPREAD, faults=(outages.kill_majority, outages.jump_a_clock)),
+)
+
+
+def tell(story, programs, folder, seed):
+    """Runs one cluster from start to end, and leaves `record.jsonl` in `folder`."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder.mkdir()
+    record = Record(folder / "record.jsonl")
+    record.add("begin", story=story.name, seed=seed, wall_s=time.time())
+    chance = random.Random(f"{seed} {story.name}")
+    cluster = Cluster(programs, folder, record)
+    traffic = Traffic(Client(cluster))
+
+    def play(scene):
+        print(f"{story.name}: {scene.__name__.replace('_', ' ')}", file=sys.stderr, flush=True)
+        record.add("scene", name=scene.__name__)
+        scene(stage)
+
+    try:
+        cluster.found(story.nodes, story.replicas, story.kernels)
+        traffic.open()
+        cluster.move_behind_proxies()
+        stage = Stage(traffic, chance)
+        stage.recovered()
+        traffic.start()
+        for fault in chance.sample(story.faults, len(story.faults)):
+            traffic.keep_load_running()
+            stage.linger(0.5)
+            play(fault)
+            stage.recovered()
+        traffic.stop()
+        for scene in (closing.close_books, closing.audit, *story.afterwards):
+            play(scene)
+        for node in cluster.ids:
+            cluster.note_whether_running(node)
+        record.add("end")
+    except Exception:
+        record.add("trouble", what=traceback.format_exc())
+    finally:
+        traffic.abandon()
+        cluster.stop()

@@ -1,0 +1,206 @@
+"""Shows that the judge can fail: each forgery plants one lie in a real record, and its rule must see it.
+
+A forgery returns the event that it objects to (or `None`, to add one) and what to put in its place.
+"""
+
+import copy
+
+from . import RULES, History, weigh
+
+FORGERIES = []
+
+
+def forges(*rules):
+    def register(forgery):
+        FORGERIES.extend((rule, forgery.__name__.replace("_", " "), forgery) for rule in rules)
+        return forgery
+
+    return register
+
+
+def _changed(event, *path, to):
+    forged = inner = copy.deepcopy(event)
+    for step in path[:-1]:
+        inner = inner[step]
+    inner[path[-1]] = to(inner[path[-1]]) if callable(to) else to
+    return event, forged
+
+
+def _closing_summary(history):
+    return next((read, min(shown, key=str)) for read, shown, _ in history.views if read.get("closing") and shown and read["name"] == "summary")
+
+
+def _shift(read, trade, times):
+    result = read["body"]["result"]
+    moved = {"settled_qty": result["settled_qty"] + times * trade.args["qty"], "settled_count": result["settled_count"] + times}
+    return _changed(read, "body", "result", to=result | moved)
+
+
+def _settled(history):
+    return [each for each in history.requests.values() if each.settled]
+
+
+def _closing_sink(history, firm=None):
+    return next(each for each in reversed(history.reads) if each.get("closing") and each["body"]["result"].get("notices") and firm in (None, each["actor"]))
+
+
+@forges("all-or-nothing", "fresh-reads", "named-batch")
+def a_confirmed_trade_is_lost(history):
+    return _shift(*_closing_summary(history), -1)
+
+
+@forges("committed-reads")
+def a_trade_is_applied_twice(history):
+    return _shift(*_closing_summary(history), 1)
+
+
+@forges("committed-reads")
+def cash_moves_without_shares(history):
+    return _changed(next(each for each in history.reads if each["name"] == "balance"), "body", "result", "cash", to=lambda cash: cash + 1)
+
+
+@forges("all-or-nothing")
+def a_hold_is_left(history):
+    return _changed(_closing_sink(history), "body", "result", "open_holds", to=1)
+
+
+@forges("refused", "committed-reads")
+def a_refused_trade_settles(history):
+    attempt = next(each for each in _settled(history) if len(each.attempts) == 1).answer
+    return attempt, attempt | {"status": 503, "body": {"outcome": "refused"}}
+
+
+@forges("refused", "right-answer")
+def a_rejected_trade_settles(history):
+    return _changed(_settled(history)[0].answer, "body", "result", "status", to="rejected")
+
+
+@forges("saved")
+def a_saved_request_is_forgotten(history):
+    return _changed(next(each for each in history.attempts if each["op"] == "poll" and each["status"] == 200), "status", to=404)
+
+
+@forges("saved", "one-answer")
+def a_key_runs_twice(history):
+    return _changed(next(each for each in _settled(history) if each.answers[1:]).answers[1], "body", "request", to="another")
+
+
+@forges("one-hash")
+def a_replica_has_another_hash(history):
+    return None, _changed(history.of["hash"][-1], "hash", to="00")[1]
+
+
+@forges("one-hash")
+def a_diverged_receipt_leaves(history):
+    return None, _changed(_settled(history)[0].answer, "body", "hash", to="00")[1]
+
+
+@forges("real-time")
+def a_call_lands_in_the_past(history):
+    return _changed(_settled(history)[-1].answer, "body", "batch", to=1)
+
+
+@forges("replay")
+def a_replay_differs(history):
+    return _changed(next(each for each in history.of["replay"] if each["until"]), "report", "kernels", 0, "hash", to="00")
+
+
+@forges("replay")
+def an_export_stops_short(history):
+    return _changed(history.of["replay"][0], "report", "kernels", 0, "batch", to=1)
+
+
+@forges("notices")
+def a_notice_comes_twice(history):
+    return _changed(_closing_sink(history), "body", "result", "notices", to=lambda count: count + 1)
+
+
+@forges("notices")
+def notices_are_reordered(history):
+    return _changed(_closing_sink(history), "body", "result", "notices_out_of_order", to=1)
+
+
+@forges("notices", "delayed")
+def a_notice_to_an_unreachable_kernel_is_dropped(history):
+    kernel = next(each for each in history.of["outage"] if history.scene(each["at"]) == "kill_majority")["kernels"][0]
+    firm = next(each["actor"] for each in history.reads if each["body"]["result"].get("notices") and each["body"]["kernel"] == kernel)
+    return _changed(_closing_sink(history, firm), "body", "result", "notices", to=lambda count: count - 1)
+
+
+@forges("fresh-reads")
+def a_deposed_leader_reads(history):
+    last = history.reads[-1]
+    return None, history.reads[0] | {"start": last["start"], "end": last["end"]}
+
+
+@forges("named-batch")
+def min_batch_is_ignored(history):
+    return history.reads[0], history.reads[0] | {"min_batch": history.reads[0]["body"]["batch"] + 1}
+
+
+@forges("only-diverged")
+def a_sound_replica_halts(history):
+    return _changed(next(each for each in history.of["status"] if each["kernels"]), "kernels", 0, "replicas", 0, "state", to="halted")
+
+
+@forges("clocks")
+def a_timer_fires_early(history):
+    nap = next(each for each in history.requests.values() if each.name == "nap" and each.result)
+    return _changed(nap.answer, "body", "result", "until_ms", to=nap.result["from_ms"])
+
+
+@forges("no-silence")
+def a_request_hangs(history):
+    return None, history.reads[0] | {"status": None, "broken": "silent", "body": {}}
+
+
+@forges("shape")
+def a_timeout_is_called_refused(history):
+    return _changed(next(each for each in history.attempts if each["status"] == 503), "status", to=504)
+
+
+@forges("recovers")
+def the_run_is_cut_short(history):
+    return _changed(history.of["end"][0], "kind", to="scene ends")
+
+
+def _answers_in_an_outage(promise):
+    def a_trade_settles_in_an_outage(history):
+        outage = next(each for each in history.of["outage"] if each["promise"] == promise)
+        answer = next(each.answer for each in _settled(history) if each.answer["op"] == "call" and history.kernel_of[each.actor] in outage["kernels"])
+        return None, answer | {"key": "forged", "node": outage["nodes"][0], "start": outage["start"] + 1e-6, "end": outage["at"] - 1e-6}
+
+    forges(promise)(a_trade_settles_in_an_outage)
+
+
+def _sees_otherwise(promise):
+    def something_else_is_seen(history):
+        seen = next(each for each in history.of["observation"] if each["promise"] == promise and isinstance(each["expected"], dict))
+        return _changed(seen, "observed", next(iter(seen["expected"])), to="forged")
+
+    forges(promise)(something_else_is_seen)
+
+
+for _promise in ("no-majority", "no-agreement", "bad-disks", "lost-disks"):
+    _answers_in_an_outage(_promise)
+# Every rule without a forgery so far rests on observations alone.
+for _promise in RULES.keys() - {rule for rule, _, _ in FORGERIES}:
+    _sees_otherwise(_promise)
+
+
+def _is_caught(rule, forgery, history):
+    try:
+        genuine, forged = forgery(history)
+    except (StopIteration, IndexError):
+        return False  # This record has nothing of the kind to falsify. Another may.
+    events = [forged if each is genuine else each for each in history.events] + ([] if genuine else [forged])
+    fresh = set(weigh(rule, [History(history.name, events)])[1]) - set(weigh(rule, [history])[1])
+    return any("lacks what this rule needs" not in complaint for complaint in fresh)
+
+
+def examine(histories):
+    """Like a rule: yields `None` for each lie that was caught."""
+    for rule, name, forgery in FORGERIES:
+        yield None if any(_is_caught(rule, forgery, history) for history in histories) else f"`{rule}` does not notice that {name}"
+    for rule in RULES:
+        yield None if weigh(rule, [History("empty", [])])[1] else f"`{rule}` passes with no evidence"
