@@ -2,6 +2,7 @@
 
 from collections import namedtuple
 
+from floor import RELAY_HOPS, SINGLE_HOPS, with_floor
 from rig import flags
 
 Workload = namedtuple("Workload", "about run settings key_figures")
@@ -74,15 +75,15 @@ for skew in ("uniform", "zipf", "clearing"):
     WORKLOADS[f"half-{skew}"] = Workload("the waits at half of that", half_of_saturation, skewed, KEY_FIGURES)
 WORKLOADS["single"] = Workload(
     "one client, one settlement at a time",
-    load,
+    with_floor(load, SINGLE_HOPS),
     MARKET | {"contracts": 30_000, "in_flight": 1, "settle_only": True, "warmup": 1, "seconds": 10},
-    KEY_FIGURES,
+    [*KEY_FIGURES, *SINGLE_HOPS],
 )
 WORKLOADS["relay"] = Workload(
     "one client through 12 kernels, plain and forwarded",
-    relay,
+    with_floor(relay, RELAY_HOPS),
     CLUSTER,
-    ["plain_p50_ms", "plain_p99_ms", "forwarded_p50_ms", "forwarded_p99_ms"],
+    ["plain_p50_ms", "plain_p99_ms", "forwarded_p50_ms", "forwarded_p99_ms", *RELAY_HOPS],
 )
 WORKLOADS["peak"] = Workload(
     "all of Tidewater's peak: 150,000 requests a second for a minute",
