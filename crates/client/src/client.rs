@@ -98,6 +98,12 @@ impl Client {
         Ok(Answer { attempts, ..answer })
     }
 
+    /// Makes one attempt, for a caller that decides by itself whether and when to make another.
+    pub async fn send_once(&self, request: &Request) -> Result<Answer, Problem> {
+        let deadline = Instant::now() + self.timeout.min(ATTEMPT_LIMIT);
+        self.routes.choose(request.actor(), 0).attempt(request, deadline).await
+    }
+
     /// The kernel that hosts an actor, if the cluster has listed its type. This costs one hash.
     pub fn known_kernel(&self, actor: Address<'_>) -> Option<u32> {
         self.routes.kernel_of(actor)

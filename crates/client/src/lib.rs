@@ -30,6 +30,7 @@ mod request;
 mod routes;
 
 pub use client::{Client, Config};
+pub use crank_abi::Address;
 pub use endpoint::{Endpoint, Response, TransportError};
 pub use error::{Attempts, Error};
 pub use hyper::Method;

@@ -26,7 +26,7 @@ pub(crate) fn close(floor: &Floor, crew: &Crew, share: Share, progress: Progress
     progress.count("checking the books", reads.len(), |done| {
         crew.each(&reads, BULK_IN_FLIGHT, async |client, &read| {
             done.step();
-            answered(floor.place(&client.with_timeout(PATIENCE), read).await.0)
+            answered(floor.place(&client.with_timeout(PATIENCE), read).await.fate)
         })
     })?;
     if share.is_whole() { Ok(()) } else { check_shared_firms(floor, crew, share) }
@@ -85,7 +85,7 @@ fn check_shared_firms(floor: &Floor, crew: &Crew, share: Share) -> Result<()> {
             Ok(())
         };
         let request = actors::balance(market.firm_id(firm));
-        answered(floor.read(&client.with_timeout(PATIENCE), request, check).await.0)
+        answered(floor.read(&client.with_timeout(PATIENCE), request, check).await.fate)
     })?;
     for group in found.lock().differences(&traded).filter(|&group| share.has(group)) {
         floor.findings.add(format!(

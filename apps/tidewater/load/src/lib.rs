@@ -7,7 +7,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `load` | a run's options and phases |
-//! | `market`, `skew` | the firms and contracts that a seed stands for |
+//! | `market`, `skew`, `names` | the firms and contracts that a seed stands for |
 //! | `traffic` | what is sent, and when |
 //! | `trading` | one request's life: sent, answered, checked, timed |
 //! | `check` | what the answers must be |
@@ -16,6 +16,7 @@
 //! | `tally`, `report`, `progress` | the figures |
 //! | `crew` | the threads that do the sending |
 //! | `relay` | one client's wait through a chain of kernels |
+//! | `storm` | clients that ask again and again |
 
 pub mod actors;
 mod check;
@@ -24,10 +25,12 @@ mod copies;
 mod crew;
 mod load;
 mod market;
+mod names;
 mod progress;
 mod relay;
 mod report;
 mod skew;
+mod storm;
 mod tally;
 mod trading;
 mod traffic;
@@ -36,3 +39,4 @@ pub use load::{Load, Watch};
 pub use relay::{Relay, RelayReport};
 pub use report::{Report, Second, Waits};
 pub use skew::Skew;
+pub use storm::{Storm, StormReport};

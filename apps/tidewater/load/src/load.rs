@@ -19,7 +19,7 @@ use crate::progress::Progress;
 use crate::report::Report;
 use crate::skew::Skew;
 use crate::tally::Tally;
-use crate::trading::{Fate, Floor};
+use crate::trading::{Ending, Fate, Floor};
 use crate::traffic::{Order, Traffic};
 
 /// How long a request of the opening or the close is tried. Neither is timed, and both must finish.
@@ -55,6 +55,18 @@ pub struct Load {
     /// How trades fall on firms.
     #[arg(long, value_enum, default_value_t = Skew::Uniform)]
     pub skew: Skew,
+    /// Keep the firms to these kernels, with commas between them.
+    #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
+    pub firms_on: Vec<u32>,
+    /// Keep the contracts to these kernels.
+    #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
+    pub contracts_on: Vec<u32>,
+    /// Send at --surge-rate instead during this measured second, counting from 0.
+    #[arg(long, requires = "surge_rate", value_name = "SECOND")]
+    pub surge_at: Option<u32>,
+    /// Requests in that second, from all copies together.
+    #[arg(long, requires = "surge_at")]
+    pub surge_rate: Option<f64>,
     /// Decides the actors' names, their data and the traffic [default: a fresh one].
     #[arg(long)]
     pub seed: Option<u64>,
@@ -115,6 +127,9 @@ impl Load {
         Config::new(&self.url)?;
         ensure!(self.firms > 0 && self.seconds > 0, "--firms and --seconds must be at least 1");
         ensure!(self.rate.is_finite() && self.rate >= 0.0, "--rate must be 0 or more");
+        let surges = self.surge_rate.is_none_or(|rate| rate.is_normal() && rate > 0.0);
+        ensure!(surges, "--surge-rate must be more than 0");
+        ensure!(self.surge_at.is_none() || !self.saturates(), "a surge needs a --rate");
         ensure!(self.copy < self.copies, "--copy must be less than --copies");
         ensure!(self.contracts >= self.copies, "--contracts must be at least 1 for each copy");
         ensure!(self.copies == 1 || self.seed.is_some(), "copies that share a run need a --seed");
@@ -135,7 +150,8 @@ impl Load {
         let crew = Crew::connect(&config, self.threads().min(self.in_flight()))?;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let prefix = crew.alone(async |client| self.claim_prefix(client, seed).await)?;
-        let market = Market::new(prefix, seed, self.firms, self.contracts, self.skew);
+        let mut market = Market::new(prefix, seed, self.firms, self.contracts, self.skew);
+        crew.alone(async |client| market.confine(client, &self.firms_on, &self.contracts_on))?;
         let floor = Floor::new(&market, self.share().is_whole());
 
         let opening = Instant::now();
@@ -196,12 +212,12 @@ impl Load {
 
         let place = async |client: &Client, worker: usize, (due, order): (Instant, Order)| {
             // Orders queue here when too many are in flight. That time counts against them too.
-            let (fate, attempts) = match due.elapsed() < self.timeout() {
+            let ending = match due.elapsed() < self.timeout() {
                 true => floor.place(client, order).await,
-                false => (Fate::Refused, Attempts::default()),
+                false => Ending::unanswered(Fate::Refused, Attempts::default()),
             };
-            tally.record(worker, due, order, fate, attempts);
-            watch.settled.fetch_add(u64::from(fate == Fate::Settled), Relaxed);
+            tally.record(worker, due, order, ending);
+            watch.settled.fetch_add(u64::from(ending.fate == Fate::Settled), Relaxed);
         };
         let saturate = || {
             crew.together(0.., async |client, worker: usize| {
@@ -215,7 +231,7 @@ impl Load {
         let keep_pace = || {
             let channels = (0..crew.size()).map(|_| mpsc::channel(BULK_IN_FLIGHT));
             let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
-            let (traffic, rate) = (traffic(0), self.rate / f64::from(self.copies));
+            let (traffic, rate) = (traffic(0), |elapsed_s| self.rate_at(elapsed_s));
             std::thread::scope(|scope| {
                 scope.spawn(move || traffic.pace(rate, (start, end), &senders));
                 crew.together(
@@ -233,6 +249,12 @@ impl Load {
             if self.saturates() { saturate() } else { keep_pace() }
         });
         tally
+    }
+
+    /// This copy's rate, that long after the warm-up began.
+    fn rate_at(&self, elapsed_s: f64) -> f64 {
+        let surging = self.surge_at.is_some_and(|second| elapsed_s as u32 == self.warmup + second);
+        self.surge_rate.filter(|_| surging).unwrap_or(self.rate) / f64::from(self.copies)
     }
 
     fn saturates(&self) -> bool {
@@ -256,7 +278,8 @@ impl Load {
     }
 
     fn threads(&self) -> usize {
-        let for_rate = (self.rate / f64::from(self.copies) / RATE_A_THREAD).ceil() as usize;
+        let highest = self.rate.max(self.surge_rate.unwrap_or(0.0) / 2.0);
+        let for_rate = (highest / f64::from(self.copies) / RATE_A_THREAD).ceil() as usize;
         let for_opening = (self.contracts / self.copies / 250_000).min(4) as usize;
         let wanted = if self.saturates() { 4 } else { for_rate.max(for_opening) };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

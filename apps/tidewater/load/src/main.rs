@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use serde::Serialize;
-use tidewater::{Load, Relay};
+use tidewater::{Load, Relay, Storm};
 
 /// Puts Tidewater Exchange's traffic on a Crankworks cluster, and checks what comes back.
 #[derive(Parser)]
@@ -21,9 +21,11 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Open a market, trade in it, and check every answer and the final books.
-    Load(Load),
+    Load(Box<Load>),
     /// Time one client's calls through a chain of kernels, replied hop by hop and forwarded.
     Relay(Relay),
+    /// Repeat keys and poll for outcomes without backing off, and check that nothing happens twice.
+    Storm(Storm),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +38,7 @@ fn main() -> ExitCode {
             }
             load.run().map(|report| print(&report, json, report.ok))
         }
+        Command::Storm(storm) => storm.run().map(|report| print(&report, json, report.ok)),
         Command::Relay(relay) => relay.run().map(|report| print(&report, json, report.ok)),
     };
     let ok = ok.unwrap_or_else(|error| {

@@ -6,12 +6,14 @@
 
 use std::collections::BTreeMap;
 
-use crank_client::Request;
+use anyhow::Result;
+use crank_client::{Client, Request};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::actors::{self, Trade};
+use crate::names::Names;
 use crate::skew::{LARGE_FIRMS, Skew};
 
 /// The largest trade.
@@ -45,13 +47,16 @@ pub(crate) struct Market {
     firms: u32,
     symbols: u32,
     terms: Vec<Terms>,
+    firm_names: Names,
+    contract_names: Names,
 }
 
 impl Market {
     pub fn new(prefix: String, seed: u64, firms: u32, contracts: u32, skew: Skew) -> Self {
         // Tidewater's own proportion: 2,000 symbols for 30,000 firms.
         let symbols = (firms / 15).clamp(SYMBOLS_SOLD, 2_000);
-        let mut market = Self { prefix, seed, firms, symbols, terms: Vec::new() };
+        let (terms, firm_names, contract_names) = Default::default();
+        let mut market = Self { prefix, seed, firms, symbols, terms, firm_names, contract_names };
         let (sides, mut random) = (skew.over(firms), Xoshiro256PlusPlus::seed_from_u64(seed));
         let terms = (0..contracts).map(|_| {
             let (buyer, seller) = (sides.draw(&mut random), sides.draw(&mut random));
@@ -60,6 +65,17 @@ impl Market {
         });
         market.terms = terms.collect();
         market
+    }
+
+    /// Renames the actors so that they live on the given kernels. An empty list means any.
+    pub fn confine(&mut self, client: &Client, firms: &[u32], contracts: &[u32]) -> Result<()> {
+        let firm_id = |number| self.firm_id(number);
+        let firm_names = Names::on(client, firms, "firm", firm_id, self.firms)?;
+        let contract_id = |number| self.contract_id(number);
+        let contract_names =
+            Names::on(client, contracts, "contract", contract_id, self.contracts())?;
+        (self.firm_names, self.contract_names) = (firm_names, contract_names);
+        Ok(())
     }
 
     pub fn firms(&self) -> u32 {
@@ -75,11 +91,11 @@ impl Market {
     }
 
     pub fn firm_id(&self, firm: u32) -> String {
-        format!("{}-f{firm}", self.prefix)
+        format!("{}-f{}", self.prefix, self.firm_names.of(firm))
     }
 
     pub fn contract_id(&self, contract: u32) -> String {
-        format!("{}-c{contract}", self.prefix)
+        format!("{}-c{}", self.prefix, self.contract_names.of(contract))
     }
 
     /// What a firm owns when it opens: cash first, then shares. No amount is zero.

@@ -60,6 +60,10 @@ impl Progress {
             }
             eprintln!("{line}");
         };
+        if !self.quiet {
+            let warmup = tally.start().saturating_duration_since(Instant::now());
+            eprintln!("trading: measuring begins in {:.1} s", warmup.as_secs_f64());
+        }
         self.each_second(tally.start() + SETTLING_TIME, show, work)
     }
 

@@ -23,6 +23,8 @@ pub struct Report {
     pub worst_second_p99_ms: f64,
     /// The longest time in which no settlement was answered.
     pub longest_gap_ms: f64,
+    /// The longest time in which some one kernel answered no settlement.
+    pub longest_kernel_gap_ms: f64,
     /// Requests that were given up, certainly without effect.
     pub refused: u64,
     /// Requests that were given up with their outcome unknown. The close resolves them by key.
@@ -46,6 +48,7 @@ pub struct Report {
     /// The seed that makes this run again.
     pub seed: u64,
     /// The firms are `PREFIX-f0`, `PREFIX-f1` and so on, and the contracts `PREFIX-c0` and so on.
+    /// A market that is kept to some kernels passes numbers over.
     pub prefix: String,
     /// How long the market took to open.
     pub opening_s: f64,
@@ -105,6 +108,7 @@ impl Report {
             waits: Waits::of(&total.settle_waits),
             worst_second_p99_ms: seconds.iter().map(|one| one.waits.p99_ms).fold(0.0, f64::max),
             longest_gap_ms: tally.longest_gap().as_micros() as f64 / 1000.0,
+            longest_kernel_gap_ms: tally.longest_kernel_gap().as_micros() as f64 / 1000.0,
             refused: total.refused,
             unknown: total.unknown,
             settled: total.settled,

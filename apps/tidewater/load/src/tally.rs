@@ -10,8 +10,10 @@ use crank_client::Attempts;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
-use crate::trading::Fate;
+use crate::trading::{Ending, Fate};
 use crate::traffic::Order;
+
+const KERNELS_WATCHED: usize = 1_024;
 
 pub(crate) struct Tally {
     /// When measuring begins. Orders that are due before it only warm the cluster up.
@@ -19,8 +21,16 @@ pub(crate) struct Tally {
     length: Duration,
     /// One page for each worker, so that they do not contend.
     pages: Vec<Mutex<Vec<Counts>>>,
+    /// Of the cluster as a whole, and of each kernel.
+    silence: Silence,
+    kernels: Vec<Silence>,
+}
+
+/// The longest time between two answers to settlements.
+#[derive(Default)]
+struct Silence {
     last_answer_us: AtomicU64,
-    longest_gap_us: AtomicU64,
+    longest_us: AtomicU64,
 }
 
 /// The orders that were due in some span of time.
@@ -46,19 +56,20 @@ impl Tally {
             start,
             length: Duration::from_secs(seconds.into()),
             pages: (0..workers).map(page).collect(),
-            last_answer_us: AtomicU64::new(0),
-            longest_gap_us: AtomicU64::new(0),
+            silence: Silence::default(),
+            kernels: (0..KERNELS_WATCHED).map(|_| Silence::default()).collect(),
         }
     }
 
-    pub fn record(&self, worker: usize, due: Instant, order: Order, fate: Fate, tried: Attempts) {
-        let now = Instant::now();
+    pub fn record(&self, worker: usize, due: Instant, order: Order, ending: Ending) {
+        let (Ending { fate, attempts: tried, kernel }, now) = (ending, Instant::now());
         let mut page = self.pages[worker].lock();
         if let Some(elapsed) = now.checked_duration_since(self.start) {
             if matches!(fate, Fate::Settled | Fate::Rejected) {
-                let now_us = elapsed.as_micros() as u64;
-                let gap_us = now_us.saturating_sub(self.last_answer_us.fetch_max(now_us, Relaxed));
-                self.longest_gap_us.fetch_max(gap_us, Relaxed);
+                self.silence.answered(elapsed);
+                if let Some(silence) = kernel.and_then(|kernel| self.kernels.get(kernel as usize)) {
+                    silence.answered(elapsed);
+                }
             }
             if let Some(second) = page.get_mut(elapsed.as_secs() as usize) {
                 second.settled_in_span += u64::from(fate == Fate::Settled);
@@ -86,8 +97,28 @@ impl Tally {
 
     /// The longest time in which no settlement was answered, the run's two ends included.
     pub fn longest_gap(&self) -> Duration {
+        self.silence.longest(self.length)
+    }
+
+    /// The same for the worst of the kernels that ever answered one.
+    pub fn longest_kernel_gap(&self) -> Duration {
+        let heard = self.kernels.iter().filter(|kernel| kernel.last_answer_us.load(Relaxed) > 0);
+        heard.map(|kernel| kernel.longest(self.length)).fold(self.longest_gap(), Ord::max)
+    }
+}
+
+impl Silence {
+    fn answered(&self, elapsed: Duration) {
+        let now_us = elapsed.as_micros() as u64;
+        let gap_us = now_us.saturating_sub(self.last_answer_us.fetch_max(now_us, Relaxed));
+        if gap_us > self.longest_us.load(Relaxed) {
+            self.longest_us.fetch_max(gap_us, Relaxed);
+        }
+    }
+
+    fn longest(&self, run: Duration) -> Duration {
         let time = |us: &AtomicU64| Duration::from_micros(us.load(Relaxed));
-        time(&self.longest_gap_us).max(self.length.saturating_sub(time(&self.last_answer_us)))
+        time(&self.longest_us).max(run.saturating_sub(time(&self.last_answer_us)))
     }
 }
 

@@ -37,6 +37,20 @@ pub(crate) struct Pending {
 }
 
 /// How an order ended, for the figures.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Ending {
+    pub fate: Fate,
+    pub attempts: Attempts,
+    /// The kernel that answered.
+    pub kernel: Option<u32>,
+}
+
+impl Ending {
+    pub fn unanswered(fate: Fate, attempts: Attempts) -> Self {
+        Self { fate, attempts, kernel: None }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fate {
     Settled,
@@ -60,7 +74,7 @@ impl<'a> Floor<'a> {
         }
     }
 
-    pub async fn place(&self, client: &Client, order: Order) -> (Fate, Attempts) {
+    pub async fn place(&self, client: &Client, order: Order) -> Ending {
         match order {
             Order::Settle { contract, trade } => {
                 self.settle(client, self.offer(client, contract, trade)).await
@@ -87,10 +101,10 @@ impl<'a> Floor<'a> {
     }
 
     /// Sends a settlement, for the first time or again.
-    pub async fn settle(&self, client: &Client, pending: Pending) -> (Fate, Attempts) {
+    pub async fn settle(&self, client: &Client, pending: Pending) -> Ending {
         let answer = match client.send(&pending.request).await {
             Ok(answer) => answer,
-            Err(error) => return (self.give_up(pending, &error), error.attempts),
+            Err(error) => return Ending::unanswered(self.give_up(pending, &error), error.attempts),
         };
         let Pending { request, offer, mark, .. } = pending;
         let mut fate = Fate::Wrong;
@@ -106,13 +120,13 @@ impl<'a> Floor<'a> {
         });
         self.judge(&request, verdict);
 
-        let attempts = answer.attempts;
+        let Answer { attempts, kernel, .. } = answer;
         if attempts.total() > 0 || rand::random_ratio(1, REPEAT_ONE_IN) {
             let mut to_repeat = self.to_repeat.lock();
             to_repeat.truncate(REPEATS_KEPT - 1);
             to_repeat.push_front((request, answer));
         }
-        (fate, attempts)
+        Ending { fate, attempts, kernel }
     }
 
     fn give_up(&self, pending: Pending, error: &Error) -> Fate {
@@ -134,15 +148,15 @@ impl<'a> Floor<'a> {
         client: &Client,
         request: Request,
         check: impl FnOnce(&T) -> Verdict,
-    ) -> (Fate, Attempts) {
+    ) -> Ending {
         let mark = self.mark(client, &request);
         match client.send(&request).await {
             Ok(answer) => {
                 let verdict = decode(&answer).and_then(|read| check(&read));
                 self.judge(&request, verdict.and(self.chains.check_read(mark, &answer)));
-                (Fate::Read, answer.attempts)
+                Ending { fate: Fate::Read, attempts: answer.attempts, kernel: answer.kernel }
             }
-            Err(error) => (self.fate_of(&request, &error), error.attempts),
+            Err(error) => Ending::unanswered(self.fate_of(&request, &error), error.attempts),
         }
     }
 

@@ -62,19 +62,20 @@ impl Traffic {
         }
     }
 
-    /// Hands each order to a worker when it is due, as a Poisson process of `rate` a second.
+    /// Hands each order to a worker when it is due, as a Poisson process whose `rate` a second may
+    /// depend on the seconds gone by.
     ///
     /// This blocks, and has a thread to itself: Tokio's timers round up to a millisecond, which is
     /// about as long as a settlement takes.
     pub fn pace(
         mut self,
-        rate: f64,
+        rate: impl Fn(f64) -> f64,
         (start, end): (Instant, Instant),
         workers: &[Sender<(Instant, Order)>],
     ) {
         let (mut elapsed_s, mut now, mut bursts) = (0.0, start, 0);
         loop {
-            elapsed_s -= (1.0 - self.random.random::<f64>()).ln() / rate;
+            elapsed_s -= (1.0 - self.random.random::<f64>()).ln() / rate(elapsed_s);
             if elapsed_s >= (end - start).as_secs_f64() {
                 return std::thread::sleep(end.saturating_duration_since(Instant::now()));
             }
