@@ -103,7 +103,7 @@ class Restate:
                 post(f"{ingress}/drill/ready{number}/relay", {"path": []})
             time.sleep(SPREAD_S)
             nodes = [{"url": f"http://{ADAPTER}", "pid": process.pid} for process in processes]
-            yield Cluster(self.generator, nodes)
+            yield Cluster(self.generator, nodes, stack)
 
 
 def configure(folder, node):

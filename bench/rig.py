@@ -1,23 +1,26 @@
-"""A cluster to measure, driven only through the outside contract, and what its processes use."""
+"""A cluster to measure, driven only through the outside contract."""
 
-import bisect
 import contextlib
 import ctypes
+import http.client
+import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
+import sys
 import tempfile
+import threading
 import time
+import uuid
 from pathlib import Path
 
+from meter import Meter, RigError
+
 START_LIMIT_S = 180
-SAMPLE_PERIOD_S = 0.1
+PATIENCE_S = 300
 PR_SET_PDEATHSIG = 1
-
-
-class RigError(Exception):
-    """There are no figures, and this is why."""
 
 
 class Build:
@@ -28,37 +31,6 @@ class Build:
         self.crank = target / "release/crank"
         self.tidewater = target / "release/tidewater"
         self.app = target / "apps/tidewater.wasm"
-
-
-class Meter:
-    """One process's CPU time, sampled so that any span can be looked up afterwards."""
-
-    def __init__(self, pid):
-        self.proc = Path(f"/proc/{pid}")
-        self.times, self.cpu_s = [], []
-
-    def sample(self):
-        with contextlib.suppress(OSError):
-            fields = (self.proc / "stat").read_text().rpartition(")")[2].split()
-            self.cpu_s.append((int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"))
-            self.times.append(time.time())
-
-    def cpu_s_between(self, start, end):
-        return self._cpu_s_at(end) - self._cpu_s_at(start)
-
-    def _cpu_s_at(self, moment):
-        after = bisect.bisect(self.times, moment)
-        if after in (0, len(self.times)):
-            return self.cpu_s[-1 if after else 0]
-        (t0, t1), (c0, c1) = self.times[after - 1 : after + 1], self.cpu_s[after - 1 : after + 1]
-        return c0 + (c1 - c0) * (moment - t0) / (t1 - t0)
-
-    def peak_memory_mib(self):
-        try:
-            status = (self.proc / "status").read_text()
-            return int(status.split("VmHWM:")[1].split()[0]) // 1024
-        except (OSError, IndexError):
-            raise RigError("a node ended during the run") from None
 
 
 class Rig:
@@ -76,34 +48,170 @@ class Rig:
         self.folder.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix="bench-", dir=self.folder) as folder:
             shape = flags(settings, "nodes", "kernels", "replicas")
+            shape += flags(settings, "key_window_ms") if settings.get("key_window_ms") else []
             place = ["--dir", folder, "--port", "0", "--app", self.build.app]
             command = [self.build.crank, "dev", *shape, *place, *self.dev_flags]
-            with running(command, stdout=subprocess.DEVNULL) as dev:
-                yield Cluster(self.generator, wait_until_serving(dev, Path(folder)))
+            with running(command, stdout=subprocess.DEVNULL) as dev, contextlib.ExitStack() as cleanup:
+                yield Cluster(self.generator, wait_until_serving(dev, Path(folder)), cleanup)
 
 
 class Cluster:
-    """A cluster that serves."""
+    """A cluster that serves. Whatever is started through it ends with it."""
 
-    def __init__(self, generator, nodes):
-        self.generator = generator
-        self.urls = ",".join(node["url"] for node in nodes)
-        self.meters = [Meter(node["pid"]) for node in nodes]
+    def __init__(self, generator, nodes, cleanup):
+        self.generator, self.cleanup = generator, cleanup
+        self.nodes = [Node(listing, cleanup) for listing in nodes]
+        self.urls = ",".join(node.url for node in self.nodes)
+
+    @property
+    def meters(self):
+        return [node.meter for node in self.nodes]
 
     def tidewater(self, *arguments):
         """Runs the generator to its end. Returns its report, and its own meter."""
-        command = [self.generator, *arguments, "--url", self.urls, "--json"]
-        with tempfile.TemporaryFile() as output, running(command, stdout=output) as generator:
-            meter = Meter(generator.pid)
-            while generator.poll() is None:
-                for each in (meter, *self.meters):
-                    each.sample()
-                time.sleep(SAMPLE_PERIOD_S)
-            output.seek(0)
-            report = json.loads(output.read() or '{"error": "the generator gave no report"}')
+        job = self.begin(*arguments)
+        return job.report(), job.meter
+
+    def begin(self, *arguments):
+        """Starts the generator, and lets it run."""
+        return Job([self.generator, *map(str, arguments), "--url", self.urls, "--json"], self.cleanup)
+
+    def kernels(self):
+        """Each kernel's leader and replicas."""
+        return self.nodes[0].get("/v1/cluster")["kernels"]
+
+    def terms(self):
+        """The sum of the kernels' terms. Every election raises it."""
+        return sum(max(one.get("term") or 0 for one in kernel["replicas"]) for kernel in self.kernels())
+
+    def name_on(self, kernel, actor_type, stem):
+        """An id whose actor lives on this kernel."""
+        names = (f"{stem}-{number}" for number in itertools.count())
+        route = lambda name: self.nodes[0].get(f"/v1/route/{actor_type}/{name}")
+        return next(name for name in names if route(name)["kernel"] == kernel)
+
+
+class Node:
+    """One entry of `cluster.json`, and what can be done to its process."""
+
+    def __init__(self, listing, cleanup):
+        self.pid, self.url, self.cleanup = listing["pid"], listing["url"], cleanup
+        # Another system's processes have only the above, and are only measured.
+        self.id, self.peer, self.command = map(listing.get, ("id", "peer", "command"))
+        self.data_dir = "data_dir" in listing and Path(listing["data_dir"])
+        self.meter = Meter(self.pid)
+
+    def kill(self):
+        os.kill(self.pid, signal.SIGKILL)
+        # Its ports and its folder's lock are free only once its last thread has ended.
+        threads = Path(f"/proc/{self.pid}/task")
+        wait_for("a node to end", lambda: len(list(threads.glob("*"))) <= 1)
+
+    def pause(self):
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def resume(self):
+        os.kill(self.pid, signal.SIGCONT)
+
+    def wipe(self):
+        shutil.rmtree(self.data_dir)
+
+    def start(self):
+        with open(self.data_dir.with_suffix(".log"), "ab") as log:
+            self.pid = self.cleanup.enter_context(running(self.command, stdout=log, stderr=log)).pid
+        self.meter = Meter(self.pid)
+
+    def is_ready(self):
+        return self.ask("/readyz")[0] == 200
+
+    def disk_mib(self):
+        usage = subprocess.run(["du", "-sm", self.data_dir], capture_output=True, text=True)
+        return int(usage.stdout.split()[0])
+
+    def ask(self, path, body=None, headers={}):
+        """One request, a POST if it has a body. Returns its status, or 0 for none, and its JSON."""
+        data = None if body is None else json.dumps(body).encode()
+        connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=15)
+        try:
+            connection.request("POST" if data else "GET", path, data, headers)
+            response = connection.getresponse()
+            answer = response.read()
+            return response.status, json.loads(answer) if answer.startswith(b"{") else None
+        except (OSError, http.client.HTTPException):
+            return 0, None
+        finally:
+            connection.close()
+
+    def get(self, path, body=None, headers={}):
+        """The same, repeated under one key until it succeeds."""
+        headers = headers | {"Idempotency-Key": str(uuid.uuid4())}
+
+        def attempt():
+            status, answer = self.ask(path, body, headers)
+            if status not in (0, 200, 202, 429, 503, 504):
+                raise RigError(f"{path}: {answer}")
+            return answer if status in (200, 202) else None
+
+        return wait_for(f"an answer to {path}", attempt)
+
+
+class Job:
+    """One run of the generator."""
+
+    def __init__(self, command, cleanup):
+        self.output = cleanup.enter_context(tempfile.TemporaryFile())
+        pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        self.process = cleanup.enter_context(running(command, stdout=self.output, **pipes))
+        self.meter, self.said = Meter(self.process.pid), []
+        threading.Thread(target=self._listen, daemon=True).start()
+
+    def _listen(self):
+        for line in self.process.stderr:
+            self.said.append((time.time(), line))
+            sys.stderr.write(line)
+
+    def when_it_says(self, beginning):
+        """Waits for a line of progress. Returns when that came, and the rest of it."""
+
+        def look():
+            for moment, line in self.said:
+                if line.startswith(beginning):
+                    return moment, line.removeprefix(beginning)
+            if self.process.poll() is not None:
+                self.report()
+                raise RigError(f"the generator ended before it said `{beginning}`")
+
+        return wait_for(f"the generator's `{beginning}`", look)
+
+    def start_of_measuring(self):
+        moment, rest = self.when_it_says("trading: measuring begins in")
+        return moment + float(rest.split()[0])
+
+    def cue(self):
+        self.process.stdin.close()
+
+    def report(self):
+        self.process.wait()
+        self.output.seek(0)
+        report = json.loads(self.output.read() or '{"error": "the generator gave no report"}')
         if "error" in report:
             raise RigError(report["error"])
-        return report, meter
+        return report
+
+
+def wait_for(what, look, period_s=0.01):
+    """Returns the first thing that `look` finds."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := look()):
+        if time.monotonic() > deadline:
+            raise RigError(f"waited {PATIENCE_S} s for {what}")
+        time.sleep(period_s)
+    return found
+
+
+def sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))
+    return time.time()
 
 
 def flags(settings, *names):
@@ -111,12 +219,12 @@ def flags(settings, *names):
 
 
 @contextlib.contextmanager
-def running(command, stdout):
+def running(command, **pipes):
     """A process that is killed afterwards with all its children, and asked to stop if we are killed."""
     prctl = ctypes.CDLL(None).prctl
     process = subprocess.Popen(
         command,
-        stdout=stdout,
+        **pipes,
         start_new_session=True,
         preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGTERM),
     )

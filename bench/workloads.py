@@ -1,23 +1,12 @@
 """The named workloads. Each is a function from a rig and its settings to figures."""
 
-from collections import namedtuple
-
+import endurance
+import faults
+import floods
 from floor import RELAY_HOPS, SINGLE_HOPS, with_floor
 from rig import flags
+from trading import CLUSTER, MARKET, PEAK, Workload, load_options
 
-Workload = namedtuple("Workload", "about run settings key_figures")
-
-CLUSTER = {"nodes": 3, "kernels": 12, "replicas": 3, "seed": None}
-MARKET = CLUSTER | {
-    "firms": 30_000,
-    "contracts": 200_000,
-    "skew": "uniform",
-    "rate": 0,
-    "in_flight": None,
-    "warmup": 3,
-    "seconds": 15,
-    "settle_only": False,
-}
 LOAD_FIGURES = (
     "ok settled_per_s offered_per_s p50_ms p99_ms p999_ms worst_second_p99_ms longest_gap_ms "
     "refused unknown attempts_refused attempts_unknown opening_s findings"
@@ -27,11 +16,8 @@ KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settle
 
 def load(rig, settings):
     """One `tidewater load` on a fresh cluster, with what the measured seconds cost."""
-    options = flags(settings, "firms", "contracts", "skew", "rate", "warmup", "seconds", "seed")
-    options += flags(settings, "in_flight") if settings["in_flight"] else []
-    options += ["--settle-only"] if settings["settle_only"] else []
     with rig.cluster(settings) as cluster:
-        report, generator = cluster.tidewater("load", *options)
+        report, generator = cluster.tidewater(*load_options(settings))
         peak_mib = [meter.peak_memory_mib() for meter in cluster.meters]
 
     start, seconds = report["started_at_ms"] / 1000, settings["seconds"]
@@ -88,6 +74,7 @@ WORKLOADS["relay"] = Workload(
 WORKLOADS["peak"] = Workload(
     "all of Tidewater's peak: 150,000 requests a second for a minute",
     load,
-    MARKET | {"kernels": 64, "contracts": 2_000_000, "skew": "clearing", "rate": 150_000, "seconds": 60},
+    PEAK | {"seconds": 60},
     KEY_FIGURES + ["refused", "unknown"],
 )
+WORKLOADS |= floods.WORKLOADS | faults.WORKLOADS | endurance.WORKLOADS

@@ -1,0 +1,87 @@
+"""What a cluster uses over time: with nothing to do, and with the same to do for half an hour."""
+
+import statistics
+import time
+
+from rig import sleep_until
+from trading import MARKET, Span, Workload, load_options, verdict
+
+#: Long enough for the last batches to reach history.
+SETTLING_S = 5
+DEFAULT_KEY_WINDOW_MS = 900_000
+
+
+def idle(rig, settings):
+    """Trades briefly, so that every stream has been used, and then leaves the cluster alone."""
+    seconds = settings["seconds"]
+    with rig.cluster(settings) as cluster:
+        report, _ = cluster.tidewater(*load_options(settings | {"seconds": 1}))
+        written = lambda: sum(meter.bytes_written_to_disk() for meter in cluster.meters)
+        start = sleep_until(time.time() + SETTLING_S)
+        before = written()
+        end = sleep_until(start + seconds)
+        written_bytes = written() - before
+        node_mib = max(meter.memory_mib_between(start, end) for meter in cluster.meters)
+    percents = [round(100 * meter.cpu_s_between(start, end) / seconds, 2) for meter in cluster.meters]
+    return verdict(report) | {
+        "percent_of_a_core": percents,
+        "written_bytes": written_bytes,
+        "node_mib": node_mib,
+        "met": max(percents) < 2 and written_bytes == 0,
+    }
+
+
+def steady(rig, settings):
+    """Reports thirty equal periods. Memory must grow until the first keys expire, and then stop."""
+    seconds, window_s = settings["seconds"], (settings["key_window_ms"] or DEFAULT_KEY_WINDOW_MS) / 1000
+    with rig.cluster(settings) as cluster:
+        terms = cluster.terms()
+        report, _ = cluster.tidewater(*load_options(settings))
+        elections, disk_mib = cluster.terms() - terms, cluster.nodes[0].disk_mib()
+
+    start, period_s = report["started_at_ms"] / 1000, max(1, seconds // 30)
+    offsets = range(0, seconds, period_s)
+    periods = [(start + offset, start + offset + period_s) for offset in offsets]
+    spans = [Span(report, *period) for period in periods]
+    memory = [max(meter.memory_mib_between(*period) for meter in cluster.meters) for period in periods]
+
+    def mib_per_s(first_s, last_s):
+        points = [point for point in zip(offsets, memory) if first_s <= point[0] <= last_s - period_s]
+        return statistics.linear_regression(*zip(*points)).slope if len(points) > 2 else None
+
+    # The start is left out: logs and checkpoints reach their usual size then.
+    filling, full = mib_per_s(min(window_s, seconds) / 3, window_s), mib_per_s(1.2 * window_s, seconds)
+    keys_per_s = (report["settled"] + report["rejected"]) / seconds * settings["replicas"] / settings["nodes"]
+    third = max(1, len(spans) // 3)
+    p99_ms = lambda some: round(statistics.median(span.usual_p99_ms for span in some), 2)
+    return verdict(report) | {
+        "first_third_p99_ms": p99_ms(spans[:third]),
+        "last_third_p99_ms": p99_ms(spans[-third:]),
+        "worst_second_p99_ms": report["worst_second_p99_ms"],
+        "bytes_per_key": filling and round(filling * 2**20 / keys_per_s),
+        "mib_per_minute_once_full": full and round(60 * full, 1),
+        "node_mib": max(memory),
+        "disk_mib": disk_mib,
+        "elections": elections,
+        "period_s": period_s,
+        "node_mib_by_period": memory,
+        "p99_ms_by_period": [span.usual_p99_ms for span in spans],
+        "worst_p99_ms_by_period": [span.worst_p99_ms for span in spans],
+    }
+
+
+WORKLOADS = {
+    "idle": Workload(
+        "64 kernels with nothing to do",
+        idle,
+        MARKET | {"kernels": 64, "firms": 1_000, "contracts": 20_000, "rate": 10_000, "warmup": 1, "seconds": 20},
+        ["percent_of_a_core", "written_bytes", "met"],
+    ),
+    "steady": Workload(
+        "30 minutes at one rate",
+        steady,
+        MARKET | {"skew": "clearing", "rate": 10_000, "seconds": 1_800, "key_window_ms": None},
+        "first_third_p99_ms last_third_p99_ms worst_second_p99_ms bytes_per_key mib_per_minute_once_full "
+        "node_mib elections".split(),
+    ),
+}
