@@ -22,29 +22,33 @@ const PRICE: i64 = 10;
 pub struct Spent {
     /// This thread's CPU time inside `Kernel::run`.
     pub cpu: Duration,
+    pub batches: u64,
     pub deliveries: u64,
     pub fuel: u64,
     pub longest_batch: Duration,
 }
 
-/// A contract, and the firms between which it moves `S0`.
+/// A contract, and the firms between which it moves the symbol of that number.
 pub struct Contract {
     pub id: String,
     pub buyer: String,
     pub seller: String,
+    pub symbol: usize,
 }
 
 pub struct Exchange {
     pub kernels: Vec<Kernel>,
     /// Packets for this kernel are dropped.
     pub cut_off: Option<usize>,
+    /// Whether acks wait for a ride on other traffic, as a node has them do.
+    pub acks_wait: bool,
     pub spent: Spent,
     manifest: Manifest,
     inboxes: Vec<Vec<Input>>,
     now: Time,
     requests: u128,
-    /// How many shares each firm has bought, less those that it has sold.
-    bought: BTreeMap<String, i64>,
+    /// How many shares of each symbol each firm has bought, less those that it has sold.
+    bought: BTreeMap<String, Vec<i64>>,
 }
 
 impl Exchange {
@@ -66,6 +70,7 @@ impl Exchange {
             inboxes: vec![Vec::new(); kernels.len()],
             kernels,
             cut_off: None,
+            acks_wait: false,
             spent: Spent::default(),
             now: Time(1_800_000_000_000),
             requests: 0,
@@ -89,7 +94,7 @@ impl Exchange {
         let holdings: BTreeMap<_, _> =
             (0..symbols).map(|symbol| (format!("S{symbol}"), OPENING_SHARES)).collect();
         self.call("firm", id, "open", &json!({"cash": OPENING_CASH, "holdings": holdings}))?;
-        self.bought.insert(id.into(), 0);
+        self.bought.insert(id.into(), vec![0; symbols]);
         self.expect(1, &Value::Null)
     }
 
@@ -97,8 +102,9 @@ impl Exchange {
         let mut contracts = contracts.peekable();
         while contracts.peek().is_some() {
             let mut count = 0;
-            for Contract { id, buyer, seller } in contracts.by_ref().take(1000) {
-                let terms = json!({"buyer": buyer, "seller": seller, "symbol": "S0"});
+            for Contract { id, buyer, seller, symbol } in contracts.by_ref().take(1000) {
+                let terms =
+                    json!({"buyer": buyer, "seller": seller, "symbol": format!("S{symbol}")});
                 self.call("contract", &id, "open", &terms)?;
                 count += 1;
             }
@@ -113,16 +119,14 @@ impl Exchange {
         self.call("contract", contract, "settle", &json!({"price": PRICE, "qty": 1}))
     }
 
-    /// Settles a share on each of the contracts, side by side.
-    pub fn settle(&mut self, contracts: impl Iterator<Item = Contract>) -> Result<()> {
-        let mut count = 0;
-        for Contract { id, buyer, seller } in contracts {
+    /// Asks for a trade of one share on each of the contracts, and enters them in the books.
+    pub fn trade(&mut self, contracts: impl Iterator<Item = Contract>) -> Result<()> {
+        for Contract { id, buyer, seller, symbol } in contracts {
             self.ask_to_settle(&id)?;
-            *self.bought.entry(buyer).or_default() += 1;
-            *self.bought.entry(seller).or_default() -= 1;
-            count += 1;
+            self.bought.get_mut(&buyer).context("no such buyer")?[symbol] += 1;
+            self.bought.get_mut(&seller).context("no such seller")?[symbol] -= 1;
         }
-        self.expect(count, &json!({"status": "settled"}))
+        Ok(())
     }
 
     /// Makes so many requests that each take one crank and change nothing.
@@ -156,38 +160,47 @@ impl Exchange {
     pub fn check_books(&self) -> Result<()> {
         for (firm, bought) in &self.bought {
             let balance = self.balance(firm)?;
-            let right = balance["cash"] == OPENING_CASH - bought * PRICE
-                && balance["holdings"]["S0"] == OPENING_SHARES + bought
+            let holds = |(symbol, bought)| {
+                balance["holdings"][format!("S{symbol}")] == OPENING_SHARES + bought
+            };
+            let right = balance["cash"] == OPENING_CASH - bought.iter().sum::<i64>() * PRICE
+                && bought.iter().enumerate().all(holds)
                 && balance["notices_out_of_order"] == 0;
-            ensure!(right, "firm/{firm} bought {bought} shares, but has {balance}");
+            ensure!(right, "firm/{firm} bought {bought:?}, but has {balance}");
         }
         Ok(())
     }
 
     /// Runs until nothing is left to do, by when so many requests must have given this result.
     pub fn expect(&mut self, count: usize, result: &Value) -> Result<()> {
-        let (result, mut answered, mut busy) = (cbor(result)?, 0, true);
-        while std::mem::take(&mut busy) {
-            for kernel in 0..self.kernels.len() {
-                if self.inboxes[kernel].is_empty() && !self.kernels[kernel].pressure().runnable {
-                    continue;
-                }
-                busy = true;
-                for notice in self.run_batch(kernel)? {
-                    match notice {
-                        Notice::Saved(..) => {}
-                        Notice::Finished(end)
-                            if end.outcome == Outcome::Returned(result.clone()) =>
-                        {
-                            answered += 1;
-                        }
-                        other => bail!("a wrong answer: {other:?}"),
-                    }
-                }
-            }
+        let mut answered = 0;
+        while (0..self.kernels.len()).any(|kernel| self.has_work(kernel)) {
+            answered += self.step(result)?;
         }
         ensure!(answered == count, "{answered} of {count} requests were answered");
         Ok(())
+    }
+
+    /// Runs one batch on each kernel that has work, and counts the requests that gave this result.
+    pub fn step(&mut self, result: &Value) -> Result<usize> {
+        let (outcome, mut answered) = (Outcome::Returned(cbor(result)?), 0);
+        for kernel in 0..self.kernels.len() {
+            if !self.has_work(kernel) {
+                continue;
+            }
+            for notice in self.run_batch(kernel)? {
+                match notice {
+                    Notice::Saved(..) => {}
+                    Notice::Finished(end) if end.outcome == outcome => answered += 1,
+                    other => bail!("a wrong answer: {other:?}"),
+                }
+            }
+        }
+        Ok(answered)
+    }
+
+    fn has_work(&self, kernel: usize) -> bool {
+        !self.inboxes[kernel].is_empty() || self.kernels[kernel].pressure().runnable
     }
 
     fn run_batch(&mut self, kernel: usize) -> Result<Vec<Notice>> {
@@ -199,11 +212,12 @@ impl Exchange {
         let cpu = cpu_time() - start;
         self.spent.cpu += cpu;
         self.spent.longest_batch = self.spent.longest_batch.max(cpu);
+        self.spent.batches += 1;
         self.spent.deliveries += outputs.deliveries;
         self.spent.fuel += outputs.fuel_used;
         for packet in outputs.packets {
             let to = packet.to.0 as usize;
-            if self.cut_off != Some(to) {
+            if self.cut_off != Some(to) && !(self.acks_wait && packet.count == 0) {
                 self.inboxes[to].push(Input::Packet(packet));
             }
         }

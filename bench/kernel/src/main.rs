@@ -5,6 +5,7 @@
 //! Every answer is checked, and so are all the firms' books at the end.
 
 mod exchange;
+mod node;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use clap::{Parser, ValueEnum};
 use crank_kernel::{ActorId, Optimize, RootSum, Sandbox, Settings};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::exchange::{Contract, Exchange, Spent, cpu_time};
 
@@ -33,6 +34,9 @@ struct Options {
     /// How many settlements each figure rests on.
     #[arg(long, default_value_t = 50_000)]
     settlements: usize,
+    /// How many contracts the `large` and `node` workloads open.
+    #[arg(long, default_value_t = 2_000_000)]
+    contracts: usize,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -43,6 +47,8 @@ enum Workload {
     Streams,
     /// Settlements among 2,000,000 contracts and 30,000 firms, and the memory of a contract.
     Large,
+    /// The same as a node sees them at peak: 64 kernels, small batches, and checkpoints.
+    Node,
     /// A firm with 2,000 symbols and 10,000 open holds, against one with a symbol and no holds.
     BigFirm,
     /// One-way notices to one firm, cheap and costly.
@@ -56,12 +62,13 @@ enum Workload {
 }
 
 fn main() -> Result<()> {
-    let Options { workload, settlements } = Options::parse();
+    let Options { workload, settlements, contracts } = Options::parse();
     let Some(workload) = workload else {
         // Memory that one workload has freed would hide what the next one needs.
         for name in Workload::value_variants().iter().filter_map(Workload::to_possible_value) {
             let mut child = std::process::Command::new(std::env::current_exe()?);
             child.args([name.get_name(), "--settlements", &settlements.to_string()]);
+            child.args(["--contracts", &contracts.to_string()]);
             ensure!(child.status()?.success(), "the workload {} failed", name.get_name());
         }
         return Ok(());
@@ -71,7 +78,8 @@ fn main() -> Result<()> {
     match workload {
         Workload::Small => bench.market("1,000 actors", 1, 100, 900),
         Workload::Streams => bench.market("1,000 actors on 4 kernels", 4, 100, 900),
-        Workload::Large => bench.market("2,030,000 actors", 1, 30_000, 2_000_000),
+        Workload::Large => bench.market(&format!("{contracts} contracts"), 1, 30_000, contracts),
+        Workload::Node => node::run(bench.exchange(&Settings::new(64))?, contracts, settlements),
         Workload::BigFirm => {
             bench.one_firm("a firm with 1 symbol, no holds", 1, 0)?;
             bench.one_firm("2,000 symbols, 10,000 holds", 2000, 10_000)
@@ -103,6 +111,7 @@ impl Bench {
             id: format!("c{number}"),
             buyer: format!("f{}", number % firms),
             seller: format!("f{}", (number + 1 + number / firms) % firms),
+            symbol: 0,
         };
         let before = resident_bytes()?;
         exchange.open_contracts((0..contracts).map(contract))?;
@@ -118,8 +127,12 @@ impl Bench {
     fn one_firm(&self, name: &str, symbols: usize, holds: usize) -> Result<()> {
         let (mut exchange, [firm, other]) = self.with_waiting_tasks(symbols, holds)?;
         let ids = exchange.ids_on(0, "contract", "c", 900);
-        let contract =
-            |id: &String| Contract { id: id.clone(), buyer: firm.clone(), seller: other.clone() };
+        let contract = |id: &String| Contract {
+            id: id.clone(),
+            buyer: firm.clone(),
+            seller: other.clone(),
+            symbol: 0,
+        };
         exchange.open_contracts(ids.iter().map(contract))?;
         let mut ids = ids.iter().cycle();
         self.time_settlements(name, &mut exchange, || contract(ids.next().expect("it cycles")))
@@ -135,8 +148,12 @@ impl Bench {
         firms.iter().try_for_each(|firm| exchange.open_firm(firm, symbols))?;
         let (buyer, seller) = (firms[0].clone(), exchange.ids_on(1, "firm", "f", 1).remove(0));
         let ids = exchange.ids_on(0, "contract", "stuck", holds);
-        let contract =
-            |id: &String| Contract { id: id.clone(), buyer: buyer.clone(), seller: seller.clone() };
+        let contract = |id: &String| Contract {
+            id: id.clone(),
+            buyer: buyer.clone(),
+            seller: seller.clone(),
+            symbol: 0,
+        };
         exchange.open_contracts(ids.iter().map(contract))?;
         ids.iter().try_for_each(|id| exchange.ask_to_settle(id))?;
         exchange.expect(0, &Value::Null)?;
@@ -153,7 +170,8 @@ impl Bench {
         exchange.spent = Spent::default();
         let rounds = self.settlements.div_ceil(IN_FLIGHT);
         for round in 0..rounds {
-            exchange.settle((0..IN_FLIGHT).map(|_| pick()))?;
+            exchange.trade((0..IN_FLIGHT).map(|_| pick()))?;
+            exchange.expect(IN_FLIGHT, &json!({"status": "settled"}))?;
             if round % 200 == 0 {
                 exchange.checkpoint();
             }
@@ -227,7 +245,7 @@ impl Bench {
     }
 }
 
-fn report(name: &str, Spent { cpu, deliveries, fuel, longest_batch }: Spent) -> String {
+fn report(name: &str, Spent { cpu, deliveries, fuel, longest_batch, .. }: Spent) -> String {
     let each_us = cpu.as_secs_f64() * 1e6 / deliveries as f64;
     format!(
         "{name:<34}{each_us:6.2} us and {} fuel a delivery; longest batch {longest_batch:.1?}",
