@@ -29,7 +29,8 @@ pub(crate) enum Link {
 
 impl Chain {
     pub fn new(before: Hash, kernel: KernelId, index: BatchIndex, batch: &Batch) -> Self {
-        let mut chain = Self { hasher: blake3::Hasher::new(), pending: Vec::with_capacity(4096) };
+        let mut chain =
+            Self { hasher: blake3::Hasher::new(), pending: Vec::with_capacity(16 << 10) };
         let Batch { time, fuel, seed, inputs, checkpoint: _ } = batch;
         chain.add(Link::Inputs, &(RULES, before, kernel, index, time, fuel, seed, inputs));
         chain

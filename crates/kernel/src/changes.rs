@@ -2,8 +2,11 @@
 //!
 //! A value that belongs in a checkpoint lives in a [`Tracked`], which only a [`Changes`] can make,
 //! alter or take apart. `Changes` keeps each changed value as it was and as it is, so a checkpoint
-//! just takes the list, however long. What comes and goes between two checkpoints, as most messages
+//! just takes the list, however long. What comes and goes between two checkpoints, as most holds
 //! and tasks do, leaves nothing behind.
+//!
+//! Messages and turns seldom outlive their batch, so they start *young*: in no list at all. Their
+//! owner must [`adopt`](Changes::adopt) the few that live on, at the latest before a checkpoint.
 
 use std::mem;
 use std::ops::{Deref, DerefMut};
@@ -12,6 +15,9 @@ use crate::checkpoint::{Delta, Field, Listing, Section};
 
 /// The list of changes grows by this many at a time. Doubling it would stop the kernel for long.
 const CHUNK: usize = 1024;
+
+/// The era of a value that no checkpoint holds and no list knows of.
+const YOUNG: u32 = u32::MAX;
 
 /// One record, at the last checkpoint and now.
 pub(crate) struct Change<K, V> {
@@ -33,6 +39,15 @@ impl<V> Tracked<V> {
     /// A value just read from a checkpoint.
     pub fn saved(value: V) -> Self {
         Self { value, era: 0, change: 0 }
+    }
+
+    /// A new value that costs nothing to change or remove, until it is adopted.
+    pub fn young(value: V) -> Self {
+        Self { value, era: YOUNG, change: 0 }
+    }
+
+    pub fn is_young(&self) -> bool {
+        self.era == YOUNG
     }
 }
 
@@ -65,13 +80,21 @@ impl<K: Field, V: Field> Changes<K, V> {
         Tracked { value, era: self.era, change }
     }
 
+    /// Records a young value, so that the next checkpoint holds it. Any other is left as it is.
+    pub fn adopt(&mut self, key: K, tracked: &mut Tracked<V>) {
+        if tracked.is_young() {
+            tracked.change = self.record(key, None, Some(tracked.value.clone()));
+            tracked.era = self.era;
+        }
+    }
+
     /// Returns the value that was there.
     pub fn replace(&mut self, key: &K, tracked: &mut Tracked<V>, value: V) -> V {
-        let after = Some(value.clone());
         if tracked.era == self.era {
-            self.entry(tracked.change).after = after;
-        } else {
-            tracked.change = self.record(key.clone(), Some(tracked.value.clone()), after);
+            self.entry(tracked.change).after = Some(value.clone());
+        } else if !tracked.is_young() {
+            let (before, after) = (tracked.value.clone(), value.clone());
+            tracked.change = self.record(key.clone(), Some(before), Some(after));
             tracked.era = self.era;
         }
         mem::replace(&mut tracked.value, value)
@@ -84,7 +107,7 @@ impl<K: Field, V: Field> Changes<K, V> {
             if change.before.is_none() {
                 self.free.push(tracked.change);
             }
-        } else {
+        } else if !tracked.is_young() {
             self.record(key.clone(), Some(tracked.value.clone()), None);
         }
         tracked.value

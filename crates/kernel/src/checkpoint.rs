@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::changes::Change;
-use crate::encoding::{append, decode_own};
+use crate::encoding::{append, decode_own, encode};
 use crate::{BatchIndex, Fault, RootSum};
 
 /// One piece of a kernel's state.
@@ -102,16 +102,29 @@ impl Delta {
         changes: impl Iterator<Item = Change<K, V>> + Send + 'static,
     ) {
         self.sections.push(Box::new(move |sum, records| {
+            // All keys and values share one buffer, which costs less than an allocation for each.
+            let (mut bytes, mut before, mut spans) = (Vec::new(), Vec::new(), Vec::new());
             for change in changes {
-                let before = change.before.as_ref().map(record_value);
-                let after = change.after.as_ref().map(record_value);
-                if before != after {
-                    let key = record_key(section, &change.key);
-                    before.inspect(|value| sum.remove(&key, value));
-                    let value = after.inspect(|value| sum.add(&key, value));
-                    records.push(Record { key, value });
+                let start = bytes.len();
+                append(&mut bytes, &(section as u8, &change.key));
+                let middle = bytes.len();
+                change.after.iter().for_each(|value| append(&mut bytes, value));
+                let (key, after) = bytes[start..].split_at(middle - start);
+                let after = change.after.is_some().then_some(after);
+                let before = change.before.as_ref().map(|value| encode(&mut before, value));
+                if before == after {
+                    bytes.truncate(start);
+                    continue;
                 }
+                before.inspect(|value| sum.remove(key, value));
+                after.inspect(|value| sum.add(key, value));
+                spans.push((start..middle, after.map(|_| middle..bytes.len())));
             }
+            let bytes = Bytes::from(bytes);
+            records.extend(spans.into_iter().map(|(key, value)| Record {
+                key: bytes.slice(key),
+                value: value.map(|value| bytes.slice(value)),
+            }));
         }));
     }
 }
@@ -128,7 +141,7 @@ pub(crate) struct Listing(pub BTreeMap<Bytes, Bytes>);
 
 impl Listing {
     pub fn push(&mut self, section: Section, key: &impl Serialize, value: &impl Serialize) {
-        let earlier = self.0.insert(record_key(section, key), record_value(value));
+        let earlier = self.0.insert(encoded(&(section as u8, key)), encoded(value));
         assert!(earlier.is_none(), "two records of {section:?} share a key");
     }
 }
@@ -164,13 +177,7 @@ impl Saved {
     }
 }
 
-fn record_key(section: Section, key: &impl Serialize) -> Bytes {
-    let mut bytes = vec![section as u8];
-    append(&mut bytes, key);
-    bytes.into()
-}
-
-fn record_value(value: &impl Serialize) -> Bytes {
+fn encoded(value: &impl Serialize) -> Bytes {
     let mut bytes = Vec::new();
     append(&mut bytes, value);
     bytes.into()

@@ -3,11 +3,10 @@
 use std::mem;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crank_abi::{Address, Ask, Cause, Failure, FailureKind};
 use crank_sandbox::Image;
 
-use crate::actors::{Path, Shelf, Written};
+use crate::actors::ActorName;
 use crate::apps::Program;
 use crate::chain::Link;
 use crate::crank::Crank;
@@ -23,7 +22,6 @@ use crate::{Fault, Hash, Problem, Write};
 /// A handler's run, whose effects are still provisional.
 pub(crate) struct Run<'a> {
     actor: Address<'a>,
-    path: Path,
     module: Hash,
     /// Its image if it waits, nothing if it is done.
     pub end: Result<Option<Image>, Failure>,
@@ -38,20 +36,20 @@ impl Crank<'_> {
         actor: Address<'a>,
         cause: Cause<'_>,
     ) -> Result<Run<'a>, Fault> {
-        let path = Path::of(self.vat, actor);
+        let name = ActorName::new(self.vat, actor);
         let image = match &task.phase {
             Phase::Waiting { image, .. } => Some(Image(image.read()?.clone())),
             _ => None,
         };
         let mut entry = mem::take(&mut self.work.entry);
-        write_entry(&mut entry, &self.state.actors, (actor, &path), self.state.head.time, cause)?;
+        write_entry(&mut entry, &self.state.actors, (actor, &name), self.state.head.time, cause)?;
         let mut effects = mem::take(&mut self.work.effects);
-        let mut writer = Writer { crank: self, effects: &mut effects, task, actor, path: &path };
+        let mut writer = Writer { crank: self, effects: &mut effects, task, actor, name: &name };
         let (fuel, end) = run_guest(&program.module, &entry, image.as_ref(), &mut writer)?;
         let end = end.and_then(|image| check_end(task, &effects, image));
         (self.work.entry, self.work.effects) = (entry, effects);
         self.fuel += fuel;
-        Ok(Run { actor, path, module: program.hash, end })
+        Ok(Run { actor, module: program.hash, end })
     }
 
     /// Whether the run that has just ended would feed something that is over its limit.
@@ -83,7 +81,7 @@ impl Crank<'_> {
         };
         let mut effects = mem::take(&mut self.work.effects);
         self.account(&mut task, &mut effects);
-        self.commit_writes(&run.path)?;
+        self.commit_writes()?;
         for (due, message) in effects.alarms.drain(..) {
             let checksum = message.as_ref().map(|message| message.letter.checksum());
             self.work.chain.add(Link::Alarm, &(due, checksum));
@@ -114,7 +112,8 @@ impl Crank<'_> {
 
     /// Puts a task in the table, to wait.
     pub fn keep(&mut self, task: Task) {
-        self.state.tasks.insert(task.id, Arc::new(task));
+        let id = task.id;
+        self.state.tasks.insert(&id, Arc::new(task));
     }
 
     pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
@@ -138,24 +137,16 @@ impl Crank<'_> {
         task.calls.extend(effects.calls.drain(..).map(|call| OpenCall { covered, ..call }));
     }
 
-    fn commit_writes(&mut self, actor: &Path) -> Result<(), Fault> {
+    fn commit_writes(&mut self) -> Result<(), Fault> {
         if let Some(salt) = self.state.diverge
             && self.state.actors.alter_last_write(salt)?
         {
             self.state.diverge = None;
         }
-        for Written { shelf, path, before, after } in self.state.actors.commit() {
-            self.work.chain.add(Link::Write, &(shelf, &path, &after));
-            if let Some(trace) = self.trace.as_mut().filter(|_| shelf != Shelf::Timers) {
-                let copy = |value: Option<Stored>| {
-                    value
-                        .map(|value| value.read().map(|bytes| Bytes::copy_from_slice(bytes)))
-                        .transpose()
-                };
-                let row = path.split(actor).map(|(map, key)| {
-                    (String::from_utf8_lossy(map).into_owned(), Bytes::copy_from_slice(key))
-                });
-                trace.writes.push(Write { row, before: copy(before)?, after: copy(after)? });
+        for written in self.state.actors.commit() {
+            self.work.chain.add(Link::Write, &(&written.actor, &written.place, &written.after));
+            if let Some(trace) = &mut self.trace {
+                trace.writes.extend(Write::of(&written)?);
             }
         }
         Ok(())

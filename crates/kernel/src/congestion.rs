@@ -72,6 +72,9 @@ impl Congestion {
         weight: u64,
         backlog: u64,
     ) -> Vec<(KernelId, Load)> {
+        if self.warnings.len() == 0 {
+            return Vec::new();
+        }
         if backlog <= self.limit / 2 {
             let warned = self.warnings.range((vat, KernelId(0))..=(vat, KernelId(u32::MAX)));
             let news: Vec<_> = warned.map(|((_, peer), _)| (*peer, Load::Clear)).collect();

@@ -9,10 +9,9 @@ use crank_abi::{
     Address, CallId, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, VatId,
 };
 
-use crate::actors::{Path, Shelf};
+use crate::actors::{ActorName, Place};
 use crate::apps::{Program, unknown_type};
 use crate::chain::Link;
-use crate::effects::timer_path;
 use crate::keys::Claim;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::reader::{Reader, write_entry};
@@ -44,8 +43,8 @@ impl Crank<'_> {
                 Manner::Call(handle) => self.start(message, start, Some(handle)),
                 Manner::OneWay => self.start(message, start, None),
                 Manner::Timer(timer) => {
-                    let timer = timer_path(&Path::of(self.vat, start.envelope.to), timer);
-                    if self.state.actors.write(Shelf::Timers, timer, None).is_none() {
+                    let name = ActorName::new(self.vat, start.envelope.to);
+                    if self.state.actors.write(&name, Place::Timer(timer), None).is_none() {
                         return Ok(());
                     }
                     // The timer is spent even if its delivery fails.
@@ -133,11 +132,11 @@ impl Crank<'_> {
 
     fn view(&mut self, task: Task, program: &Program, start: Start<'_>) -> Result<(), Fault> {
         let (actors, actor) = (&self.state.actors, start.envelope.to);
-        let path = Path::of(self.vat, actor);
+        let name = ActorName::new(self.vat, actor);
         let entry = &mut self.work.entry;
-        write_entry(entry, actors, (actor, &path), self.state.head.time, start.cause())?;
+        write_entry(entry, actors, (actor, &name), self.state.head.time, start.cause())?;
         let logs = self.trace.as_mut().map(|trace| &mut trace.logs);
-        let reader = Reader { state: Some((actors, &path)), logs };
+        let reader = Reader { state: Some((actors, &name)), logs };
         let (fuel, result) = reader.run(&program.module, entry)?;
         self.fuel += fuel;
         match result {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crank_abi::{Address, Caller, Cause, Envelope, FailureKind, MethodKind};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::actors::Path;
+use crate::actors::ActorName;
 use crate::apps::Target;
 use crate::keys::{Claim, Known};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
@@ -147,10 +147,10 @@ impl State {
             Ok(target) => target,
             Err(problem) => return Ok(Answer::Refused(problem)),
         };
-        let (mut entry, path) = (Vec::with_capacity(256), Path::of(target.vat, to));
+        let (mut entry, name) = (Vec::with_capacity(256), ActorName::new(target.vat, to));
         let cause = Cause::Start { caller, method, argument };
-        write_entry(&mut entry, &self.actors, (to, &path), self.head.time, cause)?;
-        let reader = Reader { state: Some((&self.actors, &path)), logs: None };
+        write_entry(&mut entry, &self.actors, (to, &name), self.head.time, cause)?;
+        let reader = Reader { state: Some((&self.actors, &name)), logs: None };
         let (_, result) = reader.run(&target.program.module, &entry)?;
         Ok(Answer::View(result.map(Bytes::from)))
     }

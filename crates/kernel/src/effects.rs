@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use crank_abi::{Address, Ask, CallId, Caller, Envelope, TimerId};
 
-use crate::actors::{Path, Shelf};
+use crate::actors::{ActorName, Place, RowName};
 use crate::crank::Crank;
 use crate::encoding::{append, decode_own, encode};
 use crate::message::{Body, Handle, Manner, Message, Start, Waiter};
@@ -52,21 +52,21 @@ pub(crate) struct Writer<'a, 'k> {
     pub effects: &'a mut Effects,
     pub task: &'a Task,
     pub actor: Address<'a>,
-    pub path: &'a Path,
+    pub name: &'a ActorName,
 }
 
 impl Answers for Writer<'_, '_> {
     fn answer(&mut self, ask: Ask<'_>, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt> {
         match ask {
             Ask::Get { .. } | Ask::Range { .. } | Ask::Log { .. } | Ask::Fail(_) => {
-                let state = Some((&self.crank.state.actors, self.path));
+                let state = Some((&self.crank.state.actors, self.name));
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
                 return Reader { state, logs }.read(ask, answer);
             }
-            Ask::SetRoot(value) => self.write(Shelf::Roots, self.path.clone(), Some(value))?,
+            Ask::SetRoot(value) => self.write(Place::Root, Some(value))?,
             Ask::Put { map, key, value } => {
                 check_row(map, key)?;
-                self.write(Shelf::Rows, self.path.row(map, key), value)?;
+                self.write(Place::Row(RowName::new(map, key)), value)?;
             }
             Ask::Destroy => return self.destroy(),
             Ask::Send(envelope) => {
@@ -92,7 +92,7 @@ impl Answers for Writer<'_, '_> {
                 append(answer, &self.set_timer(Time(at_ms), envelope)?);
             }
             Ask::CancelTimer(timer) => {
-                append(answer, &self.cancel_timer(timer_path(self.path, timer))?);
+                append(answer, &self.cancel_timer(timer)?);
             }
             Ask::Random => {
                 self.effects.draws += 1;
@@ -121,19 +121,16 @@ impl Answers for Writer<'_, '_> {
 }
 
 impl Writer<'_, '_> {
-    fn write(&mut self, shelf: Shelf, path: Path, value: Option<&[u8]>) -> Result<(), Halt> {
+    fn write(&mut self, place: Place, value: Option<&[u8]>) -> Result<(), Halt> {
         check_size("a stored value", value.unwrap_or_default(), VALUE_BYTES_MAX)?;
-        self.crank.state.actors.write(shelf, path, value);
+        self.crank.state.actors.write(self.name, place, value);
         Ok(())
     }
 
     fn destroy(&mut self) -> Result<u64, Halt> {
-        let paths = |shelf| -> Vec<Path> {
-            let paths = self.crank.state.actors.paths(shelf, self.path);
-            paths.take(DESTROY_ROWS_MAX + 1).cloned().collect()
-        };
-        let (rows, timers) = (paths(Shelf::Rows), paths(Shelf::Timers));
-        let count = rows.len() + timers.len();
+        let places = self.crank.state.actors.places(self.name);
+        let places: Vec<_> = places.take(DESTROY_ROWS_MAX + 1).collect();
+        let count = places.len();
         if count > DESTROY_ROWS_MAX {
             self.crank.fuel += EFFECT_FUEL * count as u64;
             return Err(Halt::violation(format!(
@@ -141,12 +138,12 @@ impl Writer<'_, '_> {
                  crank; remove some first"
             )));
         }
-        self.write(Shelf::Roots, self.path.clone(), None)?;
-        for row in rows {
-            self.write(Shelf::Rows, row, None)?;
-        }
-        for timer in timers {
-            self.cancel_timer(timer)?;
+        self.write(Place::Root, None)?;
+        for place in places {
+            match place {
+                Place::Timer(timer) => _ = self.cancel_timer(timer)?,
+                row => self.write(row, None)?,
+            }
         }
         Ok(EFFECT_FUEL * (1 + count as u64))
     }
@@ -194,13 +191,13 @@ impl Writer<'_, '_> {
         let start = Start { caller, envelope, manner: Manner::Timer(timer), after_effects: false };
         self.effects.alarms.push((due, Some(self.crank.alarm(Body::Start(start)))));
         let due = encode(&mut self.crank.work.scratch, &due);
-        self.crank.state.actors.write(Shelf::Timers, timer_path(self.path, timer), Some(due));
+        self.crank.state.actors.write(self.name, Place::Timer(timer), Some(due));
         Ok(timer)
     }
 
     /// A timer that is already in its lane is dropped when its turn comes, for want of this entry.
-    fn cancel_timer(&mut self, timer: Path) -> Result<bool, Fault> {
-        let Some(due) = self.crank.state.actors.write(Shelf::Timers, timer, None) else {
+    fn cancel_timer(&mut self, timer: TimerId) -> Result<bool, Fault> {
+        let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
             return Ok(false);
         };
         self.effects.alarms.push((decode_own(due.read()?)?, None));
@@ -215,10 +212,6 @@ impl Writer<'_, '_> {
         self.effects.sent_before_answer = self.effects.messages.len();
         Ok(())
     }
-}
-
-pub(crate) fn timer_path(actor: &Path, timer: TimerId) -> Path {
-    actor.row("", &timer.0.to_be_bytes())
 }
 
 fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(), Halt> {

@@ -13,11 +13,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::encoding::append;
+use crate::lookup::Lookup;
 use crate::stored::Stored;
-use crate::table::Table;
+use crate::table::{HashedTable, Table};
 use crate::{BatchIndex, Fault, Hash, Key, KeyDigest, Outcome, Request, Time};
 
-/// A page is closed at this size. A repeat reads a whole page, and each batch copies the open one.
+/// A page is closed at this size. A repeat reads a whole page.
 /// With its last key it must still fit 4 KiB, or the allocator rounds it up by a quarter.
 const PAGE_BYTES: usize = 3968;
 
@@ -84,39 +85,46 @@ enum Item {
     },
 }
 
+/// The page that is being filled.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct OpenPage {
     number: u64,
+    latest: Time,
+    /// A piece for each batch, so that none copies what the others wrote.
+    pieces: Vec<Stored>,
+    bytes: usize,
     last_outcome: Option<Outcome>,
 }
 
 pub(crate) struct Keys {
     window_ms: u64,
-    running: Table<KeyDigest, Running>,
+    running: HashedTable<KeyDigest, Running>,
     /// Those that ended in the batch under way, and wait for its hash. Empty between batches.
     ended: BTreeMap<KeyDigest, (Running, BatchIndex, Outcome)>,
     pages: Table<u64, Page>,
     open: Register<(), OpenPage>,
-    /// Derived: the start of each key's digest, and the low half of its page's number.
-    index: BTreeSet<(u32, u32)>,
-    /// Derived: the pages, in the order in which they expire.
+    /// Derived: from the start of each key's digest to the low half of its page's number.
+    index: Lookup<u32, u32>,
+    /// Derived: the full pages, in the order in which they expire.
     expiry: BTreeSet<(Time, u64)>,
 }
 
 impl Keys {
     pub fn restore(window_ms: u64, saved: &mut Saved) -> Result<Self, Fault> {
         let pages = Table::<u64, Page>::restore(Section::KeyPages, saved)?;
-        let mut index = Vec::new();
-        for (number, page) in pages.range(..) {
-            page.each_digest(|digest| index.push((tag(digest), *number as u32)))?;
+        let open = saved.take::<(), OpenPage>(Section::OpenKeyPage)?.remove(&());
+        let open = Register::new(Section::OpenKeyPage, (), open);
+        let mut index = Lookup::new();
+        let full = pages.range(..).map(|(number, page)| (*number, page.items()));
+        for (number, items) in full.chain([(open.number, Items(&open.pieces))]) {
+            items.each_digest(|digest| index.add(tag(digest), number as u32))?;
         }
-        let open = saved.take::<(), _>(Section::OpenKeyPage)?.remove(&());
         Ok(Self {
             window_ms,
-            running: Table::restore(Section::RunningKeys, saved)?,
+            running: HashedTable::restore(Section::RunningKeys, saved)?,
             ended: BTreeMap::new(),
-            open: Register::new(Section::OpenKeyPage, (), open),
-            index: index.into_iter().collect(),
+            open,
+            index,
             expiry: pages.range(..).map(|(number, page)| (page.latest, *number)).collect(),
             pages,
         })
@@ -137,11 +145,16 @@ impl Keys {
         if let Some((running, batch, outcome)) = self.ended.get(&digest) {
             return known(running, Some((*batch, Hash::default(), outcome.clone())));
         }
-        let tag = tag(digest);
-        for (_, low) in self.index.range((tag, 0)..).take_while(|(other, _)| *other == tag) {
-            let number = self.open.number - u64::from((self.open.number as u32).wrapping_sub(*low));
-            let page = self.pages.get(&number).expect("the index names only pages that are kept");
-            if let Some(known) = page.find(digest, |from| !self.is_past_window(from, now))? {
+        // A key is admitted again only once it is past its window, so at most one page answers.
+        for low in self.index.get_all(&tag(digest)) {
+            let items = match (self.open.number as u32).wrapping_sub(*low) {
+                0 => Items(&self.open.pieces),
+                age => {
+                    let page = self.pages.get(&(self.open.number - u64::from(age)));
+                    page.expect("the index names only pages that are kept").items()
+                }
+            };
+            if let Some(known) = items.find(digest, |from| !self.is_past_window(from, now))? {
                 return Ok(Some(known));
             }
         }
@@ -150,7 +163,7 @@ impl Keys {
 
     pub fn admit(&mut self, claim: Claim, admitted: BatchIndex) {
         let Claim { digest, fingerprint, made } = claim;
-        let earlier = self.running.insert(digest, Running { fingerprint, admitted, made });
+        let earlier = self.running.insert(&digest, Running { fingerprint, admitted, made });
         assert!(earlier.is_none(), "a key is admitted only if it is not known");
     }
 
@@ -171,36 +184,42 @@ impl Keys {
         let first_page = self.open.number;
         let mut ended = mem::take(&mut self.ended).into_iter().peekable();
         while let Some(&(_, (_, batch, _))) = ended.peek() {
-            let number = self.open.number;
-            let (mut items, mut latest) = (Vec::with_capacity(PAGE_BYTES + 256), now);
-            if let Some(page) = self.pages.get(&number) {
-                items.extend_from_slice(page.items.read()?);
-                latest = latest.max(page.latest);
-                self.expiry.remove(&(page.latest, number));
-            } else {
-                self.open.last_outcome = None;
-            }
-            append(&mut items, &Item::Batch(batch, now, hash));
+            let (open, mut piece) = (&mut *self.open, Vec::with_capacity(256));
+            append(&mut piece, &Item::Batch(batch, now, hash));
             for (digest, (running, _, outcome)) in ended.by_ref() {
-                if self.open.last_outcome.as_ref() != Some(&outcome) {
-                    append(&mut items, &Item::Outcome(outcome.clone()));
-                    self.open.last_outcome = Some(outcome);
+                if open.last_outcome.as_ref() != Some(&outcome) {
+                    append(&mut piece, &Item::Outcome(outcome.clone()));
+                    open.last_outcome = Some(outcome);
                 }
                 let from = running.made.map_or(now, |made| made.max(now));
                 let (batches_run, ahead_ms) = (batch.0 - running.admitted.0, from.0 - now.0);
                 let fingerprint = running.fingerprint;
-                append(&mut items, &Item::Key { digest, fingerprint, batches_run, ahead_ms });
-                latest = latest.max(from);
-                self.index.insert((tag(digest), number as u32));
-                if items.len() >= PAGE_BYTES {
-                    *self.open = OpenPage { number: number + 1, last_outcome: None };
+                append(&mut piece, &Item::Key { digest, fingerprint, batches_run, ahead_ms });
+                open.latest = open.latest.max(from);
+                self.index.add(tag(digest), open.number as u32);
+                if open.bytes + piece.len() >= PAGE_BYTES {
                     break;
                 }
             }
-            self.expiry.insert((latest, number));
-            self.pages.insert(number, Page { latest, items: Stored::new(items) });
+            open.bytes += piece.len();
+            open.pieces.push(Stored::new(piece));
+            if open.bytes >= PAGE_BYTES {
+                self.close_page()?;
+            }
         }
         self.expire(now, 1 + 2 * (self.open.number - first_page))
+    }
+
+    fn close_page(&mut self) -> Result<(), Fault> {
+        let next = OpenPage { number: self.open.number + 1, ..OpenPage::default() };
+        let OpenPage { number, latest, pieces, bytes, .. } = mem::replace(&mut *self.open, next);
+        let mut items = Vec::with_capacity(bytes);
+        for piece in pieces {
+            items.extend_from_slice(piece.read()?);
+        }
+        self.expiry.insert((latest, number));
+        self.pages.insert(number, Page { latest, items: Stored::new(items) });
+        Ok(())
     }
 
     fn expire(&mut self, now: Time, pages: u64) -> Result<(), Fault> {
@@ -209,7 +228,8 @@ impl Keys {
             let Some(&(_, number)) = oldest else { break };
             self.expiry.pop_first();
             let page = self.pages.remove(&number).expect("only kept pages are due to expire");
-            page.each_digest(|digest| _ = self.index.remove(&(tag(digest), number as u32)))?;
+            let here = |low: &u32| *low == number as u32;
+            page.items().each_digest(|digest| _ = self.index.remove_if(&tag(digest), here))?;
         }
         Ok(())
     }
@@ -220,13 +240,24 @@ impl Keys {
 }
 
 impl Page {
+    fn items(&self) -> Items<'_> {
+        Items(std::slice::from_ref(&self.items))
+    }
+}
+
+/// The items of one page, full or open.
+struct Items<'a>(&'a [Stored]);
+
+impl Items<'_> {
     fn each_item(&self, mut visit: impl FnMut(Item)) -> Result<(), Fault> {
-        let mut rest: &[u8] = self.items.read()?;
-        while !rest.is_empty() {
-            let item;
-            (item, rest) = postcard::take_from_bytes(rest)
-                .map_err(|_| Fault::Damaged("a page of keys does not decode".into()))?;
-            visit(item);
+        for piece in self.0 {
+            let mut rest: &[u8] = piece.read()?;
+            while !rest.is_empty() {
+                let item;
+                (item, rest) = postcard::take_from_bytes(rest)
+                    .map_err(|_| Fault::Damaged("a page of keys does not decode".into()))?;
+                visit(item);
+            }
         }
         Ok(())
     }

@@ -155,6 +155,7 @@ impl Mail {
         for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.fill_window(peer);
         }
+        self.outboxes.values_mut().chain([&mut self.run_queue]).for_each(Queue::adopt_young);
         self.streams.flush()
     }
 

@@ -13,13 +13,13 @@ use crate::task::TaskId;
 use crate::{Attempt, Fault, KeyDigest, Source};
 
 /// Names the FIFO from one sender to one vat.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Lane {
     pub to: VatId,
     pub from: Sender,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Sender {
     /// All clients of one principal, by its hash.
     Client(u64),

@@ -12,6 +12,7 @@ use slab::Slab;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::lookup::Lookup;
 use crate::message::{Lane, Message};
 use crate::rotation::{Rotation, Turn};
 use crate::table::Table;
@@ -26,8 +27,10 @@ pub(crate) struct Queue {
     rotation: Rotation,
     vats: Slab<VatQueue>,
     lanes: Slab<LaneQueue>,
-    vat_places: BTreeMap<VatId, usize>,
-    lane_places: BTreeMap<Lane, usize>,
+    vat_places: Lookup<VatId, usize>,
+    lane_places: Lookup<Lane, usize>,
+    /// The places of lanes that may hold something young. Some may be vacant by now.
+    young: Vec<usize>,
     /// Vats that take messages but get no turns.
     suspended: Table<(KernelId, VatId), ()>,
     vat_turns: Changes<(KernelId, VatId), VatTurn>,
@@ -79,8 +82,9 @@ impl Queue {
             rotation: Rotation::new(),
             vats: Slab::new(),
             lanes: Slab::new(),
-            vat_places: BTreeMap::new(),
-            lane_places: BTreeMap::new(),
+            vat_places: Lookup::new(),
+            lane_places: Lookup::new(),
+            young: Vec::new(),
             suspended: Table::of(Section::SuspendedVats, []),
             vat_turns: Changes::new(Section::VatTurns),
             lane_turns: Changes::new(Section::LaneTurns),
@@ -92,28 +96,58 @@ impl Queue {
 
     /// Adds a message at the end of its lane, and returns its vat's backlog.
     pub fn push(&mut self, message: Message) -> u64 {
-        let (kernel, lane, weight) = (self.kernel, message.lane, message.weight());
-        let ticket = self.clock.next_ticket();
-        let vat = *self.vat_places.entry(lane.to).or_insert_with(|| {
-            let turn = Turn::after(self.clock.round, ticket);
-            if !self.suspended.contains(&(kernel, lane.to)) {
-                self.rotation.join(self.vats.vacant_key(), turn);
-            }
-            let turn = self.vat_turns.insert((kernel, lane.to), VatTurn { turn, lane_round: 0 });
-            self.vats.insert(VatQueue { turn, rotation: Rotation::new(), backlog: 0 })
-        });
-        let vat = &mut self.vats[vat];
-        let queue = *self.lane_places.entry(lane).or_insert_with(|| {
-            let turn = Turn::after(vat.turn.lane_round, ticket);
-            vat.rotation.join(self.lanes.vacant_key(), turn);
-            let turn = self.lane_turns.insert((kernel, lane), turn);
-            self.lanes.insert(LaneQueue { turn, messages: LinkedList::new() })
-        });
-        let message = self.messages.insert((kernel, ticket), message);
-        self.lanes[queue].messages.push_back((ticket, message));
+        let (lane, weight, ticket) = (message.lane, message.weight(), self.clock.next_ticket());
+        let vat = self.vat_places.get(&lane.to).copied();
+        let vat = vat.unwrap_or_else(|| self.open_vat(lane.to, ticket));
+        let place = self.lane_places.get(&lane).copied();
+        let place = place.unwrap_or_else(|| self.open_lane(vat, lane, ticket));
+        let (vat, messages) = (&mut self.vats[vat], &mut self.lanes[place].messages);
+        if !messages.back().is_some_and(|(_, last)| last.is_young()) {
+            self.young.push(place);
+        }
+        messages.push_back((ticket, Tracked::young(message)));
         self.spread_backlog += weight.min(self.vat_backlog_max.saturating_sub(vat.backlog));
         vat.backlog += weight;
         vat.backlog
+    }
+
+    fn open_vat(&mut self, vat: VatId, ticket: u64) -> usize {
+        let turn = Turn::after(self.clock.round, ticket);
+        let tracked = Tracked::young(VatTurn { turn, lane_round: 0 });
+        let place =
+            self.vats.insert(VatQueue { turn: tracked, rotation: Rotation::new(), backlog: 0 });
+        self.vat_places.add(vat, place);
+        if !self.is_suspended(vat) {
+            self.rotation.join(place, turn);
+        }
+        place
+    }
+
+    fn open_lane(&mut self, vat: usize, lane: Lane, ticket: u64) -> usize {
+        let turn = Turn::after(self.vats[vat].turn.lane_round, ticket);
+        let place = self
+            .lanes
+            .insert(LaneQueue { turn: Tracked::young(turn), messages: LinkedList::new() });
+        self.lane_places.add(lane, place);
+        self.vats[vat].rotation.join(place, turn);
+        place
+    }
+
+    /// Starts to track what was pushed since the last call and is still here. Done after every
+    /// batch, it leaves a checkpoint nothing to do.
+    pub fn adopt_young(&mut self) {
+        for place in self.young.drain(..) {
+            let Some(LaneQueue { turn, messages }) = self.lanes.get_mut(place) else { continue };
+            let lane = messages.front().expect("a lane has a message").1.lane;
+            let vat = *self.vat_places.get(&lane.to).expect("a lane has a vat");
+            self.vat_turns.adopt((self.kernel, lane.to), &mut self.vats[vat].turn);
+            self.lane_turns.adopt((self.kernel, lane), turn);
+            for (number, message) in
+                messages.iter_mut().rev().take_while(|(_, last)| last.is_young())
+            {
+                self.messages.adopt((self.kernel, *number), message);
+            }
+        }
     }
 
     /// The message whose turn it is. It stays in front, whatever is pushed, until [`Self::pop`].
@@ -252,7 +286,7 @@ impl Queue {
             }
             let waiting =
                 VatQueue { turn: Tracked::saved(turn), rotation: Rotation::new(), backlog: 0 };
-            queue.vat_places.insert(vat, queue.vats.insert(waiting));
+            queue.vat_places.add(vat, queue.vats.insert(waiting));
         }
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
@@ -260,14 +294,15 @@ impl Queue {
             let waiting = LaneQueue { turn: Tracked::saved(turn), messages: LinkedList::new() };
             let place = queue.lanes.insert(waiting);
             queue.vats[vat].rotation.join(place, turn);
-            queue.lane_places.insert(lane, place);
+            queue.lane_places.add(lane, place);
         }
         for ((kernel, number), message) in
             saved.take::<(KernelId, u64), Message>(Section::Messages)?
         {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
             let lane = *queue.lane_places.get(&message.lane).ok_or_else(damaged)?;
-            queue.vats[queue.vat_places[&message.lane.to]].backlog += message.weight();
+            let vat = *queue.vat_places.get(&message.lane.to).ok_or_else(damaged)?;
+            queue.vats[vat].backlog += message.weight();
             queue.lanes[lane].messages.push_back((number, Tracked::saved(message)));
         }
         for queue in queues.values_mut() {
@@ -284,6 +319,7 @@ impl Queue {
 
 impl Part for Queue {
     fn checkpoint(&mut self, delta: &mut Delta) {
+        self.adopt_young();
         self.clock.checkpoint(delta);
         self.suspended.checkpoint(delta);
         self.vat_turns.checkpoint(delta);
@@ -294,10 +330,10 @@ impl Part for Queue {
     fn list(&self, listing: &mut Listing) {
         self.clock.list(listing);
         self.suspended.list(listing);
-        for (vat, place) in &self.vat_places {
+        for (vat, place) in self.vat_places.unordered(0) {
             listing.push(Section::VatTurns, &(self.kernel, vat), &*self.vats[*place].turn);
         }
-        for (lane, place) in &self.lane_places {
+        for (lane, place) in self.lane_places.unordered(0) {
             let queue = &self.lanes[*place];
             listing.push(Section::LaneTurns, &(self.kernel, lane), &*queue.turn);
             for (number, message) in &queue.messages {

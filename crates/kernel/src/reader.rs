@@ -3,7 +3,7 @@
 use crank_abi::{Address, Ask, Cause, Entry, Failure, FailureKind, LogLevel, Scene};
 use crank_sandbox::{End, Host, Module, Stop};
 
-use crate::actors::{Actors, Path, Shelf, Span};
+use crate::actors::{ActorName, Actors, RowName, Span};
 use crate::encoding::{append, decode, encode};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
@@ -104,7 +104,7 @@ impl<A: Answers> Host for Decoder<'_, A> {
 /// One actor's state, to read.
 pub(crate) struct Reader<'a> {
     /// Nothing while a module describes itself.
-    pub state: Option<(&'a Actors, &'a Path)>,
+    pub state: Option<(&'a Actors, &'a ActorName)>,
     pub logs: Option<&'a mut Vec<(LogLevel, String)>>,
 }
 
@@ -114,7 +114,7 @@ impl Reader<'_> {
         match (ask, self.state) {
             (Ask::Get { map, key }, Some((actors, actor))) => {
                 check_row(map, key)?;
-                let value = actors.get(Shelf::Rows, &actor.row(map, key))?;
+                let value = actors.row(actor, &RowName::new(map, key))?;
                 append(answer, &value.map(serde_bytes::Bytes::new));
                 Ok(0)
             }
@@ -187,11 +187,11 @@ pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Faul
 pub(crate) fn write_entry(
     entry: &mut Vec<u8>,
     actors: &Actors,
-    (actor, path): (Address<'_>, &Path),
+    (actor, name): (Address<'_>, &ActorName),
     now: Time,
     cause: Cause<'_>,
 ) -> Result<(), Fault> {
-    let scene = Scene { actor, now_ms: now.0, root: actors.get(Shelf::Roots, path)? };
+    let scene = Scene { actor, now_ms: now.0, root: actors.root(name)? };
     encode(entry, &Entry::Deliver { scene, cause });
     Ok(())
 }

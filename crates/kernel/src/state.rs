@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
-use crate::actors::{Actors, Shelf};
+use crate::actors::Actors;
 use crate::apps::Apps;
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
@@ -14,7 +14,7 @@ use crate::keys::Keys;
 use crate::mail::Mail;
 use crate::message::Message;
 use crate::slots::Slots;
-use crate::table::Table;
+use crate::table::{HashedTable, Table};
 use crate::task::{Due, Task, TaskId};
 use crate::{BatchIndex, Fault, Hash, KernelId, RULES, Settings, Time};
 
@@ -46,7 +46,7 @@ pub(crate) struct State {
     pub head: Register<(), Head>,
     pub apps: Apps,
     pub actors: Actors,
-    pub tasks: Table<TaskId, Arc<Task>>,
+    pub tasks: HashedTable<TaskId, Arc<Task>>,
     /// The messages of timers, sleeps and timeouts, until they fall due.
     pub alarms: Table<Due, Message>,
     pub keys: Keys,
@@ -78,7 +78,7 @@ impl State {
             head,
             apps: Apps::restore(sandbox, &mut saved)?,
             actors: Actors::restore(&mut saved)?,
-            tasks: Table::restore(Section::Tasks, &mut saved)?,
+            tasks: HashedTable::restore(Section::Tasks, &mut saved)?,
             alarms: Table::restore(Section::Alarms, &mut saved)?,
             keys: Keys::restore(settings.key_window_ms, &mut saved)?,
             mail: Mail::restore(id, slots, settings.quotas, &mut saved)?,
@@ -96,9 +96,9 @@ impl State {
         // One more than the tables, to end in the part of the first that came before the start.
         for _ in 0..=TABLES {
             let finished = match self.scrubbing {
-                0 => self.actors.scrub(Shelf::Roots, &mut budget),
-                1 => self.actors.scrub(Shelf::Rows, &mut budget),
-                2 => self.actors.scrub(Shelf::Timers, &mut budget),
+                0 => self.actors.scrub_roots(&mut budget),
+                1 => self.actors.scrub_rows(&mut budget),
+                2 => self.actors.scrub_timers(&mut budget),
                 3 => self.tasks.scrub(&mut budget, |task| task.check()),
                 4 => self.alarms.scrub(&mut budget, |message| message.letter.check()),
                 5 => self.keys.scrub(&mut budget),

@@ -1,20 +1,24 @@
 //! The numbered, acknowledged channels to and from other kernels.
 //!
-//! A frame gets its number as it enters the window, and is kept until it is acknowledged. The
-//! receiver takes only the next number. Nothing here has a timer: sending again is the node's job.
+//! A frame gets its number as it enters the window. At the end of the batch a peer's frames are
+//! encoded, once, into a parcel, which is kept until it is acknowledged. The receiver takes only the
+//! next number. Nothing here has a timer: sending again is the node's job.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::mem;
 
+use bytes::Bytes;
 use crank_abi::{Caller, VatId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
+use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::congestion::Load;
-use crate::encoding::append;
+use crate::encoding::{append, encode};
 use crate::message::{Body, Manner, Message, Sender, Start};
 use crate::slots::Slots;
-use crate::table::Table;
+use crate::stored::Stored;
 use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, RULES, StreamPosition};
 
 /// One numbered item of a stream.
@@ -34,8 +38,21 @@ impl Frame {
     }
 }
 
-/// Invariant: `unacknowledged` holds exactly the frames after `acked` and up to `sent`.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// The frames of a packet, which are mostly one or two.
+type Frames = SmallVec<[Frame; 2]>;
+
+/// Frames that left together. A receiver takes in a whole packet, so acks fall between parcels.
+#[derive(Clone, Serialize, Deserialize)]
+struct Parcel {
+    /// The number of the last of them.
+    last: u64,
+    count: u32,
+    /// What they take of the window.
+    letter_bytes: u64,
+    frames: Stored,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Position {
     sent: u64,
     acked: u64,
@@ -53,24 +70,50 @@ struct Owed {
     heard_of: u64,
 }
 
+/// Both directions between this kernel and one other.
+///
+/// Invariant: between batches nothing is owed, and `parcels` are those that end after `acked`.
+struct Stream {
+    position: Register<KernelId, Position>,
+    parcels: VecDeque<Tracked<Parcel>>,
+    owed: Option<Owed>,
+}
+
 pub(crate) struct Streams {
     id: KernelId,
     slots: Slots,
-    positions: Table<KernelId, Position>,
-    unacknowledged: Table<(KernelId, u64), Frame>,
-    /// Empty between batches.
-    owed: BTreeMap<KernelId, Owed>,
+    /// By the peer's number.
+    streams: Vec<Stream>,
+    /// A window bounds the parcels, so they can stay young until a checkpoint.
+    parcels: Changes<(KernelId, u64), Parcel>,
+    /// The peers to which the batch under way owes something, and the frames that it has numbered.
+    creditors: Vec<KernelId>,
+    outgoing: Vec<(KernelId, Frame)>,
+    /// Derived: the frames that are sent and not acknowledged, on all streams.
+    unacknowledged: u64,
 }
 
 impl Streams {
     pub fn restore(id: KernelId, slots: Slots, saved: &mut Saved) -> Result<Self, Fault> {
-        Ok(Self {
-            id,
-            slots,
-            positions: Table::restore(Section::Streams, saved)?,
-            unacknowledged: Table::restore(Section::Unacknowledged, saved)?,
-            owed: BTreeMap::new(),
-        })
+        let damaged = || Fault::Damaged("a stream leads to no kernel of this cluster".into());
+        let mut positions = saved.take::<KernelId, Position>(Section::Streams)?;
+        let unacknowledged = positions.values().map(|at| at.sent.saturating_sub(at.acked)).sum();
+        let stream = |peer| Stream {
+            position: Register::new(Section::Streams, peer, positions.remove(&peer)),
+            parcels: VecDeque::new(),
+            owed: None,
+        };
+        let mut streams: Vec<_> = (0..slots.kernels).map(KernelId).map(stream).collect();
+        if !positions.is_empty() {
+            return Err(damaged());
+        }
+        for ((peer, _), parcel) in saved.take::<(KernelId, u64), Parcel>(Section::Unacknowledged)? {
+            let stream = streams.get_mut(peer.0 as usize).ok_or_else(damaged)?;
+            stream.parcels.push_back(Tracked::saved(parcel));
+        }
+        let (parcels, creditors, outgoing) =
+            (Changes::new(Section::Unacknowledged), vec![], vec![]);
+        Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged })
     }
 
     /// Whether the stream to a peer has filled less than one `share`th of its window.
@@ -82,41 +125,33 @@ impl Streams {
 
     /// Numbers a frame. It leaves at the end of the batch.
     pub fn send(&mut self, peer: KernelId, frame: Frame) {
-        let mut position = self.position(peer);
+        let position = &mut self.streams[peer.0 as usize].position;
         position.sent += 1;
         position.unacknowledged_bytes += frame.len();
-        self.unacknowledged.insert((peer, position.sent), frame);
-        self.positions.insert(peer, position);
-        self.owed.entry(peer).or_default().frames += 1;
+        self.unacknowledged += 1;
+        self.owed(peer).frames += 1;
+        self.outgoing.push((peer, frame));
     }
 
     /// Takes in a packet's ack, and returns those of its frames that come next. A packet that no
     /// kernel of this cluster could have written is ignored, as if it had been lost.
-    pub fn receive(&mut self, packet: &Packet) -> Option<Vec<Frame>> {
+    pub fn receive(&mut self, packet: &Packet) -> Option<Frames> {
         let peer = packet.from;
-        let mut position = self.position(peer);
-        let addressed = packet.to == self.id && peer != self.id && peer.0 < self.slots.kernels;
+        let stream = self.streams.get(peer.0 as usize)?;
+        let Position { sent, received, .. } = *stream.position;
+        let addressed = packet.to == self.id && peer != self.id;
         let last = packet.first.checked_add(packet.count.into())?.saturating_sub(1);
-        let has_left = position.sent - self.owed.get(&peer).map_or(0, |owed| owed.frames);
+        let has_left = sent - stream.owed.as_ref().map_or(0, |owed| owed.frames);
         if !addressed || packet.ack > has_left || (packet.first == 0 && packet.count > 0) {
             return None;
         }
-        let is_next = packet.first <= position.received + 1 && position.received < last;
-        let mut frames = Vec::new();
-        if is_next {
-            frames = self.unpack(packet)?;
-            frames.drain(..(position.received + 1 - packet.first) as usize);
-            position.received = last;
+        let mut frames = Frames::new();
+        if packet.first <= received + 1 && received < last {
+            self.unpack(packet, received + 1 - packet.first, &mut frames)?;
+            self.streams[peer.0 as usize].position.received = last;
         }
-        if is_next || packet.ack > position.acked {
-            for number in position.acked + 1..=packet.ack {
-                let frame = self.unacknowledged.remove(&(peer, number));
-                position.unacknowledged_bytes -= frame.expect("kept until acknowledged").len();
-            }
-            position.acked = position.acked.max(packet.ack);
-            self.positions.insert(peer, position);
-        }
-        let owed = self.owed.entry(peer).or_default();
+        self.acknowledge(peer, packet.ack);
+        let owed = self.owed(peer);
         owed.ack |= packet.count > 0 || packet.probe;
         owed.heard_of = owed.heard_of.max(last);
         Some(frames)
@@ -124,15 +159,27 @@ impl Streams {
 
     /// The packets that end a batch.
     pub fn flush(&mut self) -> Result<Vec<Packet>, Fault> {
-        let mut packets = Vec::new();
-        for (peer, owed) in mem::take(&mut self.owed) {
-            let position = self.position(peer);
+        let scratch = &mut Vec::with_capacity(1024);
+        let (mut creditors, mut outgoing) =
+            (mem::take(&mut self.creditors), mem::take(&mut self.outgoing));
+        creditors.sort_unstable();
+        outgoing.sort_by_key(|(peer, _)| *peer);
+        let (mut frames, mut packets) = (&outgoing[..], Vec::with_capacity(creditors.len()));
+        for peer in creditors {
+            let stream = &mut self.streams[peer.0 as usize];
+            let (owed, position) =
+                (stream.owed.take().expect("it is a creditor"), *stream.position);
             let gap = owed.heard_of > position.received;
             let first = packets.len();
-            if owed.frames > 0 {
-                packets.extend(self.pack(peer, position.sent - owed.frames)?);
-            } else if owed.ack || gap {
-                packets.push(self.empty_packet(peer, position.sent + 1));
+            let mut due = frames.split_off(..owed.frames as usize).expect("they were counted");
+            if due.is_empty() && (owed.ack || gap) {
+                packets.push(self.packet(peer, position.sent + 1, 0, Bytes::new()));
+            }
+            while !due.is_empty() {
+                let next = position.sent + 1 - due.len() as u64;
+                let parcel = Parcel::wrap(next, &mut due, scratch)?;
+                packets.push(self.packet_of(peer, &[&parcel], scratch)?);
+                self.streams[peer.0 as usize].parcels.push_back(Tracked::young(parcel));
             }
             if gap {
                 packets[first].resend = true;
@@ -141,42 +188,33 @@ impl Streams {
         Ok(packets)
     }
 
-    /// The unacknowledged frames after the given number.
+    /// The unacknowledged frames after the given number, in as few packets as will hold them.
     pub fn pack(&self, peer: KernelId, after: u64) -> Result<Vec<Packet>, Fault> {
-        let frames = (peer, after.saturating_add(1))..=(peer, u64::MAX);
-        let mut frames = self.unacknowledged.range(frames).peekable();
+        let parcels = self.streams.get(peer.0 as usize).into_iter().flat_map(|it| &it.parcels);
+        let mut parcels = parcels.map(|parcel| &**parcel).filter(|it| it.last > after).peekable();
         let mut packets = Vec::new();
-        while let Some(&(&(_, first), _)) = frames.peek() {
-            let (mut bytes, mut count) = (Vec::with_capacity(512), 0);
-            append(&mut bytes, &(RULES, self.slots.epoch));
-            while let Some((_, frame)) = frames.next_if(|_| bytes.len() < PACKET_BYTES_MAX) {
-                if let Frame::Message(message) = frame {
-                    message.letter.check()?;
-                }
-                append(&mut bytes, frame);
-                count += 1;
+        while let Some(first) = parcels.next() {
+            let (mut load, mut bytes) = (vec![first], first.frames.len());
+            while let Some(next) = parcels.next_if(|it| bytes + it.frames.len() <= PACKET_BYTES_MAX)
+            {
+                bytes += next.frames.len();
+                load.push(next);
             }
-            packets.push(Packet {
-                count,
-                messages: bytes.into(),
-                ..self.empty_packet(peer, first)
-            });
+            packets.push(self.packet_of(peer, &load, &mut Vec::new())?);
         }
         Ok(packets)
     }
 
     pub fn positions(&self) -> Vec<StreamPosition> {
-        let describe = |(&peer, &Position { sent, acked, received, .. })| StreamPosition {
-            peer,
-            sent,
-            acked,
-            received,
-        };
-        self.positions.range(..).map(describe).collect()
+        let positions = (0..self.slots.kernels).map(KernelId).map(|peer| {
+            let Position { sent, acked, received, .. } = *self.position(peer);
+            StreamPosition { peer, sent, acked, received }
+        });
+        positions.filter(|position| position.sent > 0 || position.received > 0).collect()
     }
 
     pub fn unacknowledged(&self) -> u64 {
-        self.unacknowledged.len() as u64
+        self.unacknowledged
     }
 
     pub fn unacknowledged_by(&self, peer: KernelId) -> u64 {
@@ -184,25 +222,62 @@ impl Streams {
         position.sent - position.acked
     }
 
-    fn position(&self, peer: KernelId) -> Position {
-        self.positions.get(&peer).copied().unwrap_or_default()
+    fn position(&self, peer: KernelId) -> &Position {
+        &self.streams[peer.0 as usize].position
     }
 
-    fn empty_packet(&self, to: KernelId, first: u64) -> Packet {
-        let (from, ack, messages) = (self.id, self.position(to).received, bytes::Bytes::new());
-        Packet { from, to, ack, first, count: 0, messages, probe: false, resend: false }
+    fn owed(&mut self, peer: KernelId) -> &mut Owed {
+        self.streams[peer.0 as usize].owed.get_or_insert_with(|| {
+            self.creditors.push(peer);
+            Owed::default()
+        })
     }
 
-    fn unpack(&self, packet: &Packet) -> Option<Vec<Frame>> {
+    fn acknowledge(&mut self, peer: KernelId, ack: u64) {
+        let Stream { position, parcels, .. } = &mut self.streams[peer.0 as usize];
+        if ack <= position.acked {
+            return;
+        }
+        self.unacknowledged -= ack - mem::replace(&mut position.acked, ack);
+        while let Some(parcel) = parcels.pop_front_if(|parcel| parcel.last <= ack) {
+            position.unacknowledged_bytes -= parcel.letter_bytes;
+            self.parcels.remove(&(peer, parcel.last), parcel);
+        }
+    }
+
+    fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
+        let (from, ack) = (self.id, self.position(to).received);
+        Packet { from, to, ack, first, count, messages, probe: false, resend: false }
+    }
+
+    /// A packet of one or more parcels that follow each other.
+    fn packet_of(
+        &self,
+        to: KernelId,
+        parcels: &[&Parcel],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Packet, Fault> {
+        encode(scratch, &(RULES, self.slots.epoch));
+        for parcel in parcels {
+            scratch.extend_from_slice(parcel.frames.read()?);
+        }
+        let first = parcels[0].last + 1 - u64::from(parcels[0].count);
+        let count = parcels.iter().map(|parcel| parcel.count).sum();
+        Ok(self.packet(to, first, count, Bytes::copy_from_slice(scratch)))
+    }
+
+    /// Reads and checks all of a packet's frames, and keeps those after the first so many.
+    fn unpack(&self, packet: &Packet, repeated: u64, frames: &mut Frames) -> Option<()> {
         let (header, mut rest) = postcard::take_from_bytes::<(u8, u64)>(&packet.messages).ok()?;
-        let mut frames = Vec::with_capacity(rest.len().min(packet.count as usize).min(4096));
-        while !rest.is_empty() {
+        for number in 0..u64::from(packet.count) {
             let frame;
             (frame, rest) = postcard::take_from_bytes(rest).ok()?;
-            frames.push(self.may_come_from(packet.from, &frame).then_some(frame)?);
+            self.may_come_from(packet.from, &frame).then_some(())?;
+            if number >= repeated {
+                frames.push(frame);
+            }
         }
-        let whole = header == (RULES, self.slots.epoch) && frames.len() == packet.count as usize;
-        whole.then_some(frames)
+        (header == (RULES, self.slots.epoch) && rest.is_empty()).then_some(())
     }
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame) -> bool {
@@ -224,14 +299,46 @@ impl Streams {
     }
 }
 
+impl Parcel {
+    /// Takes frames, of which the first has the given number, until they fill a packet.
+    fn wrap(
+        first: u64,
+        frames: &mut &[(KernelId, Frame)],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Self, Fault> {
+        let (mut count, mut letter_bytes) = (0, 0);
+        scratch.clear();
+        while scratch.len() < PACKET_BYTES_MAX
+            && let Some((_, frame)) = frames.split_off_first()
+        {
+            if let Frame::Message(message) = frame {
+                message.letter.check()?;
+            }
+            append(scratch, frame);
+            (count, letter_bytes) = (count + 1, letter_bytes + frame.len());
+        }
+        let last = first + u64::from(count) - 1;
+        Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[..]) })
+    }
+}
+
 impl Part for Streams {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        self.positions.checkpoint(delta);
-        self.unacknowledged.checkpoint(delta);
+        for (peer, stream) in (0..).map(KernelId).zip(&mut self.streams) {
+            stream.position.checkpoint(delta);
+            for parcel in stream.parcels.iter_mut().rev().take_while(|parcel| parcel.is_young()) {
+                self.parcels.adopt((peer, parcel.last), parcel);
+            }
+        }
+        self.parcels.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.positions.list(listing);
-        self.unacknowledged.list(listing);
+        for (peer, stream) in (0..).map(KernelId).zip(&self.streams) {
+            stream.position.list(listing);
+            for parcel in &stream.parcels {
+                listing.push(Section::Unacknowledged, &(peer, parcel.last), &**parcel);
+            }
+        }
     }
 }

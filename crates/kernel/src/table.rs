@@ -1,15 +1,17 @@
 //! An ordered map whose entries are checkpoint records.
 
+mod hashed;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::{Bound, RangeBounds};
 
+pub(crate) use self::hashed::HashedTable;
 use crate::Fault;
 use crate::changes::{Changes, Tracked};
 use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
 
-/// A B-tree rather than a hash table: it never stops to rehash, its order is the same on every
-/// machine, and no choice of keys makes it slow.
+/// For entries that are read in order, or are few. The others go in a [`HashedTable`].
 pub(crate) struct Table<K, V> {
     entries: BTreeMap<K, Tracked<V>>,
     changes: Changes<K, V>,
@@ -77,21 +79,27 @@ impl<K: Field + Ord, V: Field> Table<K, V> {
         budget: &mut usize,
         check: impl Fn(&V) -> Result<(), Fault>,
     ) -> Result<bool, Fault> {
-        let mut last = None;
-        for (key, value) in self.entries.range((self.scrubbed.as_ref(), Bound::Unbounded)) {
-            if *budget == 0 {
-                if let Some(last) = last {
-                    self.scrubbed = Bound::Excluded(K::clone(last));
-                }
-                return Ok(false);
-            }
-            check(value)?;
-            *budget -= 1;
-            last = Some(key);
-        }
-        self.scrubbed = Bound::Unbounded;
-        Ok(true)
+        scrub_tree(&self.entries, &mut self.scrubbed, budget, check)
     }
+}
+
+/// Checks a tree's values from a bound on, and leaves the bound where the next call should start.
+pub(crate) fn scrub_tree<K: Ord + Clone, V>(
+    tree: &BTreeMap<K, Tracked<V>>,
+    from: &mut Bound<K>,
+    budget: &mut usize,
+    check: impl Fn(&V) -> Result<(), Fault>,
+) -> Result<bool, Fault> {
+    for (key, value) in tree.range((from.as_ref(), Bound::Unbounded)) {
+        if *budget == 0 {
+            *from = Bound::Included(key.clone());
+            return Ok(false);
+        }
+        check(value)?;
+        *budget -= 1;
+    }
+    *from = Bound::Unbounded;
+    Ok(true)
 }
 
 impl<K: Field + Ord, V: Field> Part for Table<K, V> {

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use crank_abi::{Failure, LogLevel, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::actors::{Place, Written};
 use crate::message::{Body, Message, Verdict};
+use crate::stored::Stored;
 use crate::{Attempt, BatchIndex, Event, Fault, Invocation, KernelId, Outcome, RequestId};
 
 /// Names one crank in the whole cluster.
@@ -101,6 +103,25 @@ impl Delivery {
             failure: None,
             outcome: None,
         })
+    }
+}
+
+impl Write {
+    /// Nothing for a timer's entry, which is the kernel's own.
+    pub(crate) fn of(
+        Written { place, before, after, .. }: &Written,
+    ) -> Result<Option<Self>, Fault> {
+        let row = match place {
+            Place::Root => None,
+            Place::Row(row) => {
+                let (map, key) = row.map_and_key();
+                Some((String::from_utf8_lossy(map).into_owned(), Bytes::copy_from_slice(key)))
+            }
+            Place::Timer(_) => return Ok(None),
+        };
+        let copy = |value: &Stored| value.read().map(|bytes| Bytes::copy_from_slice(bytes));
+        let [before, after] = [before, after].map(|value| value.as_ref().map(copy).transpose());
+        Ok(Some(Self { row, before: before?, after: after? }))
     }
 }
 

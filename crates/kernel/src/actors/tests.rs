@@ -1,8 +1,12 @@
 use super::*;
 use crate::shadow::Shadow;
 
-fn actor(id: &str) -> Path {
-    Path::of(VatId(0), Address { actor_type: "t", id })
+fn actor(id: &str) -> ActorName {
+    ActorName::new(VatId(0), Address { actor_type: "t", id })
+}
+
+fn row(map: &str, key: &[u8]) -> Place {
+    Place::Row(RowName::new(map, key))
 }
 
 fn filled() -> Actors {
@@ -10,7 +14,7 @@ fn filled() -> Actors {
     for id in ["", "a", "ab"] {
         for map in ["", "m", "mm", "n"] {
             for key in [&b""[..], b"a", b"m", b"\xff\xff"] {
-                actors.write(Shelf::Rows, actor(id).row(map, key), Some(key));
+                actors.write(&actor(id), row(map, key), Some(key));
             }
         }
     }
@@ -35,7 +39,7 @@ fn a_scan_stays_inside_its_actor_map_and_bounds() {
         assert_eq!(scan(map, b"z", Some(b"a"), false, 9), (vec![], false));
     }
     for id in ["", "a"] {
-        assert_eq!(actors.paths(Shelf::Rows, &actor(id)).count(), 16);
+        assert_eq!(actors.places(&actor(id)).count(), 16);
     }
 }
 
@@ -43,9 +47,9 @@ fn a_scan_stays_inside_its_actor_map_and_bounds() {
 fn a_crank_that_is_rolled_back_leaves_the_records_as_they_were() {
     let (mut actors, mut shadow) = (filled(), Shadow::default());
     shadow.follow(&mut actors);
-    let before = shadow.saved().take::<Path, Stored>(Section::Rows).unwrap();
+    let before = shadow.saved().take::<(ActorName, RowName), Stored>(Section::Rows).unwrap();
     for (key, value) in [(b"a", Some(&b"1"[..])), (b"a", None), (b"m", None), (b"z", Some(b"2"))] {
-        actors.write(Shelf::Rows, actor("a").row("m", key), value);
+        actors.write(&actor("a"), row("m", key), value);
     }
     actors.roll_back();
     shadow.follow(&mut actors);
@@ -55,14 +59,30 @@ fn a_crank_that_is_rolled_back_leaves_the_records_as_they_were() {
 #[test]
 fn writing_what_is_there_is_no_effect() {
     let mut actors = filled();
-    actors.write(Shelf::Rows, actor("a").row("m", b"a"), Some(b"a"));
-    actors.write(Shelf::Rows, actor("a").row("m", b"absent"), None);
+    actors.write(&actor("a"), row("m", b"a"), Some(b"a"));
+    actors.write(&actor("a"), row("m", b"absent"), None);
     assert!(!actors.has_written());
+}
+
+#[test]
+fn the_scrub_finds_damage_in_any_root_or_row_however_small_its_steps() {
+    let damaged = || Stored::new([1]).damaged();
+    for (id, budget) in [("", 1), ("a", 3), ("ab", 7)] {
+        let mut actors = filled();
+        (0..50).for_each(|id| _ = actors.write(&actor(&id.to_string()), Place::Root, Some(b"1")));
+        actors.roots.insert(&actor(id), damaged());
+        actors.rows.insert(&actor(id), &RowName::new("n", b"m"), damaged());
+        for scrub in [Actors::scrub_roots, Actors::scrub_rows] {
+            let mut steps = (0..60).map(|_| scrub(&mut actors, &mut { budget }));
+            let end = steps.find(|step| !matches!(step, Ok(false)));
+            assert!(matches!(end, Some(Err(Fault::Damaged(_)))), "{end:?}");
+        }
+    }
 }
 
 #[test]
 fn a_damaged_value_is_a_fault_when_it_is_read() {
     let mut actors = filled();
-    actors.shelves[Shelf::Roots as usize].insert(actor("a"), Stored::new([1]).damaged());
-    assert!(matches!(actors.get(Shelf::Roots, &actor("a")), Err(Fault::Damaged(_))));
+    actors.roots.insert(&actor("a"), Stored::new([1]).damaged());
+    assert!(matches!(actors.root(&actor("a")), Err(Fault::Damaged(_))));
 }

@@ -166,6 +166,26 @@ fn a_silent_kernel_closes_the_door_to_all_its_vats() {
     assert_eq!((a.overload(VatId(1)), a.overload(VatId(2))), (Some("kernel"), None));
 }
 
+/// An empty outbox has no records, so a restored kernel lacks it.
+#[test]
+fn the_door_does_not_depend_on_whether_an_empty_outbox_exists() {
+    let quotas = Quotas { kernel_backlog: 5, ..QUOTAS };
+    let restore = |saved: &mut Saved| {
+        Mail::restore(KernelId(0), Slots { epoch: 0, kernels: 2 }, quotas, saved).unwrap()
+    };
+    let (mut steady, mut shadow) = (restore(&mut Saved::default()), Shadow::default());
+    (0..5).for_each(|number| steady.post(message(0, 1, number)));
+    steady.flush().unwrap();
+    // As news of one of the peer's vats does.
+    steady.queue(KernelId(1)).resume(VatId(3));
+    shadow.follow(&mut steady);
+    let restored = restore(&mut shadow.saved());
+    assert_eq!((steady.outboxes.len(), restored.outboxes.len()), (1, 0));
+    for mail in [steady, restored] {
+        assert_eq!(mail.overload(VatId(1)), Some("kernel"));
+    }
+}
+
 #[test]
 fn a_runaway_is_parked_until_half_of_its_messages_have_gone() {
     let [mut a, _] = pair();
