@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! image = pages grown, patch of globals, patch of memory, checksum
-//! patch = { length in words, words skipped since the last run, the words }, 0
+//! patch = { a byte with a bit for each word that differs, lines skipped, those words }, 0
 //! ```
 //!
-//! Numbers are LEB128. An image depends on the guest's contents alone, not on which cards happened
-//! to be marked. The checksum is seeded by the module's hash, so it also ties the two together.
+//! A line is eight words, which can be compared at once. Numbers are LEB128. An image depends on the
+//! guest's contents alone, not on which cards happened to be marked. The checksum is seeded by the
+//! module's hash, so it also ties the two together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Fault;
 
 pub const WORD_BYTES: usize = 8;
+pub const LINE_BYTES: usize = 8 * WORD_BYTES;
 const CHECKSUM_BYTES: usize = 4;
 
 /// A waiting task: how the guest's memory and globals differ from the module's pristine image.
@@ -34,32 +36,35 @@ impl<'a> ImageWriter<'a> {
     }
 
     /// Records where `now` differs from `pristine`, looking only within `parts`, which are in
-    /// order, apart from each other and on word boundaries.
+    /// order, apart from each other and in whole lines.
     pub fn patch(
         &mut self,
         now: &[u8],
         pristine: &[u8],
         parts: impl Iterator<Item = Range<usize>>,
     ) {
-        let (now, _) = now.as_chunks::<WORD_BYTES>();
-        let (pristine, _) = pristine.as_chunks::<WORD_BYTES>();
-        let mut written_to = 0;
-        for part in parts {
-            let (mut at, end) = (part.start / WORD_BYTES, part.end / WORD_BYTES);
-            while at < end {
-                at += same_words(&now[at..end], &pristine[at..end]);
-                let pairs = now[at..end].iter().zip(&pristine[at..end]);
-                let length = pairs.take_while(|(now, pristine)| now != pristine).count();
-                if length > 0 {
-                    self.number(length);
-                    self.number(at - written_to);
-                    self.0.extend_from_slice(now[at..at + length].as_flattened());
-                    at += length;
-                    written_to = at;
-                }
+        let (now, pristine) = (now.as_chunks().0, pristine.as_chunks().0);
+        let mut next_line = 0;
+        for line in parts.flat_map(|part| part.start / LINE_BYTES..part.end / LINE_BYTES) {
+            let (now, pristine) = (words(&now[line]), words(&pristine[line]));
+            if (0..8).fold(0, |any, word| any | (now[word] ^ pristine[word])) == 0 {
+                continue;
             }
+            // Without a branch for each word, since which of them differ cannot be foreseen.
+            let (mut mask, mut kept, mut count) = (0, [[0; WORD_BYTES]; 8], 0);
+            for word in 0..8 {
+                let differs = now[word] != pristine[word];
+                kept[count % 8] = now[word].to_le_bytes();
+                (mask, count) = (mask | u8::from(differs) << word, count + usize::from(differs));
+            }
+            self.0.push(mask);
+            self.number(line - next_line);
+            let end = self.0.len() + count * WORD_BYTES;
+            self.0.extend_from_slice(kept.as_flattened());
+            self.0.truncate(end);
+            next_line = line + 1;
         }
-        self.number(0);
+        self.0.push(0);
     }
 
     pub fn finish(self, module_hash: &[u8; 32]) -> Image {
@@ -77,13 +82,9 @@ impl<'a> ImageWriter<'a> {
     }
 }
 
-/// How many words the two begin with alike. Most of a dirty card is unchanged, so this takes strides.
-fn same_words(left: &[[u8; WORD_BYTES]], right: &[[u8; WORD_BYTES]]) -> usize {
-    const STRIDE: usize = 4;
-    let strides = left.as_chunks::<STRIDE>().0.iter().zip(right.as_chunks::<STRIDE>().0);
-    let skipped = STRIDE * strides.take_while(|(left, right)| left == right).count();
-    let rest = left[skipped..].iter().zip(&right[skipped..]);
-    skipped + rest.take_while(|(left, right)| left == right).count()
+#[inline(always)]
+fn words(line: &[u8; LINE_BYTES]) -> [u64; 8] {
+    std::array::from_fn(|word| u64::from_le_bytes(line.as_chunks().0[word]))
 }
 
 /// Reads an image in the order in which it was written, trusting none of it.
@@ -101,27 +102,33 @@ impl<'a> ImageReader<'a> {
         Ok((reader, pages_grown))
     }
 
-    /// Applies the next patch, and tells `written` of each range of bytes that it changes.
+    /// Applies the next patch, and tells `written` the address of each line that it changes.
     pub fn patch(
         &mut self,
         target: &mut [u8],
-        mut written: impl FnMut(Range<usize>),
+        mut written: impl FnMut(usize),
     ) -> Result<(), Fault> {
-        let mut end = 0;
+        let (lines, _) = target.as_chunks_mut::<LINE_BYTES>();
+        let mut next_line = 0;
         loop {
-            let length = self.number()? * WORD_BYTES;
-            if length == 0 {
+            let mut mask = *self.0.split_off_first().ok_or_else(damaged)?;
+            if mask == 0 {
                 return Ok(());
             }
-            let start = end + self.number()? * WORD_BYTES;
-            end = start + length;
-            let words = self.0.split_off(..length).ok_or_else(damaged)?;
-            target.get_mut(start..end).ok_or_else(damaged)?.copy_from_slice(words);
-            written(start..end);
+            let line = next_line + self.number()?;
+            let (words, _) = lines.get_mut(line).ok_or_else(damaged)?.as_chunks_mut::<WORD_BYTES>();
+            while mask != 0 {
+                let (word, rest) = self.0.split_first_chunk().ok_or_else(damaged)?;
+                words[mask.trailing_zeros() as usize] = *word;
+                (self.0, mask) = (rest, mask & (mask - 1));
+            }
+            written(line * LINE_BYTES);
+            next_line = line + 1;
         }
     }
 
     /// Reads at most 28 bits, so that no arithmetic on the result can overflow.
+    #[inline]
     fn number(&mut self) -> Result<usize, Fault> {
         let mut number = 0;
         for shift in [0, 7, 14, 21] {
@@ -163,7 +170,7 @@ mod tests {
         for body in bodies {
             let image = Image([body, &checksum(body, &[7; 32])].concat().into());
             let read = ImageReader::new(&image, &[7; 32])
-                .and_then(|(mut reader, _)| reader.patch(&mut [0; 16], |_| {}));
+                .and_then(|(mut reader, _)| reader.patch(&mut [0; 2 * LINE_BYTES], |_| {}));
             assert!(read.is_err(), "{body:?}");
         }
     }

@@ -4,10 +4,11 @@ use std::ptr::NonNull;
 
 use crank_abi::{FailureKind, IMPORT_ASK, IMPORT_MODULE, IMPORT_TAKE};
 use wasmparser::{FuncType, ValType::I32};
-use wasmtime::{Caller, Engine, InstancePre, Linker, Memory};
+use wasmtime::{Caller, Engine, InstancePre, Linker};
 
 use crate::inspect::Refusal;
 use crate::ledger::Ledger;
+use crate::memories::Memories;
 use crate::rules::{CROSSING_FUEL, bytes_fuel};
 use crate::{End, Fault, Host, Stop};
 
@@ -66,11 +67,10 @@ pub struct Link {
     pub pending: Vec<u8>,
 }
 
-/// An instance's two memories.
-#[derive(Clone, Copy)]
-pub struct Memories {
-    pub guest: Memory,
-    pub ledger: Memory,
+impl Link {
+    pub fn memories(&mut self) -> &mut Memories {
+        self.memories.as_mut().expect("an instance has memories once it is made")
+    }
 }
 
 /// Unwinds the guest from within an import.
@@ -79,42 +79,46 @@ pub struct Memories {
 pub struct Ended(pub End);
 
 fn ask(mut caller: Caller<'_, Link>, pointer: u32, length: u32) -> wasmtime::Result<u32> {
-    let memories = caller.data().memories.expect("a running guest has memories");
-    let (pointer, length) = (pointer as usize, length as usize);
-    if pointer + length > memories.guest.data_size(&caller) {
+    let question = pointer as usize..pointer as usize + length as usize;
+    if !reaches(&mut caller, question.end) {
         return Err(outside_memory(IMPORT_ASK));
     }
-    spend(&mut caller, memories, CROSSING_FUEL + bytes_fuel(length))?;
+    let Link { memories, host, pending } = caller.data_mut();
+    let (memory, mut ledger) = memories.as_mut().expect("a running guest has memories").both();
+    spend(&mut ledger, CROSSING_FUEL + bytes_fuel(question.len()))?;
 
-    let (memory, link) = memories.guest.data_and_store_mut(&mut caller);
     #[allow(unsafe_code, reason = "a store's data cannot hold a borrow")]
     // SAFETY: by the invariant on `Link::host`, the pointer comes from an exclusive borrow that is
     // still live, and that its holder does not touch until the guest returns.
-    let host = unsafe { link.host.expect("a running guest has a host").as_mut() };
-    link.pending.clear();
-    let fuel = host
-        .ask(&memory[pointer..][..length], &mut link.pending)
-        .map_err(|Stop| Ended(End::Stopped))?;
-    let answer_length = u32::try_from(link.pending.len())?;
-    spend(&mut caller, memories, fuel)?;
+    let host = unsafe { host.expect("a running guest has a host").as_mut() };
+    pending.clear();
+    let fuel = host.ask(&memory[question], pending).map_err(|Stop| Ended(End::Stopped))?;
+    let answer_length = u32::try_from(pending.len())?;
+    spend(&mut ledger, fuel)?;
     Ok(answer_length)
 }
 
 fn take(mut caller: Caller<'_, Link>, pointer: u32) -> wasmtime::Result<()> {
-    let memories = caller.data().memories.expect("a running guest has memories");
-    let length = caller.data().pending.len();
-    let target = pointer as usize..pointer as usize + length;
-    spend(&mut caller, memories, CROSSING_FUEL + bytes_fuel(length))?;
-
-    let (memory, link) = memories.guest.data_and_store_mut(&mut caller);
-    let bytes = memory.get_mut(target.clone()).ok_or_else(|| outside_memory(IMPORT_TAKE))?;
-    bytes.copy_from_slice(&link.pending);
-    Ledger(memories.ledger.data_mut(&mut caller)).mark(target);
+    let target = pointer as usize..pointer as usize + caller.data().pending.len();
+    spend(&mut caller.data_mut().memories().ledger(), CROSSING_FUEL + bytes_fuel(target.len()))?;
+    if !reaches(&mut caller, target.end) {
+        return Err(outside_memory(IMPORT_TAKE));
+    }
+    let Link { memories, pending, .. } = caller.data_mut();
+    let (memory, mut ledger) = memories.as_mut().expect("a running guest has memories").both();
+    memory[target.clone()].copy_from_slice(pending);
+    ledger.mark(target);
     Ok(())
 }
 
-fn spend(caller: &mut Caller<'_, Link>, memories: Memories, fuel: u64) -> Result<(), Ended> {
-    let mut ledger = Ledger(memories.ledger.data_mut(caller));
+/// Whether the guest's memory reaches this far, if need be by having grown.
+#[inline]
+fn reaches(caller: &mut Caller<'_, Link>, end: usize) -> bool {
+    end <= caller.data_mut().memories().both().0.len() || end <= Memories::measure(caller)
+}
+
+#[inline]
+fn spend(ledger: &mut Ledger<'_>, fuel: u64) -> Result<(), Ended> {
     ledger.spend(fuel);
     // The overdraft speaks for itself: it outranks whatever end is given here.
     if ledger.fuel() < 0 { Err(Ended(End::Stopped)) } else { Ok(()) }

@@ -10,6 +10,7 @@ use wasmparser::{
 };
 
 use crate::function::Function;
+use crate::image::LINE_BYTES;
 use crate::module::Pristine;
 use crate::rules::{
     MAX_CODE_BYTES, MAX_ITEMS, MAX_MEMORY_BYTES, MAX_MODULE_BYTES, MAX_MODULE_COMPLEXITY,
@@ -115,10 +116,13 @@ impl<'a> Outline<'a> {
                 && global.value_type == ValType::I32
                 && lowest_data.is_some_and(|lowest| global.initial_bits <= lowest)
         });
+        let mut globals: Vec<_> =
+            globals.flat_map(|global| global.initial_bits.to_le_bytes()).collect();
+        globals.resize(globals.len().next_multiple_of(LINE_BYTES), 0);
         Pristine {
             memory,
             memory_bytes: self.initial_pages as usize * PAGE_BYTES,
-            globals: globals.flat_map(|global| global.initial_bits.to_le_bytes()).collect(),
+            globals,
             stack_pointer,
         }
     }

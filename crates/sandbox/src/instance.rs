@@ -7,9 +7,10 @@ use std::sync::Arc;
 use crank_abi::{DONE, EXPORT_MEMORY, EXPORT_RUN, Failure, FailureKind, WAITING};
 use wasmtime::{Store, Trap, TypedFunc};
 
-use crate::image::{ImageReader, ImageWriter, WORD_BYTES};
-use crate::imports::{Ended, Link, Memories};
-use crate::ledger::{self, Ledger, Verdict};
+use crate::image::{ImageReader, ImageWriter, LINE_BYTES, WORD_BYTES};
+use crate::imports::{Ended, Link};
+use crate::ledger::{self, Verdict};
+use crate::memories::Memories;
 use crate::module::Compiled;
 use crate::rules::{
     CARD_FUEL, GROWN_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
@@ -26,7 +27,6 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 pub struct Instance {
     pub module: Arc<Compiled>,
     store: Store<Link>,
-    memories: Memories,
     crank_run: TypedFunc<u32, i32>,
     /// The parts of memory that the last run may have changed.
     dirty: Vec<Range<usize>>,
@@ -40,13 +40,12 @@ impl Instance {
         let mut store = Store::new(module.linked.module().engine(), Link::default());
         let instance = module.linked.instantiate(&mut store)?;
         let mut memory = |name| instance.get_memory(&mut store, name).expect("we exported it");
-        let memories = Memories { guest: memory(EXPORT_MEMORY), ledger: memory(ledger::EXPORT) };
-        store.data_mut().memories = Some(memories);
+        let (guest, ledger) = (memory(EXPORT_MEMORY), memory(ledger::EXPORT));
+        Memories::attach(&mut store, guest, ledger);
         Ok(Self {
             module: Arc::clone(module),
             crank_run: instance.get_typed_func(&mut store, EXPORT_RUN)?,
             store,
-            memories,
             dirty: Vec::new(),
             image_buffer: Vec::new(),
             memory_bytes: module.pristine.memory_bytes,
@@ -65,15 +64,14 @@ impl Instance {
         host: &mut dyn Host,
     ) -> Result<Run, Fault> {
         let given = i64::try_from(fuel).unwrap_or(i64::MAX);
-        Ledger(self.memories.ledger.data_mut(&mut self.store))
-            .open(given, &self.module.pristine.globals);
+        self.store.data_mut().memories().ledger().open(given, &self.module.pristine.globals);
         if let Some(image) = task {
             self.resume(image)?;
         }
         let returned = self.call(entry, host);
 
-        self.memory_bytes = self.memories.guest.data_size(&self.store);
-        let mut ledger = Ledger(self.memories.ledger.data_mut(&mut self.store));
+        self.memory_bytes = Memories::measure(&mut self.store);
+        let mut ledger = self.store.data_mut().memories().ledger();
         let fuel_left = ledger.fuel();
         let trapped = returned.as_ref().is_err_and(|error| error.is::<Trap>());
         if trapped {
@@ -97,18 +95,14 @@ impl Instance {
     fn resume(&mut self, image: &Image) -> Result<(), Fault> {
         let (mut reader, pages_grown) = ImageReader::new(image, &self.module.hash)?;
         if pages_grown > 0 {
-            self.memories.guest.grow(&mut self.store, pages_grown as u64)?;
+            let guest = self.store.data_mut().memories().handle;
+            guest.grow(&mut self.store, pages_grown as u64)?;
+            Memories::measure(&mut self.store);
         }
-        let mut ledger = Ledger(self.memories.ledger.data_mut(&mut self.store));
+        let (memory, mut ledger) = self.store.data_mut().memories().both();
         ledger.spend(bytes_fuel(image.0.len() + pages_grown * PAGE_BYTES));
         reader.patch(ledger.globals(self.module.pristine.globals.len()), |_| {})?;
-
-        self.dirty.clear();
-        let memory = self.memories.guest.data_mut(&mut self.store);
-        reader.patch(memory, |written| self.dirty.push(written))?;
-        let mut ledger = Ledger(self.memories.ledger.data_mut(&mut self.store));
-        self.dirty.drain(..).for_each(|written| ledger.mark(written));
-        Ok(())
+        reader.patch(memory, |line| ledger.mark_card_of(line))
     }
 
     fn call(&mut self, entry: &[u8], host: &mut dyn Host) -> wasmtime::Result<i32> {
@@ -150,7 +144,7 @@ impl Instance {
     }
 
     fn describe_trap(&mut self, error: wasmtime::Error) -> Result<String, Fault> {
-        let ledger = Ledger(self.memories.ledger.data_mut(&mut self.store));
+        let ledger = self.store.data_mut().memories().ledger();
         let what = match error.downcast_ref::<Trap>() {
             _ if ledger.says(Verdict::HostOutOfMemory) => {
                 return Err(Fault("this machine has no memory left for a guest".into()));
@@ -180,7 +174,7 @@ impl Instance {
         let pages_grown = (self.memory_bytes - pristine.memory_bytes) / PAGE_BYTES;
         let mut writer = ImageWriter::new(&mut self.image_buffer, pages_grown);
 
-        let mut ledger = Ledger(self.memories.ledger.data_mut(&mut self.store));
+        let (memory, mut ledger) = self.store.data_mut().memories().both();
         let globals = &*ledger.globals(pristine.globals.len());
         writer.patch(globals, &pristine.globals, std::iter::once(0..globals.len()));
 
@@ -188,10 +182,13 @@ impl Instance {
         // about this only loses its own bytes, on every machine alike.
         let live_from = pristine.stack_pointer.map_or(0, |position| {
             let word = |globals: &[u8]| u64::from_le_bytes(globals.as_chunks().0[position]);
-            word(globals).min(word(&pristine.globals)) as usize / WORD_BYTES * WORD_BYTES
+            word(globals).min(word(&pristine.globals)) as usize
         });
-        let live = self.dirty.iter().map(|part| part.start.max(live_from)..part.end);
-        writer.patch(self.memories.guest.data(&self.store), &pristine.memory, live);
+        // Images are made of whole lines, so the line where the stack ends has its dead part wiped.
+        let dead = live_from / LINE_BYTES * LINE_BYTES..live_from;
+        memory[dead.clone()].copy_from_slice(&pristine.memory[dead.clone()]);
+        let live = self.dirty.iter().map(|part| part.start.max(dead.start)..part.end);
+        writer.patch(memory, &pristine.memory, live);
 
         let image = writer.finish(&self.module.hash);
         if image.0.len() > MAX_IMAGE_BYTES {
@@ -209,7 +206,8 @@ impl Instance {
         if self.has_grown() {
             return;
         }
-        let (memory, link) = self.memories.guest.data_and_store_mut(&mut self.store);
+        let link = self.store.data_mut();
+        let (memory, _) = link.memories().both();
         for part in &self.dirty {
             memory[part.clone()].copy_from_slice(&self.module.pristine.memory[part.clone()]);
         }

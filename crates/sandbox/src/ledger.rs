@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use crate::image::WORD_BYTES;
+use crate::image::{LINE_BYTES, WORD_BYTES};
 use crate::rules::{MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES};
 
 /// The name under which the rewritten module exports the ledger.
@@ -32,8 +32,8 @@ pub const GLOBALS: usize = 64;
 pub const MARKS: usize = GLOBALS + MAX_MUTABLE_GLOBALS * WORD_BYTES;
 
 pub const CARD_BYTES: usize = 512;
-/// A base address within the card, an offset of less than a card, and the widest store.
-pub const REACH_BYTES: usize = 2 * CARD_BYTES + WORD_BYTES;
+/// A base address within the card, an offset of less than a card, and the widest store, up to a line.
+pub const REACH_BYTES: usize = 2 * CARD_BYTES + LINE_BYTES;
 
 /// The ledger's size. An empty copy may mark the card just past the end of memory.
 pub const PAGES: u64 = (MARKS + MAX_MEMORY_BYTES / CARD_BYTES + 1).div_ceil(PAGE_BYTES) as u64;
@@ -89,8 +89,13 @@ impl Ledger<'_> {
         }
     }
 
+    /// The same for bytes that lie within the card of this address.
+    pub fn mark_card_of(&mut self, address: usize) {
+        self.0[MARKS + address / CARD_BYTES] = 1;
+    }
+
     /// Clears the marks and returns how many there were. `dirty` becomes the parts of memory that
-    /// they cover: in order, apart from each other, and on word boundaries.
+    /// they cover: in order, apart from each other, and in whole lines.
     pub fn sweep(&mut self, memory_bytes: usize, dirty: &mut Vec<Range<usize>>) -> u64 {
         dirty.clear();
         let mut count = 0;

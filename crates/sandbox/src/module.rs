@@ -28,7 +28,7 @@ pub(crate) struct Pristine {
     pub memory: Vec<u8>,
     /// How much of `memory` the guest starts with.
     pub memory_bytes: usize,
-    /// The mutable globals, one word each.
+    /// The mutable globals, one word each, and zeros to the end of a line.
     pub globals: Vec<u8>,
     /// Which of those is the pointer of a stack that grows down to address zero, if any.
     pub stack_pointer: Option<usize>,
