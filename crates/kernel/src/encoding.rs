@@ -39,9 +39,13 @@ impl Flavor for Append<'_> {
         Ok(())
     }
 
+    /// Most pieces are a tag or a length of one byte, which is not worth a call of `memcpy`.
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
         Ok(())
     }
 

@@ -20,6 +20,8 @@ pub const WORD_BYTES: usize = 8;
 pub const LINE_BYTES: usize = 8 * WORD_BYTES;
 const CHECKSUM_BYTES: usize = 4;
 
+type Line = [u8; LINE_BYTES];
+
 /// A waiting task: how the guest's memory and globals differ from the module's pristine image.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Image(pub Arc<[u8]>);
@@ -45,26 +47,39 @@ impl<'a> ImageWriter<'a> {
     ) {
         let (now, pristine) = (now.as_chunks().0, pristine.as_chunks().0);
         let mut next_line = 0;
-        for line in parts.flat_map(|part| part.start / LINE_BYTES..part.end / LINE_BYTES) {
-            let (now, pristine) = (words(&now[line]), words(&pristine[line]));
-            if (0..8).fold(0, |any, word| any | (now[word] ^ pristine[word])) == 0 {
-                continue;
+        for part in parts {
+            let lines =
+                part.start / LINE_BYTES..(part.end / LINE_BYTES).max(part.start / LINE_BYTES);
+            let pairs = now[lines.clone()].iter().zip(&pristine[lines.clone()]);
+            for (line, (now, pristine)) in lines.zip(pairs) {
+                if now != pristine {
+                    self.line(line - next_line, now, pristine);
+                    next_line = line + 1;
+                }
             }
-            // Without a branch for each word, since which of them differ cannot be foreseen.
-            let (mut mask, mut kept, mut count) = (0, [[0; WORD_BYTES]; 8], 0);
-            for word in 0..8 {
-                let differs = now[word] != pristine[word];
-                kept[count % 8] = now[word].to_le_bytes();
-                (mask, count) = (mask | u8::from(differs) << word, count + usize::from(differs));
-            }
-            self.0.push(mask);
-            self.number(line - next_line);
-            let end = self.0.len() + count * WORD_BYTES;
-            self.0.extend_from_slice(kept.as_flattened());
-            self.0.truncate(end);
-            next_line = line + 1;
         }
         self.0.push(0);
+    }
+
+    /// Has no branch for each word, since which of them differ cannot be foreseen.
+    #[inline(never)]
+    fn line(&mut self, skipped: usize, now: &Line, pristine: &Line) {
+        let mask_at = self.0.len();
+        self.0.push(0);
+        self.number(skipped);
+        let start = self.0.len();
+        self.0.extend_from_slice(now);
+        let (kept, _) = self.0[start..].as_chunks_mut::<WORD_BYTES>();
+        let (mut mask, mut count) = (0, 0);
+        for (bit, (now, pristine)) in
+            now.as_chunks().0.iter().zip(pristine.as_chunks::<WORD_BYTES>().0).enumerate()
+        {
+            kept[count] = *now;
+            mask |= u8::from(now != pristine) << bit;
+            count += usize::from(now != pristine);
+        }
+        self.0[mask_at] = mask;
+        self.0.truncate(start + count * WORD_BYTES);
     }
 
     pub fn finish(self, module_hash: &[u8; 32]) -> Image {
@@ -80,11 +95,6 @@ impl<'a> ImageWriter<'a> {
         }
         self.0.push(number as u8);
     }
-}
-
-#[inline(always)]
-fn words(line: &[u8; LINE_BYTES]) -> [u64; 8] {
-    std::array::from_fn(|word| u64::from_le_bytes(line.as_chunks().0[word]))
 }
 
 /// Reads an image in the order in which it was written, trusting none of it.

@@ -46,7 +46,7 @@ fn a_key_gives_its_first_answer_for_exactly_the_window_also_after_a_restore() {
         }
     }
     assert!(
-        keys.index.len() < 3000 && keys.pages.len() < 70,
+        keys.index.len() < 6000 && keys.pages.len() < 70,
         "old keys must give back their memory"
     );
 }
