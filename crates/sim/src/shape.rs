@@ -14,6 +14,8 @@ use crate::Chance;
 pub struct Shape {
     /// How many nodes there are. They are numbered from 1.
     pub nodes: u64,
+    /// How many shards each is split into.
+    pub shards: usize,
     /// Where the replicas are.
     pub placement: Placement,
     /// What the kernels are born with.
@@ -52,6 +54,7 @@ impl Shape {
         let millisecond = Duration::from_millis(1);
         Self {
             nodes,
+            shards: 1,
             placement: Placement::spread(&ids, kernels, replicas),
             settings: Settings::new(kernels),
             timing: Timing::default(),
@@ -88,7 +91,7 @@ impl Shape {
                 operations: chance.scale(8..=2_000) as usize,
                 queued_requests: chance.scale(2..=500) as usize,
                 batches_in_flight: chance.between(1..=6),
-                run_ahead: true,
+                run_ahead: !chance.one_in(5),
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=20_000_000),
                 checkpoint_bytes: chance.scale(512..=65_535),
@@ -117,6 +120,7 @@ impl Shape {
                 kernels,
             },
             encodes: chance.one_in(3),
+            shards: chance.pick(&[1, 1, 2, 3]).min(kernels as usize),
             ..Self::new(nodes, kernels, replicas)
         }
     }

@@ -109,7 +109,7 @@ impl Judge {
     /// A node is about to handle an event.
     pub fn handling(&mut self, node: NodeId, steady: Instant, event: &Event) {
         match event {
-            Event::Message(peer, _) => self.contact.heard(node, *peer, steady),
+            Event::Message(peer, _) if *peer != node => self.contact.heard(node, *peer, steady),
             Event::Client { ticket, patience, .. } => {
                 self.clients.taken(*ticket, steady, *patience);
             }

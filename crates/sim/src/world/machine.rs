@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use crank_kernel::KernelId;
 use crank_node::archive::Order;
-use crank_node::{Config, Event, Node, NodeId, ReplicaStatus};
+use crank_node::{Config, Event, NodeId, ReplicaStatus, Shard};
 use crank_storage::{Archive, ArchiveConfig};
 
 use super::clocks::Clocks;
 use super::log::Log;
+use super::shards::Sharded;
 use super::store::FaultyStore;
 use crate::{App, Chance, Pace, Shape};
 
@@ -41,7 +42,7 @@ pub(crate) enum Room {
 
 /// What the server is around a node.
 pub(crate) struct Process {
-    pub node: Node,
+    pub node: Sharded,
     /// What has happened since the node last had its turn.
     pub inbox: VecDeque<Event>,
     /// When it next has one. Any other wake-up on the agenda is stale.
@@ -81,7 +82,7 @@ impl Machine {
             me,
             boot,
             placement: placement.clone(),
-            shard: crank_node::Shard::whole(),
+            shard: Shard::whole(),
             timing,
             limits,
         };
@@ -98,7 +99,7 @@ impl Machine {
         });
         self.boots += 1;
         self.process = Some(Process {
-            node: Node::new(config, self.log.synced.clone(), self.clocks.read(now)),
+            node: Sharded::new(&config, shape.shards, &self.log.synced, self.clocks.read(now)),
             inbox: VecDeque::new(),
             wake_at: Duration::MAX,
             paused: false,

@@ -10,6 +10,7 @@ mod log;
 mod machine;
 mod network;
 mod persistence;
+mod shards;
 mod store;
 mod survey;
 
@@ -237,8 +238,7 @@ impl World {
             self.judge.handling(node, clocks.steady, &event);
             process.node.handle(clocks, event);
         }
-        let mut effects = Vec::new();
-        process.node.poll(clocks, &mut effects);
+        let effects = process.node.poll(clocks);
         self.judge.polled(node, clocks.steady);
 
         let deadline = machine.clocks.when(self.now, process.node.deadline());
@@ -263,6 +263,9 @@ impl World {
             _ => self.trace.detail(self.now, format_args!("n{node} -> {effect:?}")),
         }
         match effect {
+            Effect::Send(to, message) if to == node => {
+                self.post(node, Event::Message(node, message))
+            }
             Effect::Send(to, message) => self.send(Letter { from: node, to, message }),
             Effect::Reply(ticket, reply) => {
                 self.tell(format_args!("n{node} answers #{} {reply:?}", ticket.0));
@@ -300,7 +303,6 @@ impl World {
     }
 
     fn send(&mut self, mut letter: Letter) {
-        assert_ne!(letter.from, letter.to, "a node sends to itself: {:?}", letter.message);
         if self.shape.encodes {
             let bytes = postcard::to_allocvec(&letter.message).expect("every message encodes");
             letter.message = postcard::from_bytes(&bytes).expect("what was encoded decodes");

@@ -61,7 +61,7 @@ impl World {
                     let batches = Segment::decode(kernel, &file).and_then(|found| found.batches());
                     history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
                 }
-                history.extend(process.node.tail(kernel));
+                history.extend(process.node.of(kernel).tail(kernel));
                 history.sort_by_key(|recorded| recorded.index);
                 history.dedup();
                 let pairs = history.iter().zip(replay.history());
