@@ -1,8 +1,10 @@
 """Disks that come back empty, old or damaged, or that fail."""
 
+import contextlib
 import shutil
 
 from . import closing
+from .record import Stuck
 
 
 def _copy(stage, node):
@@ -108,8 +110,10 @@ def _damage(stage, patterns):
             _spoil(stage.chance, file, how)
     stage.cluster.start(node)
     stage.recovered("damage")
-    for file, whole in segments.items():
-        stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: file.exists() and file.read_bytes() == whole)
+    # A segment that stays spoilt is in the record as a failure, but need not end the story.
+    with contextlib.suppress(Stuck):
+        for file, whole in segments.items():
+            stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: file.exists() and file.read_bytes() == whole)
 
 
 def damage_log(stage):

@@ -1,6 +1,9 @@
 """Faults of processes, links and clocks. Each begins with a healthy cluster, and undoes what it did."""
 
+import re
 import signal
+import time
+from datetime import datetime
 
 from .client import poll
 
@@ -19,10 +22,12 @@ def kill_majority(stage):
     victims = group[-stage.majority:]
     alive = stage.others(victims)
     stage.cluster.kill(*victims)
-    for sender in stage.kernels_held_by(alive):
-        drill, sink = stage.traffic.drills[sender], stage.traffic.sinks[kernel]
-        stage.traffic.spawn(lambda drill=drill: [stage.traffic.flood(node, drill, sink) for node in alive * 3])
     with stage.outage("no-majority", alive, stage.lacking(alive)):
+        stage.pester(alive, [kernel])
+        for sender in stage.kernels_held_by(alive) * 3:
+            drill, sink = stage.traffic.drills[sender], stage.traffic.sinks[kernel]
+            # It may push back, if too much already waits for that kernel.
+            stage.wait("goes-on", f"{drill} floods {sink}", lambda: stage.traffic.flood(stage.chance.choice(alive), drill, sink)["status"] in (200, 429))
         stage.goes_on(alive)
         stage.stays_shut("no-majority", alive, [kernel])
     stage.cluster.start(*victims)
@@ -89,6 +94,12 @@ def partition_one_way(stage):
         stage.recovered()
 
 
+def _hours_out(stage, node):
+    """By its log, which shows that the fault really took."""
+    stamps = re.findall(r"^\d{4}-\d\d-\d\dT[\d:]{8}", stage.cluster.log(node).read_text(errors="replace"), re.MULTILINE)
+    return round((datetime.fromisoformat(stamps[-1] + "+00:00").timestamp() - time.time()) / 3600)
+
+
 def jump_a_clock(stage):
     for hours in (5, -5):
         leader = stage.cast()[1][0]
@@ -102,6 +113,7 @@ def jump_a_clock(stage):
         stage.cluster.kill(leader)
         stage.cluster.start(leader)
         stage.recovered("clocks")
+        stage.wait("clocks", f"node {leader} believes the wrong time", lambda: _hours_out(stage, leader) == hours)
         stage.linger()
         stage.cluster.set_machine(leader)
         stage.linger()

@@ -47,9 +47,20 @@ QUICK = (
 )
 
 
+def _on_interruption(handler):
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, handler)
+
+
+def _leave(*_):
+    """A second signal must not cut short the stopping of the nodes."""
+    _on_interruption(signal.SIG_IGN)
+    sys.exit(1)
+
+
 def tell(story, programs, folder, seed):
     """Runs one cluster from start to end, and leaves `record.jsonl` in `folder`."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    _on_interruption(_leave)
     folder.mkdir()
     record = Record(folder / "record.jsonl")
     record.add("begin", story=story.name, seed=seed, wall_s=time.time())
@@ -83,5 +94,6 @@ def tell(story, programs, folder, seed):
     except Exception:
         record.add("trouble", what=traceback.format_exc())
     finally:
+        _on_interruption(signal.SIG_IGN)
         traffic.abandon()
         cluster.stop()
