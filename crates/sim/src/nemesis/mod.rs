@@ -232,7 +232,13 @@ impl Nemesis {
                 }
             }
             Fault::Pause => {
-                world.pause(node, self.chance.one_in(2));
+                let suspended = self.chance.one_in(2);
+                world.pause(node, suspended);
+                // Its peers' connections have backed off meanwhile, so clients reach it first.
+                if suspended {
+                    let until = end + self.chance.within(world.shape.timing.election);
+                    self.make(world, Move::Clog(node, until));
+                }
                 self.agenda.add(end, Move::Resume(node));
             }
             Fault::Kill => self.take_down(world, node, Death::Killed),
