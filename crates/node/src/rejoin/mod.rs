@@ -66,6 +66,8 @@ pub struct Rejoin {
     floor: Option<Position>,
     /// Until it has caught up: the furthest entry that any witness has known to be committed.
     committed: Position,
+    /// What was known to be committed when it last asked afresh because no log seemed to hold that.
+    sought: Position,
     /// Why the last full round of answers left it shut, if it did.
     loss: Option<Loss>,
     patience_ticks: u8,
@@ -134,6 +136,7 @@ impl Rejoin {
             marking: false,
             floor: None,
             committed: Position::default(),
+            sought: Position::default(),
             loss: None,
             patience_ticks: PATIENCE_TICKS,
             vouched: false,
@@ -293,6 +296,11 @@ impl Rejoin {
             Verdict::Found => self.mark_whole(),
             // It has joined, and some log reaches its floor: catching up needs no operator.
             Verdict::Shut(loss) if self.may_vote_for(loss.survives()) => {}
+            // A log's answer may be older than the news of the commit. Only a later one proves a loss.
+            Verdict::Shut(Loss::Batches { committed, survives }) if self.sought <= survives => {
+                self.sought = committed;
+                self.ask_afresh();
+            }
             Verdict::Shut(loss) => self.loss = Some(loss),
             Verdict::Join { term, floor } => self.join(term, floor),
             Verdict::Resume(start) => {
@@ -317,7 +325,7 @@ impl Rejoin {
 
     fn finish(&mut self) {
         self.floor = Some(Position::default());
-        self.committed = Position::default();
+        (self.committed, self.sought) = Default::default();
         self.loss = None;
         self.roster.drop_testimonies();
         // Even a disk that bears the mark is marked again, to learn when its entries are synced.

@@ -223,3 +223,21 @@ fn a_new_group_waits_for_its_slowest_disk() {
     group.tick(1);
     assert!((0..3).all(|place| group.standing(place) == "caught up"));
 }
+
+#[test]
+fn an_answer_from_before_a_commit_is_no_evidence_that_it_is_lost() {
+    let mut group = Group::running(&[5, 5, 5]);
+    group.restart(2, Disk::Whole, 5);
+    group.members[1].is_up = false;
+    group.tick(1);
+    // Node 1 has answered, and goes on to batch 7. Node 2 knows of that only by hearsay.
+    (group.members[0].is_up, group.members[0].log.last) = (false, at(7));
+    (group.members[1].is_up, group.members[1].log.committed) = (true, at(7));
+    group.tick(1);
+    let standing = group.members[2].rejoin.standing();
+    assert!(matches!(standing, Standing::Waiting { .. }), "{standing}");
+
+    group.members[0].is_up = true;
+    group.tick(2);
+    assert_eq!(group.members[2].rejoin.standing(), Standing::Behind { floor: at(7) });
+}
