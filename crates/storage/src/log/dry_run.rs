@@ -4,16 +4,24 @@
 //! one replica the only copy, before we had decided whether the log is sound.
 
 use std::fs::{self, File};
-use std::io::{Cursor, Read, Result, Seek, SeekFrom, Write};
+use std::io::{self, Cursor, Read, Result, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-pub(super) struct DryRun;
+use crate::Damage;
 
-/// A real file, or one that was never made.
-pub(super) struct Untouched(Option<PathBuf>);
+pub(super) struct DryRun {
+    /// Files that were closed and synced before a later one was begun, and so have no torn tail.
+    pub finished: Vec<PathBuf>,
+}
+
+pub(super) struct Untouched {
+    /// `None` for a file that was never made.
+    path: Option<PathBuf>,
+    is_finished: bool,
+}
 
 pub(super) struct Discard;
 
@@ -27,11 +35,12 @@ impl FileSystem for DryRun {
     type Writer = Discard;
 
     fn create<P: AsRef<Path>>(&self, _: P) -> Result<Untouched> {
-        Ok(Untouched(None))
+        Ok(Untouched { path: None, is_finished: false })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> Result<Untouched> {
-        Ok(Untouched(Some(path.as_ref().to_owned())))
+        let path = path.as_ref().to_owned();
+        Ok(Untouched { is_finished: self.finished.contains(&path), path: Some(path) })
     }
 
     fn delete<P: AsRef<Path>>(&self, _: P) -> Result<()> {
@@ -43,7 +52,7 @@ impl FileSystem for DryRun {
     }
 
     fn new_reader(&self, file: Arc<Untouched>) -> Result<Self::Reader> {
-        Ok(match &file.0 {
+        Ok(match &file.path {
             Some(path) => Box::new(File::open(path)?),
             None => Box::new(Cursor::new([])),
         })
@@ -55,12 +64,15 @@ impl FileSystem for DryRun {
 }
 
 impl Handle for Untouched {
-    fn truncate(&self, _: usize) -> Result<()> {
-        Ok(())
+    /// The engine would skip the rest of a finished file, read on in the next, and panic at the gap.
+    fn truncate(&self, length: usize) -> Result<()> {
+        let Some(path) = self.path.as_ref().filter(|_| self.is_finished) else { return Ok(()) };
+        let damage = Damage(format!("{} is unreadable from byte {length}", path.display()));
+        Err(io::Error::other(damage))
     }
 
     fn file_size(&self) -> Result<usize> {
-        self.0.as_ref().map_or(Ok(0), |path| Ok(fs::metadata(path)?.len() as usize))
+        self.path.as_ref().map_or(Ok(0), |path| Ok(fs::metadata(path)?.len() as usize))
     }
 
     fn sync(&self) -> Result<()> {

@@ -35,7 +35,7 @@ impl LogSizes {
     pub(super) fn config(self, files: &Path) -> Config {
         Config {
             dir: files.to_string_lossy().into_owned(),
-            // The stamps judge what is missing. This way, damage to dead entries costs nothing.
+            // The dry run and the stamps judge what is missing, not the engine.
             recovery_mode: RecoveryMode::TolerateAnyCorruption,
             recovery_threads: 1,
             // No compression: it would be paid for in every request's wait.

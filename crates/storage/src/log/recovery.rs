@@ -96,7 +96,9 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogEr
     let reading = thread::scope(|scope| scope.spawn(|| read(files, salt, sizes)).join());
     let (recovered, stamp) = match reading {
         Ok(Ok(found)) => found,
-        Ok(Err(raft_engine::Error::Io(error))) => return Err(error.into()),
+        Ok(Err(raft_engine::Error::Io(error))) => {
+            return Err(error.downcast().map_or_else(LogError::from, |Damage(it)| damaged(it)));
+        }
         Ok(Err(error)) => return Err(damaged(error.to_string())),
         Err(_) => return Err(damaged("its entries do not fit together".into())),
     };
@@ -112,7 +114,12 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogEr
 }
 
 fn read(files: &Path, salt: Salt, sizes: LogSizes) -> raft_engine::Result<(Recovered, Stamp)> {
-    let engine = Engine::open_with_file_system(sizes.config(files), Arc::new(DryRun))?;
+    let mut finished = queue(files, APPEND_QUEUE)?;
+    // While the newest is stillborn, it is the one before that is written to.
+    while let Some(newest) = finished.pop()
+        && fs::metadata(newest)?.len() == 0
+    {}
+    let engine = Engine::open_with_file_system(sizes.config(files), Arc::new(DryRun { finished }))?;
     let stamp = engine::stamp(&engine)
         .and_then(|bytes| Stamp::find_all(&bytes, &salt).next())
         .ok_or(raft_engine::Error::Corruption("no write of this node's is readable".into()))?;

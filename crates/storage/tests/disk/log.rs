@@ -253,3 +253,13 @@ fn nothing_to_write_writes_nothing() {
     log.write(&[]).unwrap();
     assert_eq!(snapshot(root.path()), before);
 }
+
+#[test]
+fn a_finished_file_that_is_cut_short_is_named_before_the_engine_can_panic() {
+    let mut files = Ending::new().moments.pop().unwrap().0;
+    let is_log = |path: &PathBuf| path.extension() == Some("raftlog".as_ref());
+    let (_, finished) = files.iter_mut().filter(|(path, _)| is_log(path)).nth_back(1).unwrap();
+    finished.truncate(finished.len() / 2);
+    let error = open_log(folder_of(&files).path()).err().expect("it is refused");
+    assert!(matches!(&error, LogError::Damaged(_, it) if it.0.contains("from byte")), "{error}");
+}
