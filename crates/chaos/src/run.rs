@@ -9,7 +9,8 @@ use crank_harness::{Cluster, Setup};
 
 use crate::judge::{Verdict, judge};
 use crate::nemesis::{self, Nemesis};
-use crate::{Session, Workload, record};
+use crate::record::{self, Entry};
+use crate::{Session, Workload};
 
 /// Every second or so, so that most recoveries need a checkpoint and most faults land near one.
 const CHECKPOINT_BYTES: &str = "150000";
@@ -61,7 +62,10 @@ impl Run {
         let outcome = Nemesis::new(&mut cluster, &network, &session)
             .rage(seed, length)
             .and_then(|()| session.close(crank, &cluster.folder().join("export")));
-        session.end(keep_logs(&cluster, &out).and(cluster.check_alive()).and(outcome))?;
+        if let Err(death) = keep_logs(&cluster, &out).and(cluster.check_alive()) {
+            session.wire.record.write(&Entry::Trouble(format!("{death:#}")));
+        }
+        session.end(outcome)?;
         drop(cluster);
         Ok(judge(&record::read(&record)?))
     }
