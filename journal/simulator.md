@@ -1,0 +1,81 @@
+# The simulator: how to know what is true
+
+**The problem.** The promises are about what is durable and what was agreed, and a checker that asks the nodes about those inherits
+their bugs. It also had to be fast enough that 20,000 seeds are a matter of minutes, since the rarest bug so far took 30,000.
+
+All times here are from a shared machine under heavy load. CPU time is the figure to trust.
+
+## The judge
+
+| Option | Built? | |
+|---|---|---|
+| Take the log from the nodes' commit index | no | Blind to an ack before a sync, which is the bug that it is there for |
+| Search clients' histories for a linearization | no | Needs a model of each app, and sees a lost write only if a later crash and a later read expose it. Every answer names its batch, so no search is needed. The check of real processes does this instead |
+| Derive commitment from the disks by Raft's rule | no | An entry on a majority is not yet committed unless its term was current, and the term is in a label that only the node reads |
+| **Pin a batch when something rests on it** | yes | When an answer leaves, its batch must be synced on a majority at that moment, and may never change |
+
+Pinning is why the two durability bugs below fall to the first seed, with no crash at all. A node keeps its credit for a sync when its
+disk is wiped, as its ack may still be on its way; that weakens the check only for disks that the fault model writes off anyway.
+
+Claims about contents are checked at the end, in one replay, because a read may name a batch that a live reference would have left
+behind. The price is that a run goes on after its first false word, so the audit is held even when a run has died of something else,
+and its finding is printed first.
+
+The replay began as one kernel that never stopped. It caught a restore bug once in 2,000 seeds, when two replicas happened to load
+the right checkpoint, and could say only that a hash differed. It now has a twin that is restored at *every* checkpoint.
+
+## Speed
+
+A seed takes about 70 ms of CPU, for 26,000 steps and 12 simulated seconds (25,000 seeds in 29 CPU minutes).
+
+Tidewater's module was 886 KB, and a kernel's other state is a few KB. Every replica would hash it, compress it twice and send it
+about, and checkpoint layers are merged only once they outweigh the oldest, which they never would. So 49 seeds in 50 deploy a
+21-byte token that the sandbox takes for the module. That was decided from the sizes; a sweep with the real module in every seed
+was not timed.
+
+One seed of 320 nodes (64 kernels x 5) took 2.3 s of CPU and 150 MB; one of 1,000 nodes (1,024 x 3) took 19 s and 460 MB. Both had
+kills and power losses, and no more clients than a small seed. The simulator does not yet count packets for each node.
+
+## Planted bugs
+
+`cargo xtask planted`, from seed 0, on the node that runs batches while they are saved. A search ends after 20 failures, so the rates
+are rough.
+
+| Bug | Seeds to the first failure | Failed / run | The first was caught by |
+|---|---|---|---|
+| Answering before commit | 1 | 24 / 48 | the ledger |
+| Acknowledging before sync | 1 | 24 / 49 | the ledger |
+| No stream deduplication | 7 | 27 / 313 | the market: a firm is left with a hold |
+| A stream ack before commit | 1 | 44 / 63 | a packet ahead of its sender's durable log |
+| A checkpoint omits keys | 1 | 47 / 64 | the twin |
+| A checkpoint omits lanes | 12 | 26 / 219 | the twin |
+| A deposed leader's read | 450 | 20 / 4,879 | a read older than what a client had seen |
+| A wiped replica votes | 61 | 20 / 3,401 | a leader's message that no correct one could send |
+| A gate that ignores hashes | 1 | 21 / 283 | the replay |
+| A refused forward is taken again | 56 | 20 / 2,528 | refused, yet admitted |
+| A leader trusts its own clock | 3 | 23 / 228 | batch time |
+| A restart ends a halt | 3 | 20 / 846 | the halt |
+| A log is cut before history holds it | 1 | 36 / 55 | the histories |
+
+None survived, but the deposed leader is weak. It needs a leader that does not know, a client that goes to it, and a poll before the
+news arrives. It began at 7 in 5,000. Sending clients to whoever still claims to lead, to look for what was just answered, made it 20
+in 3,880. Then reads began to ride on batches, which the planted bug does not touch, and it fell to 10 in 5,000; letting clients reach
+a suspended machine before its peers do brought it to the figure above. CI's 300 seeds would miss it, so a story tells it as well.
+
+## What was wrong with the simulator
+
+- **Healing everything hid a class of bugs.** A cluster that waits for one missing node passes if that node always returns. The siege
+  was added for that, and found a leader that would not hand over.
+- **A fixed minute to come to rest** failed a flood that was making steady progress through a window of two messages. The minute now
+  counts from the last *new* message on any stream. There are finitely many, so a livelock still fails.
+- **I put a real bug down to the fault model.** One damaged log shut a group that was still being founded, and I stopped damaging logs
+  at that stage. The model check of rejoining found the same case and fixed it, and the exemption is gone.
+- It twice broke its own rule of a minority (a drill still armed when a siege began; a node left draining), and its clients at first
+  waited for ever on a paused node.
+- I expected the tiny limits to produce false alarms. Two looked like it (an 11 KB budget for sealed checkpoints, and one request to a
+  batch), and both were loops that production can enter at a larger size.
+
+## What it missed
+
+The simulator has its own log and its own routing between shards, so a bug in the real ones is out of its sight. One lost data: the
+real log skipped retried writes by an id that shards had made ambiguous. A test with a real full disk found it.
