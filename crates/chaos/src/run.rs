@@ -15,6 +15,9 @@ use crate::{Session, Workload};
 /// Every second or so, so that most recoveries need a checkpoint and most faults land near one.
 const CHECKPOINT_BYTES: &str = "150000";
 
+/// The same on any machine: few, but enough for kernels to share a log and to race each other.
+const THREADS: [&str; 4] = ["--node-threads", "2", "--run-threads", "2"];
+
 /// The options of `chaos run`.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Run {
@@ -53,7 +56,7 @@ impl Run {
 
         let setup = Setup::new(crank).app(&self.app).shape(nodes, *kernels, *replicas).inside(&out);
         let flags = ["--allow-faults", "--checkpoint-bytes", CHECKPOINT_BYTES];
-        let mut cluster = setup.flags(flags).flags(["--run-threads", "2"]).start()?;
+        let mut cluster = setup.flags(flags).flags(THREADS).start()?;
         let network = nemesis::interpose(&mut cluster)?;
 
         let record = out.join("record.ndjson");
