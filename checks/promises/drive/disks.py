@@ -95,6 +95,13 @@ def _spoil(chance, file, how):
         file.write_bytes(data)
 
 
+def _is_restored(stage, node, file, whole):
+    """It is as it was, or is a peer's copy. Those can differ: see RESULTS.md."""
+    name = file.relative_to(stage.cluster.disk(node))
+    copies = [stage.cluster.disk(peer) / name for peer in stage.others([node])]
+    return file.exists() and file.read_bytes() in [whole, *(copy.read_bytes() for copy in copies if copy.exists())]
+
+
 def _damage(stage, patterns):
     """Spoils files of a node that is down, and sees that spoilt history is put right."""
     node = stage.cast()[1][0]
@@ -113,7 +120,7 @@ def _damage(stage, patterns):
     # A segment that stays spoilt is in the record as a failure, but need not end the story.
     with contextlib.suppress(Stuck):
         for file, whole in segments.items():
-            stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: file.exists() and file.read_bytes() == whole)
+            stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: _is_restored(stage, node, file, whole))
 
 
 def damage_log(stage):
