@@ -15,6 +15,7 @@ const MAX_MODULES: usize = 64;
 #[derive(Clone)]
 pub struct Sandbox {
     engine: Engine,
+    optimize: Optimize,
     /// The most recently asked for comes last.
     loads: Arc<Mutex<VecDeque<Arc<Load>>>>,
 }
@@ -51,13 +52,15 @@ impl Sandbox {
             // Walking a deep stack would make a trap cost more than its price.
             .wasm_backtrace_max_frames(None)
             .generate_address_map(false);
-        Ok(Self { engine: Engine::new(&config)?, loads: Arc::default() })
+        Ok(Self { engine: Engine::new(&config)?, optimize, loads: Arc::default() })
     }
 
     /// Checks, rewrites and compiles a module, or finds it in the cache.
     pub fn load(&self, wasm: &[u8]) -> Result<Module, LoadError> {
         let load = self.find_or_begin(blake3::hash(wasm).into());
-        let outcome = load.outcome.get_or_init(|| Module::compile(&self.engine, wasm, load.hash));
+        let outcome = load
+            .outcome
+            .get_or_init(|| Module::compile(&self.engine, self.optimize, wasm, load.hash));
         if outcome.is_err() {
             // A fault may pass, and refusals should not crowd out modules that work.
             self.loads().retain(|other| !Arc::ptr_eq(other, &load));

@@ -3,7 +3,8 @@
 //! - **Fuel** is kept in a local, and subtracted once for each straight run of instructions. It is
 //!   saved to the ledger around calls, and saved and checked on entry and at the head of each loop.
 //! - **Depth** falls by the function's weight on entry, and rises again as it leaves.
-//! - **Stores** mark their card afterwards, when the address is known to be in bounds.
+//! - **Stores** mark their card afterwards, when the address is known to be in bounds, unless it
+//!   is [certainly marked](crate::marked) already.
 //! - **Mutable globals** move into the ledger, where the host can treat them as bytes.
 //! - **Arithmetic on floats** turns every NaN into the same one.
 //!
@@ -12,10 +13,12 @@
 use wasm_encoder::{BlockType, Encode, Ieee32, Ieee64, InstructionSink, MemArg, ValType};
 use wasmparser::Operator;
 
+use crate::Optimize;
 use crate::function::{Function, nan_type};
 use crate::image::WORD_BYTES;
 use crate::inspect::{Outline, Refusal};
 use crate::ledger::{self, CARD_BYTES, Verdict};
+use crate::marked::Marked;
 use crate::rules::{BULK_FUEL, BYTES_PER_FUEL, PAGE_BYTES, bytes_fuel, call_fuel, frame_weight};
 
 const CARD_SHIFT: i32 = CARD_BYTES.ilog2() as i32;
@@ -45,6 +48,7 @@ pub fn instrument(
     wasm: &[u8],
     outline: &Outline<'_>,
     function: &Function<'_>,
+    optimize: Optimize,
 ) -> Result<Vec<u8>, Refusal> {
     let mut locals = Vec::new();
     for group in function.body.get_locals_reader()? {
@@ -59,12 +63,16 @@ pub fn instrument(
         value_type.encode(&mut code);
     }
 
-    let mut writer = Writer { outline, function, code, owed: 0, nesting: 0 };
+    let mut writer =
+        Writer { outline, function, code, owed: 0, nesting: 0, marked: Marked::default() };
     writer.enter();
     let mut operators = function.body.get_operators_reader()?;
     while !operators.eof() {
         let (operator, start) = operators.read_with_offset()?;
         writer.translate(&operator, &wasm[start..operators.original_position()]);
+        if optimize == Optimize::Speed {
+            writer.marked.pass(&operator, writer.nesting);
+        }
     }
     writer.leave();
     Ok(writer.code)
@@ -78,6 +86,7 @@ struct Writer<'a> {
     owed: u64,
     /// How many of the guest's own blocks are open.
     nesting: u32,
+    marked: Marked,
 }
 
 impl Writer<'_> {
@@ -276,10 +285,14 @@ impl Writer<'_> {
     }
 
     fn store(&mut self, value: Local, offset: u64, original: &[u8]) {
+        let cards = offset as usize / CARD_BYTES;
+        if self.marked.covers_store(cards, self.nesting) {
+            return self.copy(original);
+        }
         let (value, address) = (self.index(value), self.index(Local::Address));
         self.emit().local_set(value).local_tee(address).local_get(value);
         self.copy(original);
-        self.mark(offset as usize / CARD_BYTES);
+        self.mark(cards);
     }
 
     /// Marks the card that lies `cards` beyond that of `Local::Address`.

@@ -25,6 +25,7 @@ mod inspect;
 mod instance;
 mod instrument;
 mod ledger;
+mod marked;
 mod memories;
 mod module;
 mod rewrite;

@@ -8,7 +8,7 @@ use wasmtime::{Engine, InstancePre};
 use crate::imports::{self, Link};
 use crate::inspect::{Refusal, inspect};
 use crate::rewrite::rewrite;
-use crate::{Fault, Host, Image, Run, warm};
+use crate::{Fault, Host, Image, Optimize, Run, warm};
 
 /// A module that was checked, rewritten and compiled. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -52,9 +52,14 @@ impl From<Refusal> for LoadError {
 }
 
 impl Module {
-    pub(crate) fn compile(engine: &Engine, wasm: &[u8], hash: [u8; 32]) -> Result<Self, LoadError> {
+    pub(crate) fn compile(
+        engine: &Engine,
+        optimize: Optimize,
+        wasm: &[u8],
+        hash: [u8; 32],
+    ) -> Result<Self, LoadError> {
         let outline = inspect(wasm)?;
-        let linked = imports::link(engine, &rewrite(wasm, &outline)?)?;
+        let linked = imports::link(engine, &rewrite(wasm, &outline, optimize)?)?;
         Ok(Self(Arc::new(Compiled { hash, linked, pristine: outline.pristine().into() })))
     }
 

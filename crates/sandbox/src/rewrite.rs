@@ -10,13 +10,13 @@ use wasmparser::{Parser, Payload};
 
 use crate::inspect::{Outline, Refusal, at_most};
 use crate::instrument::instrument;
-use crate::ledger;
+use crate::{Optimize, ledger};
 
 /// Safely under the 7.6 MB at which engines refuse a function.
 const MAX_INSTRUMENTED_BYTES: u64 = 2 << 20;
 
 /// Rewrites a module that has passed inspection.
-pub fn rewrite(wasm: &[u8], outline: &Outline<'_>) -> Result<Vec<u8>, Refusal> {
+pub fn rewrite(wasm: &[u8], outline: &Outline<'_>, optimize: Optimize) -> Result<Vec<u8>, Refusal> {
     let mut module = wasm_encoder::Module::new();
     for payload in Parser::new(0).parse_all(wasm) {
         match payload? {
@@ -36,7 +36,7 @@ pub fn rewrite(wasm: &[u8], outline: &Outline<'_>) -> Result<Vec<u8>, Refusal> {
             Payload::CodeSectionStart { .. } => {
                 let mut code = CodeSection::new();
                 for function in &outline.functions {
-                    let body = instrument(wasm, outline, function)?;
+                    let body = instrument(wasm, outline, function, optimize)?;
                     let size = body.len() as u64;
                     at_most("bytes in one instrumented function", size, MAX_INSTRUMENTED_BYTES)?;
                     code.raw(&body);

@@ -5,6 +5,7 @@
 mod growth;
 mod guest;
 mod isolation;
+mod marks;
 mod refusals;
 mod tasks;
 mod traps;
