@@ -15,6 +15,7 @@ mod crank;
 mod door;
 mod effects;
 mod encoding;
+mod fifo;
 mod id;
 mod incident;
 mod kernel;

@@ -14,7 +14,7 @@ const SHORT_BYTES: usize = 38;
 /// Bytes, in their usual order.
 ///
 /// Invariant: a name that can be short is.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Eq)]
 pub(crate) enum Name {
     /// The bytes, zeros, and last the length. So padded, names keep their order.
     Short([u8; SHORT_BYTES + 1]),
@@ -56,6 +56,13 @@ impl Ord for Name {
             number(left).map(u128::from_be_bytes).cmp(&number(right).map(u128::from_be_bytes))
         };
         from(0).then_with(|| from(16)).then_with(|| from(SHORT_BYTES + 1 - 16))
+    }
+}
+
+impl PartialEq for Name {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
     }
 }
 

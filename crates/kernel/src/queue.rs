@@ -4,7 +4,7 @@
 //! exists only while it holds messages. The run queue is one of these, and so is the outbox in
 //! which messages for another kernel wait for room in the stream.
 
-use std::collections::{BTreeMap, LinkedList};
+use std::collections::BTreeMap;
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ use slab::Slab;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::fifo::Fifo;
 use crate::lookup::Lookup;
 use crate::message::{Lane, Message};
 use crate::rotation::{Rotation, Turn};
@@ -70,8 +71,7 @@ struct VatQueue {
 
 struct LaneQueue {
     turn: Tracked<Turn>,
-    /// Linked, since a flood would make an array stop the kernel to double, and then keep the room.
-    messages: LinkedList<(u64, Tracked<Message>)>,
+    messages: Fifo<(u64, Tracked<Message>)>,
 }
 
 impl Queue {
@@ -125,9 +125,8 @@ impl Queue {
 
     fn open_lane(&mut self, vat: usize, lane: Lane, ticket: u64) -> usize {
         let turn = Turn::after(self.vats[vat].turn.lane_round, ticket);
-        let place = self
-            .lanes
-            .insert(LaneQueue { turn: Tracked::young(turn), messages: LinkedList::new() });
+        let place =
+            self.lanes.insert(LaneQueue { turn: Tracked::young(turn), messages: Fifo::new() });
         self.lane_places.add(lane, place);
         self.vats[vat].rotation.join(place, turn);
         place
@@ -252,7 +251,7 @@ impl Queue {
     }
 
     pub fn messages(&self) -> impl Iterator<Item = &Message> {
-        self.lanes.iter().flat_map(|(_, lane)| &lane.messages).map(|(_, message)| &**message)
+        self.lanes.iter().flat_map(|(_, lane)| lane.messages.iter()).map(|(_, message)| &**message)
     }
 
     /// Every queue of a checkpoint, by the kernel that it is for.
@@ -291,7 +290,7 @@ impl Queue {
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
             let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
-            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: LinkedList::new() };
+            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: Fifo::new() };
             let place = queue.lanes.insert(waiting);
             queue.vats[vat].rotation.join(place, turn);
             queue.lane_places.add(lane, place);
@@ -336,7 +335,7 @@ impl Part for Queue {
         for (lane, place) in self.lane_places.unordered(0) {
             let queue = &self.lanes[*place];
             listing.push(Section::LaneTurns, &(self.kernel, lane), &*queue.turn);
-            for (number, message) in &queue.messages {
+            for (number, message) in queue.messages.iter() {
                 listing.push(Section::Messages, &(self.kernel, number), &**message);
             }
         }

@@ -36,8 +36,8 @@ impl RootSum {
         hasher.update(&(key.len() as u64).to_le_bytes()).update(key).update(value);
         let mut stretched = [[0; 2]; LANES];
         hasher.finalize_xof().fill(stretched.as_flattened_mut());
-        for (lane, bytes) in self.0.iter_mut().zip(stretched) {
-            *lane = operation(*lane, u16::from_le_bytes(bytes));
+        for (lane, bytes) in self.0.iter_mut().zip(&stretched) {
+            *lane = operation(*lane, u16::from_le_bytes(*bytes));
         }
     }
 }

@@ -40,36 +40,53 @@ impl Turn {
 
 /// Members in line. This is only an index: the saved state is each member's [`Turn`]. No two have
 /// the same ticket, so the numbers that stand for them here never decide the order.
-pub(crate) struct Rotation(BinaryHeap<Reverse<(Turn, usize)>>);
+///
+/// Invariant: `front` comes before all the `rest`, and is absent only if they are.
+pub(crate) struct Rotation {
+    /// Kept apart, since most vats have one lane, and then need no allocation.
+    front: Option<(Turn, usize)>,
+    rest: BinaryHeap<Reverse<(Turn, usize)>>,
+}
 
 impl Rotation {
     pub fn new() -> Self {
-        Self(BinaryHeap::new())
+        Self { front: None, rest: BinaryHeap::new() }
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        usize::from(self.front.is_some()) + self.rest.len()
     }
 
     pub fn join(&mut self, member: usize, turn: Turn) {
-        self.0.push(Reverse((turn, member)));
+        let newcomer = (turn, member);
+        if let Some(front) = self.front {
+            self.rest.push(Reverse(front.max(newcomer)));
+        }
+        self.front = Some(self.front.map_or(newcomer, |front| front.min(newcomer)));
     }
 
     pub fn leave(&mut self, member: usize) {
-        self.0.retain(|Reverse((_, other))| *other != member);
+        match self.front {
+            Some((_, front)) if front == member => self.remove_front(),
+            _ => self.rest.retain(|Reverse((_, other))| *other != member),
+        }
     }
 
     /// Whose turn it is.
     pub fn front(&self) -> Option<(Turn, usize)> {
-        self.0.peek().map(|front| front.0)
+        self.front
     }
 
     /// Moves the front member to a new place.
     pub fn move_front(&mut self, turn: Turn) {
-        self.0.peek_mut().expect("a member is at the front").0.0 = turn;
+        let front = self.front.as_mut().expect("a member is at the front");
+        front.0 = turn;
+        if let Some(mut next) = self.rest.peek_mut().filter(|next| next.0 < *front) {
+            std::mem::swap(&mut next.0, front);
+        }
     }
 
     pub fn remove_front(&mut self) {
-        self.0.pop();
+        self.front = self.rest.pop().map(|Reverse(next)| next);
     }
 }

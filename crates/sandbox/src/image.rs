@@ -52,7 +52,7 @@ impl<'a> ImageWriter<'a> {
                 part.start / LINE_BYTES..(part.end / LINE_BYTES).max(part.start / LINE_BYTES);
             let pairs = now[lines.clone()].iter().zip(&pristine[lines.clone()]);
             for (line, (now, pristine)) in lines.zip(pairs) {
-                if now != pristine {
+                if differ(now, pristine) {
                     self.line(line - next_line, now, pristine);
                     next_line = line + 1;
                 }
@@ -95,6 +95,12 @@ impl<'a> ImageWriter<'a> {
         }
         self.0.push(number as u8);
     }
+}
+
+/// Most lines do not, and `!=` would call `memcmp` for each.
+#[inline(always)]
+fn differ(left: &Line, right: &Line) -> bool {
+    left.iter().zip(right).fold(0, |any, (left, right)| any | (left ^ right)) != 0
 }
 
 /// Reads an image in the order in which it was written, trusting none of it.
