@@ -84,8 +84,10 @@ pub(crate) fn fail(what: impl Display) -> ! {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
+        if !crank_storage::catches_panics() {
+            report(panic);
+            std::process::abort();
+        }
     }));
 }
 

@@ -24,7 +24,7 @@ mod store;
 pub use archive::{Archive, ArchiveConfig, ArchiveError, Handled, Remark, Tuning};
 pub use envelope::Damage;
 pub use folder::{Folder, FolderError, Identity};
-pub use log::{Log, LogError, LogSizes, OnDamage};
+pub use log::{Log, LogError, LogSizes, OnDamage, catches_panics};
 pub use reader::{Inventory, ReadError, Reader};
 pub use space::Space;
 pub use store::{MemoryStore, ObjectStore, Store, StoreError};

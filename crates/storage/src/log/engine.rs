@@ -1,5 +1,6 @@
 //! How the logs are laid out in raft-engine: a region for each kernel, and one for the stamp.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
@@ -108,9 +109,22 @@ pub(super) fn entries(
     (head.first..head.first + head.count).map(entry).collect()
 }
 
+thread_local! {
+    static GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread, now, would come back as a [`LogError`]. A panic hook that ends the
+/// process should let it, so that the operator is told of a disk and not of a bug.
+pub fn catches_panics() -> bool {
+    GUARDED.get()
+}
+
 /// The engine panics when a sync fails, and on some damage. This makes that an error.
 pub(super) fn guard<T>(work: impl FnOnce() -> T) -> Result<T, LogError> {
-    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
+    GUARDED.set(true);
+    let result = catch_unwind(AssertUnwindSafe(work));
+    GUARDED.set(false);
+    result.map_err(|panic| {
         let reason = panic.downcast_ref::<String>().map_or("raft-engine panicked", String::as_str);
         LogError::Failed(reason.to_owned())
     })

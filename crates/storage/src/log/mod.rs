@@ -15,10 +15,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crank_kernel::KernelId;
-use crank_node::{Write, WriteId};
+use crank_node::Write;
 use raft_engine::Engine;
 
-pub use engine::LogSizes;
+pub use engine::{LogSizes, catches_panics};
 pub(crate) use recovery::{create, open};
 pub(crate) use stamp::Salt;
 
@@ -40,8 +40,9 @@ pub struct Log {
     ledger: Ledger,
     /// Empty between calls, unless the disk is full.
     unwritten: Vec<Change>,
-    /// The last write that is in `unwritten`.
-    unwritten_until: Option<WriteId>,
+    /// How many of the caller's writes are in `unwritten`. Their ids say nothing: each shard of a node
+    /// numbers its own.
+    writes_taken: usize,
     failure: Option<String>,
 }
 
@@ -86,7 +87,7 @@ impl Log {
             serial,
             ledger,
             unwritten: Vec::new(),
-            unwritten_until: None,
+            writes_taken: 0,
             failure: None,
         })
     }
@@ -94,14 +95,10 @@ impl Log {
     /// Writes all of these or none, and syncs once.
     ///
     /// # Panics
-    /// If a write would leave a gap between entries.
+    /// If a write would leave a gap between entries, or one that found no room is not given again.
     pub fn write(&mut self, writes: &[Write]) -> Result<(), LogError> {
-        for write in writes {
-            if self.unwritten_until < Some(write.id) {
-                self.unwritten.push(self.ledger.apply(write));
-            }
-        }
-        self.unwritten_until = self.unwritten_until.max(writes.last().map(|write| write.id));
+        let fresh = &writes[std::mem::replace(&mut self.writes_taken, writes.len())..];
+        self.unwritten.extend(fresh.iter().map(|write| self.ledger.apply(write)));
         if self.unwritten.is_empty() { Ok(()) } else { self.flush() }
     }
 
@@ -134,7 +131,7 @@ impl Log {
             Ok(()) => {
                 self.serial += 1;
                 self.unwritten.clear();
-                self.unwritten_until = None;
+                self.writes_taken = 0;
             }
             Err(LogError::Failed(failure)) => {
                 self.failure = Some(failure.clone());
