@@ -170,13 +170,22 @@ impl Archive {
         }
     }
 
-    /// Checks a file of the checkpoint and one of the history, unless it is ahead of its pace.
+    /// Reads on until it is ahead of its pace, or has come to the end of the history.
     fn scrub(&mut self) -> Result {
         let scrub = &mut self.mending.scrub;
         scrub.debt = scrub.debt.saturating_sub(self.config.tuning.scrub_bytes_per_tick);
-        if scrub.debt > 0 {
-            return Ok(());
+        while self.mending.scrub.debt < self.config.tuning.scrub_bytes_per_tick {
+            self.scrub_next()?;
+            if self.mending.scrub.next_batch == BatchIndex(0) {
+                break;
+            }
         }
+        Ok(())
+    }
+
+    /// Checks a file of the checkpoint and one of the history.
+    fn scrub_next(&mut self) -> Result {
+        let scrub = &mut self.mending.scrub;
         let piece = self.kept.pieces().nth(scrub.next_piece);
         scrub.next_piece = piece.map_or(0, |_| scrub.next_piece + 1);
         let span = self.history.at_or_after(scrub.next_batch);
