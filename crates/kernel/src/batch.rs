@@ -5,7 +5,7 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{append, decode_own};
-use crate::{ActorId, Fault, Hash, KeyDigest, Packet, RULES, Time};
+use crate::{ActorId, Era, Fault, Hash, KeyDigest, Packet, RULES, Time};
 
 /// One entry of a kernel's log.
 ///
@@ -77,6 +77,11 @@ pub enum Command {
     Unpark {
         /// The vat.
         vat: VatId,
+    },
+    /// Batches after the last may have been committed and lost: compare accounts with every peer.
+    Reopen {
+        /// The era that begins.
+        era: Era,
     },
 }
 

@@ -95,6 +95,11 @@ impl Congestion {
         self.busy.set(&vat, (load != Load::Clear).then_some(()));
     }
 
+    /// The other kernels' vats that were busy when we last heard.
+    pub fn busy(&self) -> impl Iterator<Item = VatId> {
+        self.busy.range(..).map(|(vat, ())| *vat)
+    }
+
     /// Whether another kernel's vat was busy when we last heard.
     pub fn is_busy(&self, vat: VatId) -> bool {
         self.busy.contains(&vat)

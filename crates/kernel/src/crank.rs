@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use crank_abi::{
-    Address, CallId, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, VatId,
+    Address, CallId, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, TimerId, VatId,
 };
 
 use crate::actors::{ActorName, Place};
@@ -42,15 +42,10 @@ impl Crank<'_> {
                 Manner::Request(attempt, claim) => self.admit(message, start, attempt, claim),
                 Manner::Call(handle) => self.start(message, start, Some(handle)),
                 Manner::OneWay => self.start(message, start, None),
-                Manner::Timer(timer) => {
-                    let name = ActorName::new(self.vat, start.envelope.to);
-                    if self.state.actors.write(&name, Place::Timer(timer), None).is_none() {
-                        return Ok(());
-                    }
-                    // The timer is spent even if its delivery fails.
-                    self.state.actors.commit().for_each(drop);
+                Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => {
                     self.start(message, start, None)
                 }
+                Manner::Timer(_) => Ok(()),
             },
             Body::Reply(Waiter::Client(key), verdict) => {
                 self.finish_request(key, verdict.into());
@@ -59,6 +54,14 @@ impl Crank<'_> {
             Body::Reply(Waiter::Task(task, call), verdict) => self.take_reply(task, call, verdict),
             Body::Wake(task, call) => self.wake(task, call),
         }
+    }
+
+    /// Says whether a timer was still set. It is spent even if its delivery fails.
+    pub fn spend_timer(&mut self, actor: Address<'_>, timer: TimerId) -> bool {
+        let name = ActorName::new(self.vat, actor);
+        let was_set = self.state.actors.write(&name, Place::Timer(timer), None).is_some();
+        self.state.actors.commit().for_each(drop);
+        was_set
     }
 
     /// A request's first crank, which can still be taken back and refused with its key unspent.
@@ -148,7 +151,12 @@ impl Crank<'_> {
         }
     }
 
-    fn new_task(&mut self, message: &Message, start: Start<'_>, handle: Option<Handle>) -> Task {
+    pub fn new_task(
+        &mut self,
+        message: &Message,
+        start: Start<'_>,
+        handle: Option<Handle>,
+    ) -> Task {
         self.observe(|trace| trace.handler = Some(start.envelope.into()));
         let id = TaskId(self.state.head.next_number());
         Task::new(id, message.clone(), handle, start.after_effects)

@@ -28,6 +28,10 @@ impl State {
         request: &Request,
         work: &mut Work,
     ) -> Result<(), Fault> {
+        if let Some(problem) = self.eras.obstacle() {
+            work.notices.push(Notice::Refused(attempt, problem));
+            return Ok(());
+        }
         let claim = Claim::of(request);
         if self.check_key(attempt, claim, &mut work.notices)?
             && let Err(problem) = self.queue_request(attempt, claim, request, &mut work.scratch)
@@ -88,6 +92,12 @@ impl State {
                 Code::KeyExpired,
                 "this UUIDv7 key is older than the window, so it may have been used and forgotten; \
                  read the actor's state before sending the request again under a new key",
+            ),
+            (None, Some(made)) if made < self.eras.keys_lost_until => (
+                Code::KeyExpired,
+                "this UUIDv7 key was made before its kernel lost batches, so it may have been used \
+                 and forgotten; read the state of all that the request touches before sending it \
+                 again under a new key",
             ),
             // It would have to be kept until its own time, however far off that is.
             (None, Some(made)) if self.keys.is_past_window(now, made) => (

@@ -68,11 +68,14 @@ impl Kernel {
             Query::Request(request) => Answer::Request(state.request_state(*request)?),
             Query::Apps => Answer::Apps(state.apps.active()),
             Query::Streams => Answer::Streams(state.mail.streams.positions()),
-            Query::Resend { to, after } => Answer::Resend(state.mail.streams.pack(*to, *after)?),
+            Query::Resend { to, after } => {
+                Answer::Resend(state.stamp(state.mail.streams.pack(*to, *after)?))
+            }
             Query::DeadLetters { after } => {
                 Answer::DeadLetters(state.incidents.dead_letters(*after))
             }
             Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
+            Query::Recoveries => Answer::Recoveries(state.eras.recoveries.clone()),
             Query::Parked => Answer::Parked(state.mail.parked()),
         })
     }

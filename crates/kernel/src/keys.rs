@@ -161,6 +161,11 @@ impl Keys {
         Ok(None)
     }
 
+    /// The keys of the requests that have not ended.
+    pub fn running(&self) -> impl Iterator<Item = KeyDigest> {
+        self.running.sorted().map(|(digest, _)| *digest)
+    }
+
     pub fn admit(&mut self, claim: Claim, admitted: BatchIndex) {
         let Claim { digest, fingerprint, made } = claim;
         let earlier = self.running.insert(&digest, Running { fingerprint, admitted, made });

@@ -30,6 +30,7 @@ mod problem;
 mod query;
 mod queue;
 mod reader;
+mod recovery;
 mod root;
 mod rotation;
 mod rules;
@@ -44,6 +45,7 @@ mod task;
 mod trace;
 mod unwind;
 mod work;
+mod write_off;
 
 pub use batch::{Batch, Command, Input, Key, Quotas, Request, Settings};
 pub use checkpoint::{Delta, Record};
@@ -55,9 +57,10 @@ pub use output::{Event, Finished, Notice, Outcome, Outputs, Pressure};
 pub use packet::{Packet, StreamPosition};
 pub use problem::{Code, Problem};
 pub use query::{Answer, App, ParkedVat, Query, RequestState};
+pub use recovery::{Era, Gap, Recovery};
 pub use root::RootSum;
 pub use rules::{
-    BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, MODULE_BYTES_MAX, NAME_BYTES_MAX, PACKET_BYTES_MAX,
-    RULES, TURN_FUEL, VALUE_BYTES_MAX,
+    BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, LOST_REPLY_PATIENCE_MS, MODULE_BYTES_MAX,
+    NAME_BYTES_MAX, PACKET_BYTES_MAX, RULES, TURN_FUEL, VALUE_BYTES_MAX,
 };
 pub use trace::{Content, Delivery, DeliveryId, Source, Write};

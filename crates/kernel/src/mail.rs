@@ -101,12 +101,17 @@ impl Mail {
         self.queue(kernel).push(message);
     }
 
-    /// Takes in a packet, however full this kernel is.
-    pub fn receive(&mut self, packet: &Packet) {
+    /// Takes in a packet, however full this kernel is. Says whether its sender tells of lost batches.
+    pub fn receive(&mut self, packet: &Packet) -> bool {
         let peer = packet.from;
-        let Some(frames) = self.streams.receive(packet) else { return };
+        let Some(frames) = self.streams.receive(packet) else { return false };
+        let mut tells_of_loss = false;
         for frame in frames {
             match frame {
+                Frame::Loss => {
+                    self.forget_loads_of(peer);
+                    tells_of_loss = true;
+                }
                 Frame::Load(vat, load) => {
                     self.congestion.heard(vat, load);
                     match load {
@@ -125,6 +130,35 @@ impl Mail {
         }
         // What has waited gets the room that the ack made, before this batch's cranks can take it.
         self.fill_window(peer);
+        tells_of_loss
+    }
+
+    /// Takes a peer's vats to be clear, since the news that they are may have been lost.
+    pub fn forget_loads_of(&mut self, peer: KernelId) {
+        let busy = self.congestion.busy().filter(|&vat| self.slots.owner(vat) == peer);
+        for vat in busy.collect::<Vec<_>>() {
+            self.congestion.heard(vat, Load::Clear);
+            self.queue(peer).resume(vat);
+        }
+    }
+
+    /// Takes out every message that waits for a crank or for a number.
+    pub fn drain(&mut self) -> Vec<Message> {
+        for queue in self.outboxes.values_mut().chain([&mut self.run_queue]) {
+            queue.suspended().collect::<Vec<_>>().into_iter().for_each(|vat| queue.resume(vat));
+        }
+        let mut messages = Vec::new();
+        for outbox in self.outboxes.values_mut() {
+            while outbox.front().is_some() {
+                messages.push(outbox.pop(0).0);
+            }
+        }
+        messages.iter().for_each(|message| self.settle(message));
+        while let Some(message) = self.next() {
+            messages.push(message);
+            self.delivered(0);
+        }
+        messages
     }
 
     /// The next message to deliver. [`Self::delivered`] must follow.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use crank_abi::Failure;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Attempt, BatchIndex, Hash, Packet, Problem, RequestId, Time};
+use crate::{ActorId, Attempt, BatchIndex, Era, Hash, Packet, Problem, RequestId, Time};
 
 /// Everything that one batch produced.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -40,6 +40,10 @@ pub struct Pressure {
     pub queued_requests: u64,
     /// Messages sent to other kernels and not yet acknowledged.
     pub unacknowledged: u64,
+    /// The kernel's era.
+    pub era: Era,
+    /// It was reopened, and runs nothing until every peer has answered.
+    pub reconciling: bool,
 }
 
 /// News for a client.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::KernelId;
+use crate::{Era, KernelId};
 
 /// A stretch of the stream from one kernel to another, and an ack for the stream the other way.
 ///
@@ -15,6 +15,8 @@ pub struct Packet {
     pub from: KernelId,
     /// The receiver.
     pub to: KernelId,
+    /// The sender's era.
+    pub era: Era,
     /// The sender has taken in the receiver's messages up to this number.
     pub ack: u64,
     /// The number of the first message here or, if there is none, of the next that will be sent.
@@ -28,6 +30,14 @@ pub struct Packet {
     /// The sender has missed messages, and asks for all after `ack` again. The kernel sets this when
     /// it sees a gap; it is the receiver's node that acts on it, with [`Query::Resend`](crate::Query).
     pub resend: bool,
+}
+
+impl Packet {
+    /// Whether it is no part of a stream, but asks for or gives an account of one, after a kernel
+    /// was reopened. The kernel that asks repeats its question itself.
+    pub fn is_tally(&self) -> bool {
+        self.first == 0
+    }
 }
 
 /// Where the two streams between this kernel and another stand.

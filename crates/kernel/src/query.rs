@@ -5,7 +5,8 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Finished, Hash, Incident, KernelId, Packet, Problem, RequestId, StreamPosition,
+    ActorId, Finished, Hash, Incident, KernelId, Packet, Problem, Recovery, RequestId,
+    StreamPosition,
 };
 
 /// A question about the state after the last batch.
@@ -47,6 +48,8 @@ pub enum Query {
     },
     /// Which vats are parked?
     Parked,
+    /// What did each reopening find?
+    Recoveries,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -68,6 +71,8 @@ pub enum Answer {
     Stalled(Vec<Incident>),
     /// The parked vats.
     Parked(Vec<ParkedVat>),
+    /// The reopenings, oldest first.
+    Recoveries(Vec<Recovery>),
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
 }

@@ -45,3 +45,7 @@ pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
 /// How many dead letters a kernel keeps. The oldest make room; replay can find them again.
 pub const DEAD_LETTERS_MAX: usize = 1000;
+
+/// How long the calls that are open when a kernel is found to have lost batches may still take. It is
+/// far beyond an ordinary wait, since those that were not lost should not be given up.
+pub const LOST_REPLY_PATIENCE_MS: u64 = 30_000;

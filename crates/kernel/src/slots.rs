@@ -18,4 +18,9 @@ impl Slots {
     pub fn owner(self, vat: VatId) -> KernelId {
         KernelId(vat.slot().home(self.kernels))
     }
+
+    /// Some vat of a kernel, for a message that concerns no vat in particular.
+    pub fn vat_on(self, kernel: KernelId) -> VatId {
+        VatId(kernel.0.into())
+    }
 }

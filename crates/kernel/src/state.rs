@@ -13,6 +13,7 @@ use crate::incident::Incidents;
 use crate::keys::Keys;
 use crate::mail::Mail;
 use crate::message::Message;
+use crate::recovery::Eras;
 use crate::slots::Slots;
 use crate::table::{HashedTable, Table};
 use crate::task::{Due, Task, TaskId};
@@ -39,6 +40,10 @@ impl Head {
         self.number += 1;
         self.number
     }
+
+    pub fn skip_numbers_to(&mut self, number: u64) {
+        self.number = self.number.max(number);
+    }
 }
 
 pub(crate) struct State {
@@ -52,6 +57,7 @@ pub(crate) struct State {
     pub keys: Keys,
     pub mail: Mail,
     pub incidents: Incidents,
+    pub eras: Register<(), Eras>,
     /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
     pub diverge: Option<u64>,
     /// Which table the scrub is in. Not saved.
@@ -83,6 +89,7 @@ impl State {
             keys: Keys::restore(settings.key_window_ms, &mut saved)?,
             mail: Mail::restore(id, slots, settings.quotas, &mut saved)?,
             incidents: Incidents::restore(&mut saved)?,
+            eras: Register::new(Section::Eras, (), saved.take::<(), _>(Section::Eras)?.remove(&())),
             diverge: None,
             scrubbing: 0,
         };
@@ -123,6 +130,7 @@ impl Part for State {
         self.keys.checkpoint(delta);
         self.mail.checkpoint(delta);
         self.incidents.checkpoint(delta);
+        self.eras.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -134,5 +142,6 @@ impl Part for State {
         self.keys.list(listing);
         self.mail.list(listing);
         self.incidents.list(listing);
+        self.eras.list(listing);
     }
 }

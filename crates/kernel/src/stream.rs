@@ -17,9 +17,10 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::congestion::Load;
 use crate::encoding::{append, encode};
 use crate::message::{Body, Manner, Message, Sender, Start};
+use crate::recovery::Tally;
 use crate::slots::Slots;
 use crate::stored::Stored;
-use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, RULES, StreamPosition};
+use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, RULES, StreamPosition};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,13 +28,22 @@ pub(crate) enum Frame {
     Message(Message),
     /// News of one of the sender's vats.
     Load(VatId, Load),
+    /// The sender has lost batches that some kernel had heard from.
+    Loss,
 }
 
 impl Frame {
     fn len(&self) -> u64 {
         match self {
             Self::Message(message) => message.letter.len() as u64,
-            Self::Load(..) => 0,
+            Self::Load(..) | Self::Loss => 0,
+        }
+    }
+
+    fn checksum(&self) -> Option<u64> {
+        match self {
+            Self::Message(message) => Some(message.letter.checksum()),
+            Self::Load(..) | Self::Loss => None,
         }
     }
 }
@@ -58,6 +68,8 @@ struct Position {
     acked: u64,
     received: u64,
     unacknowledged_bytes: u64,
+    /// The checksum of the last message received.
+    last_received: u64,
 }
 
 /// What the batch under way owes a peer.
@@ -148,13 +160,43 @@ impl Streams {
         let mut frames = Frames::new();
         if packet.first <= received + 1 && received < last {
             self.unpack(packet, received + 1 - packet.first, &mut frames)?;
-            self.streams[peer.0 as usize].position.received = last;
+            let position = &mut self.streams[peer.0 as usize].position;
+            let checksum = frames.iter().rev().find_map(Frame::checksum);
+            position.last_received = checksum.unwrap_or(position.last_received);
+            position.received = last;
         }
         self.acknowledge(peer, packet.ack);
         let owed = self.owed(peer);
         owed.ack |= packet.count > 0 || packet.probe;
         owed.heard_of = owed.heard_of.max(last);
         Some(frames)
+    }
+
+    pub fn tally(&self, peer: KernelId) -> Tally {
+        let Position { sent, acked, received, last_received, .. } = *self.position(peer);
+        Tally { sent, acked, received, last_received }
+    }
+
+    /// Moves both streams past all that a peer has seen of lost batches. Nothing may be owed to it.
+    pub fn reconcile(&mut self, peer: KernelId, theirs: Tally) -> Result<Gap, Fault> {
+        let Position { sent, acked, received, .. } = *self.position(peer);
+        // The log that survived may end on a branch that was never committed. The peer then has other
+        // messages under these numbers, and none of them can be vouched for.
+        let ours = self.checksum_through(peer, theirs.received)?;
+        let branched = theirs.received <= sent && ours.is_some_and(|it| it != theirs.last_received);
+        let orphaned = theirs.received.saturating_sub(if branched { acked } else { sent });
+        let lost = theirs.acked.saturating_sub(received);
+
+        self.acknowledge(peer, theirs.received.min(sent));
+        let position = &mut self.streams[peer.0 as usize].position;
+        (position.sent, position.acked) = (sent.max(theirs.received), acked.max(theirs.received));
+        position.received += lost;
+        Ok(Gap { peer, lost, orphaned, in_doubt: theirs.sent.saturating_sub(position.received) })
+    }
+
+    /// Has the batch end with a packet on every stream that was ever used, to say where it stands.
+    pub fn announce(&mut self) {
+        self.positions().into_iter().for_each(|stream| self.owed(stream.peer).ack = true);
     }
 
     /// The packets that end a batch.
@@ -245,9 +287,25 @@ impl Streams {
         }
     }
 
-    fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
-        let (from, ack) = (self.id, self.position(to).received);
-        Packet { from, to, ack, first, count, messages, probe: false, resend: false }
+    /// The checksum of the last unacknowledged message up to the given number.
+    fn checksum_through(&self, peer: KernelId, through: u64) -> Result<Option<u64>, Fault> {
+        let (Stream { position, parcels, .. }, mut checksum) =
+            (&self.streams[peer.0 as usize], None);
+        for parcel in parcels {
+            let mut rest = &parcel.frames.read()?[..];
+            for number in parcel.last + 1 - u64::from(parcel.count)..=parcel.last.min(through) {
+                let frame: Frame;
+                (frame, rest) = postcard::take_from_bytes(rest).expect("its checksum is right");
+                checksum = frame.checksum().filter(|_| number > position.acked).or(checksum);
+            }
+        }
+        Ok(checksum)
+    }
+
+    /// Its era is filled in as it leaves the kernel.
+    pub fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
+        let (from, era, ack) = (self.id, Era::default(), self.position(to).received);
+        Packet { from, to, era, ack, first, count, messages, probe: false, resend: false }
     }
 
     /// A packet of one or more parcels that follow each other.
@@ -283,6 +341,7 @@ impl Streams {
     fn may_come_from(&self, peer: KernelId, frame: &Frame) -> bool {
         let message = match frame {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
+            Frame::Loss => return true,
             Frame::Message(message) => message,
         };
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)

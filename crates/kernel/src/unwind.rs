@@ -76,7 +76,8 @@ impl Crank<'_> {
         Ok(())
     }
 
-    fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
+    /// Ends a task that has failed.
+    pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
         if task.beyond_undo {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_stalled(incident);

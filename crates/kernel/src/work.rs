@@ -7,8 +7,8 @@ use crate::message::Message;
 use crate::rules::{ALARMS_PER_BATCH_MAX, BASE_FUEL};
 use crate::state::State;
 use crate::{
-    Attempt, Batch, Command, Delivery, DeliveryId, Event, Fault, Input, Notice, Outputs, Pressure,
-    RULES,
+    Attempt, Batch, Command, Delivery, DeliveryId, Event, Fault, Input, Notice, Outputs, Packet,
+    Pressure, RULES,
 };
 
 /// Is told of every crank.
@@ -20,6 +20,8 @@ pub(crate) struct Work {
     pub chain: Chain,
     pub notices: Vec<Notice>,
     pub events: Vec<Event>,
+    /// Packets that were made before the end of the batch.
+    pub packets: Vec<Packet>,
     pub effects: Effects,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
@@ -35,6 +37,7 @@ impl State {
             chain: Chain::new(self.head.hash, self.id, index, batch),
             notices: Vec::new(),
             events: Vec::new(),
+            packets: Vec::new(),
             effects: Effects::default(),
             entry: Vec::with_capacity(512),
             scratch: Vec::with_capacity(256),
@@ -47,10 +50,11 @@ impl State {
         for (position, input) in (0..).zip(&batch.inputs) {
             self.take_input(Attempt { batch: index, position }, input, &mut work)?;
         }
-        if batch.fuel > 0 {
+        let fuel = if self.eras.is_reconciling() { 0 } else { batch.fuel };
+        if fuel > 0 {
             self.ring_alarms();
         }
-        while work.fuel_used < batch.fuel
+        while work.fuel_used < fuel
             && let Some(message) = self.mail.next()
         {
             self.crank(&message, &mut work, &mut observer)?;
@@ -60,11 +64,15 @@ impl State {
 
     pub fn pressure(&self) -> Pressure {
         let time = self.head.time;
-        let next_due = self.alarms.first().map(|(due, _)| *due);
+        let reconciling = self.eras.is_reconciling();
+        let next_due = self.eras.ask_at.or(self.alarms.first().map(|(due, _)| *due));
         Pressure {
             time,
-            runnable: self.mail.is_runnable() || next_due.is_some_and(|due| due <= time),
+            runnable: (self.mail.is_runnable() && !reconciling)
+                || next_due.is_some_and(|due| due <= time),
             next_due,
+            era: self.eras.own,
+            reconciling,
             queued_requests: self.mail.queued_requests(),
             unacknowledged: self.mail.streams.unacknowledged(),
         }
@@ -78,10 +86,8 @@ impl State {
     ) -> Result<(), Fault> {
         let done = match input {
             Input::Request(request) => return self.take_request(attempt, request, work),
-            Input::Packet(packet) => {
-                self.mail.receive(packet);
-                return Ok(());
-            }
+            Input::Packet(packet) => return self.take_packet(packet, attempt, work),
+            Input::Command(Command::Reopen { era }) => Ok(self.reopen(*era, attempt, work)?),
             Input::Command(Command::Install { module }) => self.apps.install(module)?,
             Input::Command(Command::Activate { module }) => self.apps.activate(*module),
             Input::Command(Command::Unpark { vat }) => {
@@ -133,8 +139,12 @@ impl State {
     }
 
     fn finish(&mut self, batch: &Batch, work: Work) -> Result<Outputs, Fault> {
-        let Work { mut chain, mut notices, events, deliveries, fuel_used, .. } = work;
-        let packets = self.mail.flush()?;
+        let Work { mut chain, mut notices, events, mut packets, deliveries, fuel_used, .. } = work;
+        packets.extend(match self.eras.is_reconciling() {
+            true => self.ask_for_tallies(),
+            false => self.mail.flush()?,
+        });
+        let packets = self.stamp(packets);
         chain.add(Link::Outputs, &(&notices, &packets, &events));
         let (index, hash) = (self.head.batch, chain.finish());
         self.head.hash = hash;
@@ -146,8 +156,8 @@ impl State {
                 finished.hash = hash;
             }
         }
-        // Without fuel no request can have ended.
-        if batch.fuel > 0 {
+        // Without fuel or input no request can have ended.
+        if batch.fuel > 0 || !batch.inputs.is_empty() {
             self.keys.finish_batch(self.head.time, hash)?;
         }
         let pressure = self.pressure();

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use crank_kernel::{BatchIndex, Time};
+use crank_kernel::{BatchIndex, Era, Time};
 use serde::{Deserialize, Serialize};
 
 /// A node's number, from 1. Its replicas go by the same number in their groups.
@@ -55,4 +55,16 @@ impl Sub for Instant {
     fn sub(self, earlier: Self) -> Duration {
         self.0.saturating_sub(earlier.0)
     }
+}
+
+/// How many of a term's low bits count the elections within an era.
+const ELECTION_BITS: u32 = 24;
+
+/// The era that a term belongs to.
+pub(crate) fn era_of(term: u64) -> Era {
+    Era(u32::try_from(term >> ELECTION_BITS).unwrap_or(u32::MAX))
+}
+
+pub(crate) fn first_term_of(era: Era) -> u64 {
+    u64::from(era.0) << ELECTION_BITS
 }

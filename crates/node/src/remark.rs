@@ -15,6 +15,8 @@ pub enum Remark {
     Joined,
     #[error("stays shut: {0}")]
     Shut(String),
+    #[error("was vouched for, and gives up whatever its group no longer holds")]
+    Vouched,
     #[error("its log is damaged, and will be rebuilt from its peers")]
     LogDamaged,
     #[error("withheld a vote from node {0}, whose log may lack entries that this replica forgot")]
@@ -89,8 +91,8 @@ impl Remark {
         use Remark::*;
         match self {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
-            LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | HandoverFailed
-            | ArchiveBroken(_) => Level::WARN,
+            Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority
+            | HandoverFailed | ArchiveBroken(_) => Level::WARN,
             Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
             | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,

@@ -16,6 +16,8 @@ pub struct ReplicaStatus {
     pub reason: Option<String>,
     /// If it halted because it was outvoted: the first batch that differs.
     pub diverged_at: Option<BatchIndex>,
+    /// It halted because its kernel was reopened without it, and no repair helps.
+    pub left_out: bool,
     /// The leader that it knows of.
     pub leader: Option<NodeId>,
     /// Its Raft term.

@@ -26,6 +26,8 @@ pub enum Response {
     FaultsNotAllowed,
     /// The replica has not halted, so there is nothing to repair.
     NotHalted,
+    /// Its kernel was reopened without it, which no repair mends.
+    LeftOut,
 }
 
 /// One node's view of itself.
@@ -56,6 +58,7 @@ impl Desk {
             let replica = replicas.iter().find(|replica| replica.kernel == kernel);
             replica.is_some_and(|replica| replica.state == ReplicaState::Halted)
         };
+        let left_out = |kernel| replicas.iter().any(|it| it.kernel == kernel && it.left_out);
         match question {
             Question::Status => Response::Status(NodeStatus { url: self.url.clone(), replicas }),
             Question::Intervene(_, Intervention::Diverge) if !self.allow_faults => {
@@ -63,6 +66,9 @@ impl Desk {
             }
             Question::Intervene(kernel, Intervention::Repair) if !halted(kernel) => {
                 Response::NotHalted
+            }
+            Question::Intervene(kernel, Intervention::Repair) if left_out(kernel) => {
+                Response::LeftOut
             }
             Question::Intervene(kernel, intervention) => {
                 tracing::warn!(%kernel, "an operator intervenes: {intervention:?}");

@@ -58,8 +58,8 @@ fn exchange([a, b]: &mut [Mail; 2]) {
         if packets.iter().all(Vec::is_empty) {
             return;
         }
-        packets[0].iter().for_each(|packet| b.receive(packet));
-        packets[1].iter().for_each(|packet| a.receive(packet));
+        packets[0].iter().for_each(|packet| _ = b.receive(packet));
+        packets[1].iter().for_each(|packet| _ = a.receive(packet));
     }
 }
 
@@ -80,7 +80,7 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
         }
         let arrived = |packet: &mut Packet| packet.to != peer && random.random_bool(0.5);
         for packet in network.extract_if(.., arrived).collect::<Vec<_>>() {
-            (0..random.random_range(0..3)).for_each(|_| mine.receive(&packet));
+            (0..random.random_range(0..3)).for_each(|_| _ = mine.receive(&packet));
         }
         // Slow at first, so that the vats grow busy and full.
         for got in (0..step / 1500).map_while(|_| deliver(mine)) {
@@ -142,7 +142,7 @@ fn a_flood_leaves_room_in_the_window_for_others() {
     let mut packets = a.flush().unwrap();
     a.post(message(2, 3, 0));
     packets.extend(a.flush().unwrap());
-    packets.iter().for_each(|packet| b.receive(packet));
+    packets.iter().for_each(|packet| _ = b.receive(packet));
     assert_eq!(b.run_queue.backlog(VatId(3)), 1);
 }
 

@@ -1,5 +1,6 @@
 //! A table for entries that are only ever found by their key.
 
+use std::collections::BTreeMap;
 use std::hash::Hash;
 
 use crate::Fault;
@@ -24,6 +25,12 @@ impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
 
     pub fn get(&self, key: &K) -> Option<&V> {
         self.entries.get(key).map(|tracked| &**tracked)
+    }
+
+    /// Every entry, in the order of the keys. This sorts them all, so it is for rare occasions.
+    pub fn sorted(&self) -> impl Iterator<Item = (&K, &V)> {
+        let entries = self.entries.unordered(0).map(|(key, tracked)| (key, &**tracked));
+        entries.collect::<BTreeMap<_, _>>().into_iter()
     }
 
     /// Returns the value that was there.

@@ -276,11 +276,36 @@ impl Cluster {
         self.drain();
     }
 
+    /// Takes a kernel back to an earlier batch, as when the disks that held the rest are lost.
+    pub fn forget_after(&mut self, index: usize, batch: usize) {
+        let (id, kernels) = (KernelId(index as u32), self.members.len() as u32);
+        let member = &mut self.members[index];
+        member.log.truncate(batch);
+        member.inbox.clear();
+        member.kernel = Kernel::new(id, Settings::new(kernels), SANDBOX.clone());
+        member.log.iter().for_each(|(batch, _)| drop(member.kernel.run(batch).unwrap()));
+        self.attempts
+            .retain(|(kernel, attempt), _| *kernel != id || attempt.batch.0 <= batch as u64);
+        // An attempt that only lost batches decided is decided again, with nobody waiting.
+        for (batch, outputs) in &member.log {
+            for position in 0..batch.inputs.len() as u32 {
+                let attempt = (id, Attempt { batch: outputs.batch, position });
+                self.attempts.entry(attempt).or_insert(Ticket(self.fates.len()));
+            }
+        }
+        self.fates.push(Fate::Unheard);
+        self.finished.retain(|request, end| request.kernel != id || end.batch.0 <= batch as u64);
+    }
+
     fn is_idle(&self) -> bool {
         let is_idle = |member: &Member| {
             let pressure = member.kernel.pressure();
             let due = pressure.next_due.is_some_and(|due| due <= self.time);
-            member.inbox.is_empty() && !pressure.runnable && !due && pressure.unacknowledged == 0
+            member.inbox.is_empty()
+                && !pressure.runnable
+                && !due
+                && !pressure.reconciling
+                && pressure.unacknowledged == 0
         };
         self.network.is_empty() && self.members.iter().all(is_idle)
     }

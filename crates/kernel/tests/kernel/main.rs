@@ -6,6 +6,7 @@ mod fairness;
 mod features;
 mod isolation;
 mod keys;
+mod lost_batches;
 mod mimic;
 mod network;
 mod puppets;

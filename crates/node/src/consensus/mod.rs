@@ -136,6 +136,18 @@ impl Consensus {
         message.is_plausible(self.term(), self.last().index)
     }
 
+    /// Whether a message shows that batches which were committed here have been given up.
+    pub fn is_disowned_by(&self, message: &RaftMessage) -> bool {
+        message.disowns(self.last_committed())
+    }
+
+    /// The term of an entry, or of the end of the log that is nearest to it.
+    pub fn term_near(&self, index: BatchIndex) -> u64 {
+        let log = &self.raw.raft.raft_log;
+        let first = log.first_index() - 1;
+        log.term(index.0.clamp(first, log.last_index())).expect("it is within the log")
+    }
+
     /// Whether the term and the whole log are durable.
     pub fn is_synced(&self) -> bool {
         let log = &self.raw.raft.raft_log;

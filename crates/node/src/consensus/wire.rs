@@ -3,10 +3,13 @@
 //! raft-rs speaks protobuf, but its parser must never see bytes from the network, and its one struct
 //! with sixteen fields can say many things that make it panic. These variants say only what we use.
 
+use std::cmp::Ordering;
+
 use crank_kernel::BatchIndex;
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 
+use crate::id::era_of;
 use crate::{Entry, NodeId, Position};
 
 /// About what an entry costs to send beyond its batch, so that empty ones count towards size limits.
@@ -149,6 +152,26 @@ impl RaftMessage {
     /// Whether only a leader says this.
     pub fn is_from_leader(&self) -> bool {
         matches!(self.verb, Verb::Append { .. } | Verb::SkipTo(_) | Verb::Heartbeat { .. })
+    }
+
+    /// Whether it comes from a later era, whose log does not or may not hold an entry that is committed.
+    pub fn disowns(&self, committed: Position) -> bool {
+        let conflicts = |at: &Position| match at.index.cmp(&committed.index) {
+            Ordering::Less => at.term > committed.term,
+            Ordering::Equal => at.term != committed.term,
+            Ordering::Greater => false,
+        };
+        let is_later = |term| era_of(term) > era_of(committed.term);
+        committed.index.0 > 0
+            && is_later(self.term)
+            && match &self.verb {
+                Verb::Append { after, entries, .. } => {
+                    conflicts(after) || entries.iter().any(|entry| conflicts(&entry.position))
+                }
+                // The entries that would tell have been cut.
+                Verb::SkipTo(base) => conflicts(base) || is_later(base.term),
+                _ => false,
+            }
     }
 
     /// Whether a correct peer could have said this to a replica in `term` whose log ends at `last`.

@@ -285,7 +285,7 @@ impl Rejoin {
         } else {
             verdict::on_evidence(&heard, members)
         };
-        if self.vouched && matches!(verdict, Verdict::Join { .. } | Verdict::Resume(_)) {
+        if self.vouched && matches!(verdict, Verdict::Join { .. } | Verdict::Resume { .. }) {
             // The operator's word holds for those who can be reached now, not after some later cut.
             (self.vouched, self.committed) = (false, Position::default());
         }
@@ -303,8 +303,8 @@ impl Rejoin {
             }
             Verdict::Shut(loss) => self.loss = Some(loss),
             Verdict::Join { term, floor } => self.join(term, floor),
-            Verdict::Resume(start) => {
-                self.join(start.term, start);
+            Verdict::Resume { term, start } => {
+                self.join(term, start);
                 self.directives.push_back(Directive::Resume(start));
             }
         }

@@ -98,7 +98,7 @@ impl Member {
             self.directives.push(directive);
             match directive {
                 Directive::MarkWhole if self.syncs => self.rejoin.marked(self.log),
-                Directive::Resume(start) => (self.log.term, self.log.last) = (start.term, start),
+                Directive::Resume(start) => self.log.last = start,
                 _ => {}
             }
         }
@@ -184,7 +184,7 @@ fn a_group_whose_logs_are_lost_resumes_from_its_furthest_checkpoint() {
 
     group.members[2].log.checkpoint = Some(BatchIndex(20));
     group.tick(2);
-    let start = Position { term: 2, index: BatchIndex(20) };
+    let start = at(20);
     assert!(group.members.iter().any(|member| member.log.last == start));
     for Member { rejoin, log, .. } in &group.members {
         assert!(rejoin.may_vote_for(start));

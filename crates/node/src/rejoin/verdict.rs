@@ -93,7 +93,10 @@ pub(super) enum Verdict {
         floor: Position,
     },
     /// A checkpoint lies beyond every log, so each log starts again here.
-    Resume(Position),
+    Resume {
+        term: u64,
+        start: Position,
+    },
     Shut(Loss),
 }
 
@@ -122,9 +125,12 @@ pub(super) fn on_trust(heard: &Heard, members: usize) -> Verdict {
         return on_evidence(heard, members);
     };
     let index = checkpoints.into_iter().max().unwrap_or_default();
-    if index > furthest(heard, |witness| witness.log.last).index {
-        // The batch's own term went with the logs. One that no leader has had will do as well.
-        return Verdict::Resume(Position { term: highest_term(heard) + 1, index });
+    let last = furthest(heard, |witness| witness.log.last);
+    if index > last.index {
+        // The batch's own term went with the logs. No log reaches it, so the last that is left will do:
+        // every member picks the same, and it is of the era that is ending.
+        let start = Position { term: last.term.max(1), index };
+        return Verdict::Resume { term: highest_term(heard) + 1, start };
     }
     by_logs(heard)
 }

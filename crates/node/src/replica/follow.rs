@@ -98,6 +98,7 @@ impl Replica {
                 released > BatchIndex(0) && released.0 + KEEPING_UP >= theirs.0
             }),
         };
-        self.executor.has_kernel() && self.rejoin.is_caught_up() && keeps_up
+        let is_whole = self.rejoin.is_caught_up() && !self.is_reconciling();
+        self.executor.has_kernel() && is_whole && keeps_up
     }
 }

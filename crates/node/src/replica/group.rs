@@ -41,7 +41,7 @@ impl Replica {
         (stamp, wall): (Stamp, crank_kernel::Time),
         speech: Speech,
     ) {
-        if !self.rejoin.accepts(from, stamp) {
+        if !self.rejoin.accepts(from, stamp) || self.is_left_out() {
             return self.obey_rejoin(cx);
         }
         self.clock.hear(from, wall, cx.now.steady);
@@ -73,6 +73,9 @@ impl Replica {
     fn hear_raft(&mut self, cx: &mut Context, from: NodeId, message: RaftMessage) {
         if !self.consensus.is_plausible(&message) {
             return cx.remark(self.id, Remark::Implausible(from));
+        }
+        if self.consensus.is_disowned_by(&message) {
+            return self.leave_out(cx);
         }
         match message.verb {
             Verb::TakeOver if !self.executor.has_kernel() || !self.may_campaign(cx) => return,
@@ -115,7 +118,7 @@ impl Replica {
     }
 
     fn may_campaign(&self, cx: &Context) -> bool {
-        self.rejoin.may_campaign(self.consensus.last()) && !cx.draining
+        self.rejoin.may_campaign(self.consensus.last()) && !cx.draining && !self.is_left_out()
     }
 
     pub(super) fn campaign_if_due(&mut self, cx: &mut Context) {

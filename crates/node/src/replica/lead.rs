@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Batch, BatchIndex, Input, KernelId, Outputs, Packet, Query, Time};
+use crank_kernel::{Batch, BatchIndex, Command, Input, KernelId, Outputs, Packet, Query, Time};
 use rand_core::Rng;
 
 use super::Replica;
@@ -14,6 +14,7 @@ use super::serve::Register;
 use super::streams::Streams;
 use crate::context::Context;
 use crate::door::LONGEST_RETRY;
+use crate::id::era_of;
 use crate::message::{Response, Speech, Verdict};
 use crate::routes::Leader;
 use crate::{Instant, NodeId, Remark, Reply};
@@ -41,6 +42,8 @@ pub struct Lead {
     checkpoint: BatchIndex,
     /// When the kernel's next timer falls due.
     wake: Option<Instant>,
+    /// Whether it has cut a batch.
+    has_cut: bool,
 }
 
 impl Lead {
@@ -80,6 +83,7 @@ impl Replica {
             progressed: now,
             checkpoint: BatchIndex::default(),
             wake: None,
+            has_cut: false,
         });
         if self.executor.has_kernel() {
             self.executor.ask(first, Query::Streams, Asker::Streams { term });
@@ -131,6 +135,9 @@ impl Replica {
     }
 
     pub fn take_packet(&mut self, cx: &mut Context, packet: Packet) {
+        if self.is_reconciling() && !packet.is_tally() {
+            return;
+        }
         let blocked = self.obstacle(cx, true).is_some();
         let Some(lead) = &mut self.lead else { return };
         // Clients are refused at half of this. The sender still has what is dropped, and will ask.
@@ -195,6 +202,11 @@ impl Replica {
 
         let limits = cx.config.limits;
         let pressure = self.executor.pressure();
+        let era = era_of(lead.term);
+        if !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era {
+            let inputs = vec![Input::Command(Command::Reopen { era })];
+            self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
+        }
         loop {
             let last = self.consensus.last().index;
             let unrun = last.0.saturating_sub(self.gate.ran().0);

@@ -7,8 +7,8 @@
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
-//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession` and `upkeep`
-//! (towards its archive). Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
+//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
+//! (towards its archive) and `vouch`. Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
 mod executor;
@@ -26,6 +26,7 @@ mod serve;
 mod streams;
 mod succession;
 mod upkeep;
+mod vouch;
 
 use crank_kernel::{Answer, BatchIndex, Hash, KernelId};
 use rand_core::Rng;
@@ -153,6 +154,7 @@ impl Replica {
         self.cut_log();
         let spoken_to = self.flush(cx);
 
+        self.check_descent(cx);
         self.keep_kernel_loaded(cx);
         self.lend_kernel(cx);
         self.pronounce(cx, roll_call, &spoken_to);
@@ -207,7 +209,7 @@ impl Replica {
     pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
         match intervention {
             Intervention::Repair => self.repair(cx),
-            Intervention::Vouch => self.rejoin.vouch(),
+            Intervention::Vouch => self.vouch(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
         }
         self.obey_rejoin(cx);
@@ -240,6 +242,7 @@ impl Replica {
             state,
             reason,
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
+            left_out: self.is_left_out(),
             leader: self.leader().map(|(node, _)| node),
             term: self.consensus.term(),
             batch,
@@ -255,6 +258,8 @@ impl Replica {
             self.rejoin.standing().to_string()
         } else if !self.executor.has_kernel() {
             format!("loading a checkpoint of batch {} or later", self.consensus.base())
+        } else if self.executor.pressure().reconciling {
+            "was reopened, and waits to compare its streams with every other kernel's".to_owned()
         } else if self.leader().is_none() {
             "waiting for a leader".to_owned()
         } else {

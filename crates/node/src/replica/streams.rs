@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{KernelId, Packet, Query, StreamPosition};
+use crank_kernel::{Era, KernelId, Packet, Query, StreamPosition};
 
 use crate::context::Context;
+use crate::id::era_of;
 use crate::message::Body;
 use crate::{Instant, Remark};
 
@@ -32,6 +33,8 @@ struct Stream {
     /// As heard, so it may be ahead of the kernel.
     acked: u64,
     received: u64,
+    /// The peer's, as heard.
+    era: Era,
     /// The ack that the peer was last sent, and whether it is owed another.
     told: u64,
     owes_ack: bool,
@@ -61,11 +64,14 @@ impl Streams {
 
     pub fn send(&mut self, cx: &mut Context, packet: Packet) {
         let stream = self.streams.entry(packet.to).or_default();
+        stream.received = stream.received.max(packet.ack);
+        if packet.is_tally() {
+            return self.transmit(cx, packet);
+        }
         if stream.acked >= stream.sent {
             stream.await_progress(cx);
         }
         stream.sent = stream.sent.max(packet.first + u64::from(packet.count) - 1);
-        stream.received = stream.received.max(packet.ack);
         let bare = packet.count == 0 && !packet.resend;
         if bare && stream.received - stream.told < URGENT_ACK {
             stream.owes_ack = true;
@@ -78,8 +84,12 @@ impl Streams {
     /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.
     pub fn hear(&mut self, cx: &mut Context, packet: &Packet) -> Option<Query> {
         let stream = self.streams.entry(packet.from).or_default();
-        if packet.ack > stream.acked {
-            stream.acked = packet.ack;
+        if packet.era < stream.era {
+            return None;
+        }
+        // A peer that was reopened may have forgotten what it acknowledged.
+        if packet.ack > stream.acked || packet.era > stream.era {
+            (stream.era, stream.acked) = (packet.era, packet.ack);
             stream.await_progress(cx);
         }
         let answered =
@@ -141,6 +151,7 @@ impl Streams {
         Packet {
             from: self.me,
             to,
+            era: era_of(self.term),
             ack: received,
             first,
             count: 0,

@@ -18,6 +18,8 @@ pub struct Halt {
     pub diverged_at: Option<BatchIndex>,
     /// The last batch that passed its gate.
     pub released: (BatchIndex, Hash),
+    /// Its disk is of a past that its group has given up, so it takes no part in anything.
+    pub left_out: bool,
 }
 
 impl Replica {
@@ -28,6 +30,7 @@ impl Replica {
     pub fn hear_archive(&mut self, cx: &mut Context, report: Report) {
         let has_kernel = self.executor.has_kernel();
         match report {
+            Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
             Report::Loaded { kernel, checkpoint } => {
@@ -144,14 +147,15 @@ impl Replica {
         diverged_at: Option<BatchIndex>,
     ) {
         cx.remark(self.id, Remark::Halted(reason.clone()));
-        self.label.halt = Some(Halt { reason, diverged_at, released: self.released() });
+        self.label.halt =
+            Some(Halt { reason, diverged_at, released: self.released(), left_out: false });
         self.label_changed = true;
         self.drop_kernel(cx);
     }
 
     /// Lets a halted replica start again, from a checkpoint that a majority vouched for.
     pub(super) fn repair(&mut self, cx: &mut Context) {
-        if self.label.halt.take().is_some() {
+        if self.label.halt.take_if(|halt| !halt.left_out).is_some() {
             self.label_changed = true;
             cx.remark(self.id, Remark::Repairing);
         }

@@ -10,12 +10,13 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use crank_kernel::{ActorId, Code, KernelId, Problem};
-use crank_node::{Intervention, NodeId, ReplicaStatus};
+use crank_kernel::{ActorId, Answer, Code, KernelId, Problem, Query};
+use crank_node::{Freshness, Intervention, NodeId, Operation, ReplicaStatus, Reply};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use super::answer::turned_away;
 use super::error::ApiError;
 use super::{Door, Shared};
 use crate::desk::{NodeStatus, Question, Response};
@@ -63,6 +64,24 @@ pub async fn route(
     Ok(Json(json!({"vat": vats.vat_name(actor.address()), "kernel": kernel, "leader": leader})))
 }
 
+/// `GET /v1/kernels/{kernel}/recoveries`
+pub async fn recoveries(
+    State(door): Shared,
+    kernel: Result<Path<u32>, PathRejection>,
+) -> Result<Json<Value>, ApiError> {
+    let kernel = KernelId(kernel?.0);
+    if door.placement.group(kernel).is_empty() {
+        return Err(ApiError::not_found(format!("there is no kernel {kernel}")));
+    }
+    let read = Operation::Read(Query::Recoveries, Freshness::Linearizable);
+    match door.inbox.perform(kernel, read, door.settings.request_timeout).await {
+        Reply::Read(Answer::Recoveries(recoveries), _) => {
+            Ok(Json(json!({"kernel": kernel, "recoveries": recoveries})))
+        }
+        other => Err(turned_away(other)),
+    }
+}
+
 /// `POST /v1/nodes/{node}/kernels/{kernel}/{intervention}`
 pub async fn intervene(
     State(door): Shared,
@@ -90,6 +109,13 @@ pub async fn intervene(
             let detail =
                 format!("kernel {kernel} has not halted on node {node}: nothing to repair");
             Err(ApiError::refused(StatusCode::CONFLICT, "not_halted", detail))
+        }
+        Some(Response::LeftOut) => {
+            let detail = format!(
+                "kernel {kernel} was reopened without node {node}; stop that node, move its data \
+                 folder away and start it again"
+            );
+            Err(ApiError::refused(StatusCode::CONFLICT, "left_out", detail))
         }
         Some(Response::Status(_)) | None => {
             let detail = format!("node {node} did not answer; see whether it is up");

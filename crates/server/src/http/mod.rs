@@ -104,6 +104,7 @@ fn routes(door: Arc<Door>) -> Router {
         .route("/v1/apps", get(apps::list).post(apps::deploy))
         .route("/v1/route/{type}/{id}", get(cluster::route))
         .route("/v1/cluster", get(cluster::describe))
+        .route("/v1/kernels/{kernel}/recoveries", get(cluster::recoveries))
         .route("/v1/nodes/{node}/kernels/{kernel}/{intervention}", post(cluster::intervene))
         .route("/v1/node/kernels/{kernel}/batches/{batch}", get(history::hash))
         .route("/v1/node/kernels/{kernel}/history", get(history::inventory))

@@ -40,6 +40,12 @@ impl History {
         self.at_or_after(batch).filter(|span| span.contains(batch))
     }
 
+    /// A segment that holds some of the same batches as a span, and not just those.
+    pub fn rival_of(&self, span: Span) -> Option<Span> {
+        let later = self.by_last.range(span.first..).map(|(_, &other)| other);
+        later.take_while(|other| other.first <= span.last).find(|&other| other != span)
+    }
+
     /// The first batch, from this one on, that is not here.
     pub fn first_missing(&self, from: BatchIndex) -> BatchIndex {
         let mut batch = from.max(self.complete_until.next());

@@ -108,6 +108,11 @@ impl Archive {
             }
             let root = sealed.agreed.then_some(sealed.checkpoint.root);
             if let Some(segment) = Segment::new(self.config.kernel, &sealed.batches, root) {
+                // All replicas cut the same segments, so any other here is of a past that was given up.
+                while let Some(other) = self.history.rival_of(segment.span()) {
+                    self.store.delete(&other.name())?;
+                    self.history.remove(other);
+                }
                 if !self.put(&segment.span().name(), segment.encode())? {
                     return Ok(false);
                 }

@@ -1,0 +1,222 @@
+//! Going on after committed batches were given up.
+//!
+//! An operator may reopen a kernel from a log that lacks its end. Its peers then remember a past that
+//! it does not: they have dropped messages that it acknowledged, and hold numbers that it would use
+//! again. So a reopened kernel begins a new [`Era`], and runs nothing until it has compared accounts:
+//!
+//! 1. It asks every peer for a [`Tally`] of their two streams. From then on the peer ignores the packets
+//!    of earlier eras, so the tally stays true.
+//! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`].
+//! 3. If there is no gap anywhere, no kernel ever saw the lost batches, and it goes on as if it had only
+//!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight.
+//!
+//! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{append, decode};
+use crate::state::State;
+use crate::stream::Frame;
+use crate::work::Work;
+use crate::{Attempt, BatchIndex, Code, Fault, KernelId, Packet, Problem, Time};
+
+/// How long a peer has to answer before it is asked again.
+const ASK_AGAIN_MS: u64 = 500;
+
+/// The stretch of a kernel's life between two reopenings. The first is 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u32);
+
+/// What one reopening found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The first batch that is not of the old history.
+    pub batch: BatchIndex,
+    /// That batch's time.
+    pub time: Time,
+    /// The peers that have not yet given their tally. While there are any, the kernel runs nothing.
+    pub awaited: Vec<KernelId>,
+    /// The peers that saw something of the lost batches.
+    pub gaps: Vec<Gap>,
+    /// How many waiting messages and tasks were given up, lest they be carried out a second time.
+    pub written_off: u64,
+}
+
+/// How the two streams between a reopened kernel and a peer disagreed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The other kernel.
+    pub peer: KernelId,
+    /// Its messages that only lost batches took in. They will never be delivered.
+    pub lost: u64,
+    /// Messages that it took in from lost batches. They stand, though their cause is gone.
+    pub orphaned: u64,
+    /// Its messages that were not acknowledged. They are delivered, but lost batches may have acted
+    /// on them already.
+    pub in_doubt: u64,
+}
+
+/// A peer's account of its two streams with a reopened kernel.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub sent: u64,
+    pub acked: u64,
+    pub received: u64,
+    /// The checksum of the last message received.
+    pub last_received: u64,
+}
+
+/// What a kernel knows of its own reopenings and of its peers'.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Eras {
+    pub own: Era,
+    peers: BTreeMap<KernelId, Era>,
+    pub recoveries: Vec<Recovery>,
+    /// When to ask for the missing tallies. There is a time exactly while some are missing.
+    pub ask_at: Option<Time>,
+    /// A key from before this may have been used in a lost batch, with effects on other kernels.
+    pub keys_lost_until: Time,
+}
+
+impl Tally {
+    fn is_possible(&self) -> bool {
+        /// No stream gets near this, and nothing below it overflows.
+        const NUMBER_MAX: u64 = 1 << 48;
+        self.acked <= self.sent && self.sent.max(self.received) < NUMBER_MAX
+    }
+}
+
+impl Eras {
+    pub fn is_reconciling(&self) -> bool {
+        self.ask_at.is_some()
+    }
+
+    /// Why no request can be taken, if none can.
+    pub fn obstacle(&self) -> Option<Problem> {
+        let awaited = &self.recoveries.last().filter(|_| self.is_reconciling())?.awaited;
+        let awaited: Vec<_> = awaited.iter().map(KernelId::to_string).collect();
+        let detail = format!(
+            "this kernel was reopened, and must first hear from kernels {}; retry later",
+            awaited.join(", ")
+        );
+        Some(Problem::new(Code::Unavailable, detail))
+    }
+
+    fn recovery(&mut self) -> &mut Recovery {
+        self.recoveries.last_mut().expect("it is reconciling")
+    }
+}
+
+impl State {
+    /// Begins a new era, unless it has begun already.
+    pub fn reopen(&mut self, era: Era, at: Attempt, work: &mut Work) -> Result<(), Fault> {
+        if era <= self.eras.own {
+            return Ok(());
+        }
+        let (batch, time) = (self.head.batch, self.head.time);
+        if !self.eras.is_reconciling() {
+            // Inputs ahead of this one may have numbered messages, which must not be left half sent.
+            work.packets.extend(self.mail.flush()?);
+            let (awaited, gaps) = Default::default();
+            self.eras.recoveries.push(Recovery { batch, time, awaited, gaps, written_off: 0 });
+        }
+        (self.eras.own, self.eras.ask_at) = (era, Some(time));
+        self.eras.recovery().awaited = self.peers().collect();
+        // A reply to a task that is lost must not find a new task of the same number.
+        self.head.skip_numbers_to(u64::from(era.0) << 30);
+        self.resume_if_reconciled(at, work)
+    }
+
+    /// Takes in a packet, unless it is from a past that its sender has given up.
+    pub fn take_packet(
+        &mut self,
+        packet: &Packet,
+        at: Attempt,
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        let peer = packet.from;
+        let known = self.eras.peers.get(&peer).copied().unwrap_or_default();
+        let is_peer = peer != self.id && peer.0 < self.mail.slots.kernels;
+        if packet.era < known || packet.to != self.id || !is_peer {
+            return Ok(());
+        }
+        if packet.era > known {
+            self.eras.peers.insert(peer, packet.era);
+        }
+        if !packet.is_tally() {
+            if !self.eras.is_reconciling() && self.mail.receive(packet) {
+                self.limit_waits(peer, at, work);
+            }
+        } else if packet.probe {
+            let mut tally = Vec::new();
+            append(&mut tally, &(packet.era, self.mail.streams.tally(peer)));
+            work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
+        } else if let Some((era, tally)) = decode::<(Era, Tally)>(&packet.messages)
+            && era == self.eras.own
+            && self.eras.is_reconciling()
+            && self.eras.recovery().awaited.contains(&peer)
+            && tally.is_possible()
+        {
+            let gap = self.mail.streams.reconcile(peer, tally)?;
+            let recovery = self.eras.recovery();
+            recovery.awaited.retain(|&awaited| awaited != peer);
+            recovery.gaps.push(gap);
+            self.resume_if_reconciled(at, work)?;
+        }
+        Ok(())
+    }
+
+    /// The questions to peers that are due.
+    pub fn ask_for_tallies(&mut self) -> Vec<Packet> {
+        if self.eras.ask_at.is_none_or(|due| due > self.head.time) {
+            return Vec::new();
+        }
+        self.eras.ask_at = Some(Time(self.head.time.0.saturating_add(ASK_AGAIN_MS)));
+        let awaited = self.eras.recovery().awaited.clone().into_iter();
+        awaited.map(|peer| Packet { probe: true, ..self.tally_packet(peer) }).collect()
+    }
+
+    /// Marks packets as being of this era.
+    pub fn stamp(&self, mut packets: Vec<Packet>) -> Vec<Packet> {
+        packets.iter_mut().for_each(|packet| packet.era = self.eras.own);
+        packets
+    }
+
+    fn resume_if_reconciled(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
+        if !self.eras.recovery().awaited.is_empty() {
+            return Ok(());
+        }
+        self.eras.ask_at = None;
+        self.mail.streams.announce();
+        let gaps = &mut self.eras.recovery().gaps;
+        // Acting on a message again repeats nothing, unless a peer saw the first time.
+        let was_seen = gaps.iter().any(|gap| gap.orphaned > 0);
+        gaps.iter_mut().for_each(|gap| gap.in_doubt *= u64::from(was_seen));
+        gaps.retain(|gap| (gap.lost, gap.orphaned, gap.in_doubt) != (0, 0, 0));
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        for peer in self.peers() {
+            self.mail.forget_loads_of(peer);
+            self.mail.streams.send(peer, Frame::Loss);
+        }
+        if was_seen {
+            self.eras.keys_lost_until = self.eras.recovery().time;
+            self.eras.recovery().written_off = self.write_off(work)?;
+        }
+        self.limit_waits(self.id, at, work);
+        Ok(())
+    }
+
+    fn peers(&self) -> impl Iterator<Item = KernelId> + use<> {
+        let me = self.id;
+        (0..self.mail.slots.kernels).map(KernelId).filter(move |&peer| peer != me)
+    }
+
+    fn tally_packet(&self, peer: KernelId) -> Packet {
+        self.mail.streams.packet(peer, 0, 0, Bytes::new())
+    }
+}
