@@ -24,7 +24,17 @@ Tightening alone left two. Nested loops still took 53 s at 28 KB, so nesting has
 9.7 GB, which was our own doing: the running fuel sum was used only inside a side branch, and Cranelift recomputes a pure
 chain at each use that no earlier one dominates. Saving the sum before the branch cured it.
 
-**That one is not closed.** A module can build such a chain itself: 23 KB took 3.4 s and 0.56 GB, it was well inside the
+**Counting does not close that one.** A module can build such a chain itself: 23 KB took 3.4 s and 0.56 GB, it was well inside the
 limits, and the cost is quadratic. Instructions times branches would catch it, but QuickJS scores as high on that as
-the bomb does. Counting cannot foresee an optimiser. The sound answer, not built, is to compile each module once before it
-enters any log, in a child process with limits on time and memory, and to refuse it there.
+the bomb does. Counting cannot foresee an optimiser.
+
+So the node that takes a deploy first compiles the module in a child process, limited to 1 GiB of data and 30 s of CPU time
+(`crates/server/src/trial.rs`), and refuses it there if the child dies. Such limits differ between machines, which would be
+fatal in a kernel. At the door it does no harm: a refusal enters no log, and what is logged is judged by counting as before.
+
+- The limit is on data, not on address space, which the allocator and the engine reserve by the gigabyte without using it.
+- The child compiles on two threads, so that a module fares alike everywhere. A replica uses all its cores, so many functions
+  that each just pass can take more at once than the child was allowed. The CPU limit bounds that: at the bomb's rate above,
+  about 5 GB. That figure is reasoned, not measured.
+- A thread with a watchdog was not built: a compilation cannot be interrupted, and an allocation that fails ends the process.
+- The price is one more compilation for each new module.

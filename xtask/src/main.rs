@@ -3,6 +3,7 @@
 mod build;
 mod chaos;
 mod demo;
+mod fuzz;
 mod planted;
 mod shell;
 mod sim;
@@ -22,6 +23,8 @@ enum Task {
     Chaos(chaos::Options),
     /// Start a real cluster, settle trades, kill a leader, and audit the history
     Demo(demo::Options),
+    /// Fuzz the peer protocol, the files on disk, the kernel's inputs and the sandbox
+    Fuzz(fuzz::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
     Planted(planted::Options),
     /// Run whole clusters from seeds, through storms of faults, and check every promise
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
         Task::Build(options) => options.run(),
         Task::Chaos(options) => options.run(),
         Task::Demo(options) => options.run(),
+        Task::Fuzz(options) => options.run(),
         Task::Planted(options) => options.run(),
         Task::Sim(options) => options.run(),
         Task::Test(options) => options.run(),

@@ -13,11 +13,13 @@ mod replay;
 mod report;
 mod status;
 mod tuning;
+mod vouch;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use crank_server::Trial;
 
 use crate::report::Report;
 
@@ -61,10 +63,13 @@ enum Command {
     /// Rebuild a halted replica from its peers
     Repair(intervene::Replica),
     /// Reopen a kernel that has lost too many disks, giving up what only they held
-    Vouch(intervene::Vouch),
+    Vouch(vouch::Options),
     /// Inject a fault, on nodes that run with --allow-faults
     #[command(subcommand)]
     Fault(Fault),
+    /// What a node runs to try a module before it is deployed
+    #[command(name = Trial::SUBCOMMAND, hide = true)]
+    Trial { memory_bytes: u64, cpu_seconds: u64 },
 }
 
 #[derive(Subcommand)]
@@ -102,6 +107,9 @@ impl Command {
             Self::Replay(options) => options.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),
             Self::Vouch(vouch) => block_on(vouch.run(report)),
+            Self::Trial { memory_bytes, cpu_seconds } => {
+                Ok(Trial { memory_bytes, cpu_seconds }.compile()?)
+            }
             Self::Fault(Fault::Diverge(replica)) => block_on(replica.diverge(report)),
         }
     }

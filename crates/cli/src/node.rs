@@ -103,6 +103,7 @@ impl Options {
             timing: self.tuning.timing()?,
             limits: self.tuning.limits(),
             request_timeout: self.tuning.request_timeout(),
+            trial: self.tuning.trial(),
             threads: self.tuning.threads(),
             allow_faults: self.allow_faults,
         };

@@ -50,7 +50,7 @@ impl Remote {
         Err(Error::from(Problem::from(unreachable.expect("a URL names at least one node"))).into())
     }
 
-    fn timeout(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)
     }
 }

@@ -4,7 +4,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
 use crank_node::{Limits, Timing};
-use crank_server::Threads;
+use crank_server::{Threads, Trial};
 use serde::Serialize;
 
 use crate::report::Usage;
@@ -50,6 +50,12 @@ pub struct Tuning {
     /// Take a checkpoint once the batches since the last have spent this much
     #[arg(long, env = "CRANK_CHECKPOINT_FUEL", value_name = "FUEL")]
     checkpoint_fuel: Option<NonZeroU64>,
+    /// A module that takes more memory than this to compile is refused
+    #[arg(long, env = "CRANK_COMPILE_BYTES", value_name = "BYTES")]
+    compile_bytes: Option<NonZeroU64>,
+    /// A module that takes more CPU time than this to compile is refused
+    #[arg(long, env = "CRANK_COMPILE_SECONDS", value_name = "S")]
+    compile_seconds: Option<NonZeroU64>,
     /// Threads for sockets and HTTP
     #[arg(long, env = "CRANK_IO_THREADS", value_name = "N")]
     io_threads: Option<NonZeroUsize>,
@@ -73,6 +79,13 @@ impl Tuning {
             return Err(Usage("--election-ms must be at least twice --heartbeat-ms".to_owned()));
         }
         Ok(timing)
+    }
+
+    pub fn trial(&self) -> Trial {
+        let mut trial = Trial::default();
+        set(&mut trial.memory_bytes, self.compile_bytes);
+        set(&mut trial.cpu_seconds, self.compile_seconds);
+        trial
     }
 
     pub fn request_timeout(&self) -> Duration {

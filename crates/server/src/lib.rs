@@ -31,6 +31,10 @@ mod peer;
 mod pool;
 mod server;
 mod settings;
+mod trial;
 
+#[doc(hidden)]
+pub use peer::reframe;
 pub use server::{StartError, serve};
 pub use settings::{Settings, Shape, Threads};
+pub use trial::Trial;

@@ -35,6 +35,8 @@ pub struct Settings {
     pub limits: Limits,
     /// The longest that a client's request waits.
     pub request_timeout: Duration,
+    /// What compiling a module may cost.
+    pub trial: crate::Trial,
     /// How many threads to start.
     pub threads: Threads,
     /// Whether operators may inject faults.

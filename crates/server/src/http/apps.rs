@@ -40,8 +40,12 @@ pub async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiE
     let busy = || Problem::new(Code::Overloaded, "another deploy is under way; try again after it");
     let _deploying = timeout_at(deadline, door.deploying.lock()).await.map_err(|_| busy())?;
 
-    // One kernel goes first, so that a module that all would refuse is logged by one alone.
     let (hash, at_once) = (Hash::of(&module), BYTES_AT_ONCE / module.len());
+    if door.catalog.known().apps.iter().all(|app| app.module != hash) {
+        door.settings.trial.judge(&module).await?;
+    }
+
+    // One kernel goes first, so that a module that all would refuse is logged by one alone.
     let (install, activate) = (Command::Install { module }, Command::Activate { module: hash });
     let (first, rest) = (0..1, 1..door.settings.kernel.kernels);
     command(&door, first.clone(), &install, 1).await.map_err(turned_away)?;

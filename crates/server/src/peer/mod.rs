@@ -62,6 +62,14 @@ enum Frame {
     Response(u64, Response),
 }
 
+/// For fuzzing: reads bytes as a connection would, and gives the first frame in them, encoded again.
+pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
+    let _ = frame::take::<Hello>(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX);
+    let taken: Frame = frame::take(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX).ok()??;
+    let mut again = bytes::BytesMut::new();
+    frame::append(&mut again, &taken).ok().map(|()| again.into())
+}
+
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]
 enum PeerError {

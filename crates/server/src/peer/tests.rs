@@ -56,6 +56,7 @@ impl Member {
             limits: Default::default(),
             request_timeout: PATIENCE,
             threads: Threads::default(),
+            trial: Default::default(),
             allow_faults: false,
         };
         let (boot, placement) = (rand::random(), settings.shape().placement());

@@ -1,0 +1,148 @@
+//! `crank vouch`: reopens kernels that have lost too many disks, and says what that cost.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use crank_client::Method;
+use crank_client::api::{Cluster, Kernel, ReplicaState};
+use crank_kernel::{Gap, LOST_REPLY_PATIENCE_MS, Recovery};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::intervene::intervene;
+use crate::remote::Remote;
+use crate::report::Report;
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+
+const RISK: &str = "Any later batch that only lost or unreachable disks hold is given up for good. \
+    Requests in it were confirmed to clients and will be gone, and so will messages that it took in; \
+    messages that it sent will stand. If a node or disk can still be brought back, do that instead. \
+    A node that is left out now will halt when it returns, until its data folder is moved away.";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The kernel that is shut, or several with commas between them
+    #[arg(long, value_name = "K", required = true, value_delimiter = ',')]
+    kernel: Vec<u32>,
+    /// Go ahead. Without this, the command only says what may be lost
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(Deserialize)]
+struct Recoveries {
+    recoveries: Vec<Recovery>,
+}
+
+impl Options {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let kernels = self.describe().await?;
+        if let Some(Kernel { id, leader: Some(leader), .. }) =
+            kernels.iter().find(|kernel| kernel.leader.is_some())
+        {
+            bail!(
+                "kernel {id} is not shut: node {leader} leads it. What earlier reopenings found is \
+                 at /v1/kernels/{id}/recoveries"
+            );
+        }
+        let risk = kernels.iter().map(what_is_left).collect::<String>() + RISK;
+        if !self.accept_loss {
+            bail!("{risk}\n\nNothing was done. To go ahead, add --accept-loss.");
+        }
+        for kernel in &kernels {
+            for replica in kernel.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable)
+            {
+                intervene(&self.remote, replica.node, kernel.id, "vouch").await?;
+            }
+        }
+
+        self.wait_until_serving().await?;
+        let (mut found, mut words) = (Vec::new(), format!("{risk}\n"));
+        for &Kernel { id, .. } in &kernels {
+            let path = format!("/v1/kernels/{id}/recoveries");
+            let unfinished = || {
+                format!("kernel {id} has not reopened yet; see `crank status`, and later {path}")
+            };
+            let asked = self.remote.ask::<Recoveries>(Method::GET, &path).await;
+            let recovery = asked.with_context(unfinished)?.recoveries.pop();
+            let recovery = recovery.with_context(unfinished)?;
+            words += &what_was_found(id, &recovery);
+            found.push(json!({"kernel": id, "recovery": recovery}));
+        }
+        report.result(&json!({"ok": true, "risk": risk, "kernels": found}), words);
+        Ok(())
+    }
+
+    async fn describe(&self) -> Result<Vec<Kernel>> {
+        let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+        let find = |&id: &u32| {
+            let kernel = cluster.kernels.iter().find(|kernel| kernel.id == id);
+            kernel.cloned().with_context(|| format!("there is no kernel {id}"))
+        };
+        self.kernel.iter().map(find).collect()
+    }
+
+    /// Or until time runs out: a kernel may be waiting for another that is shut too.
+    async fn wait_until_serving(&self) -> Result<()> {
+        let serves = |kernel: &Kernel| {
+            let leader = kernel.replicas.iter().find(|it| Some(it.node) == kernel.leader);
+            leader.is_some_and(|leader| leader.state == ReplicaState::Serving)
+        };
+        let began = Instant::now();
+        while began.elapsed() < self.remote.timeout() && !self.describe().await?.iter().all(serves)
+        {
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        Ok(())
+    }
+}
+
+fn what_is_left(kernel: &Kernel) -> String {
+    let id = kernel.id;
+    let mut words =
+        format!("kernel {id} goes on from the furthest log or checkpoint among these:\n");
+    for replica in &kernel.replicas {
+        let standing = match replica.committed.max(replica.checkpoint) {
+            None => "unreachable, so its disk is left out".to_owned(),
+            Some(batch) => {
+                let reason = replica.reason.as_deref().unwrap_or("its disk seems whole");
+                format!("knows batch {batch} to be committed; {reason}")
+            }
+        };
+        words += &format!("  node {}: {standing}\n", replica.node);
+    }
+    words
+}
+
+fn what_was_found(id: u32, recovery: &Recovery) -> String {
+    let Recovery { batch, awaited, gaps, written_off, .. } = recovery;
+    let mut words = format!("\nkernel {id} was reopened at batch {batch}.\n");
+    if !awaited.is_empty() {
+        let awaited: Vec<_> = awaited.iter().map(ToString::to_string).collect();
+        return words
+            + &format!(
+                "  It runs nothing until it has heard from kernels {}. Bring them back, or vouch for \
+                 them too, and then see /v1/kernels/{id}/recoveries.\n",
+                awaited.join(", ")
+            );
+    }
+    if gaps.is_empty() {
+        return words
+            + "  No other kernel had heard from a lost batch, so no message is affected.\n";
+    }
+    for Gap { peer, lost, orphaned, in_doubt } in gaps {
+        words += &format!(
+            "  kernel {peer}: {lost} of its messages are lost, {in_doubt} may take effect a second \
+             time, and it holds {orphaned} from lost batches\n"
+        );
+    }
+    words
+        + &format!(
+            "  {written_off} waiting messages and tasks were given up, and any call that is now open \
+             will stall unless it is answered within {} s.\n  The app's books may no longer balance.\n",
+            LOST_REPLY_PATIENCE_MS / 1000
+        )
+}

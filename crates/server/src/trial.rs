@@ -1,0 +1,102 @@
+//! A module is compiled once in a child process, under limits, before it enters any log.
+//!
+//! Every replica compiles what is logged, so a module that exhausted the compiler would stop them all,
+//! and again at each restart. No count foresees every such module. A limit on time or memory is not the
+//! same on every machine, so it cannot be a kernel's rule; but here at the door it need not be.
+
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use crank_kernel::{Code, Optimize, Problem, Sandbox};
+use rustix::process::{Resource, Rlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+
+/// A child that gets less than this share of a core is starved, and says nothing about its module.
+const WALL_TIME_PER_CPU_TIME: u32 = 20;
+
+/// What compiling one module may cost.
+#[derive(Debug, Clone, Copy)]
+pub struct Trial {
+    /// Of heap and stacks.
+    pub memory_bytes: u64,
+    /// Over all threads.
+    pub cpu_seconds: u64,
+}
+
+impl Default for Trial {
+    fn default() -> Self {
+        Self { memory_bytes: 1 << 30, cpu_seconds: 30 }
+    }
+}
+
+impl Trial {
+    /// The server starts its own program as `PROGRAM trial-compile MEMORY_BYTES CPU_SECONDS`, which must
+    /// then call [`compile`](Self::compile).
+    pub const SUBCOMMAND: &str = "trial-compile";
+
+    /// The child's side. Compiles its standard input, and prints why that is refused, if it is.
+    pub fn compile(self) -> io::Result<()> {
+        let limits = [
+            (Resource::Data, self.memory_bytes),
+            (Resource::Cpu, self.cpu_seconds),
+            (Resource::Core, 0),
+        ];
+        for (resource, limit) in limits {
+            setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+        }
+        let mut module = Vec::new();
+        io::stdin().read_to_end(&mut module)?;
+        if let Err(error) = Sandbox::new(Optimize::Speed).map_err(io::Error::other)?.load(&module) {
+            print!("{error}");
+        }
+        Ok(())
+    }
+
+    /// The server's side.
+    pub(crate) async fn judge(self, module: &[u8]) -> Result<(), Problem> {
+        let untried = |why: &dyn std::fmt::Display| {
+            Problem::new(
+                Code::Unavailable,
+                format!("cannot try the module here ({why}); try another node"),
+            )
+        };
+        let patience = Duration::from_secs(self.cpu_seconds).saturating_mul(WALL_TIME_PER_CPU_TIME);
+        let ended = tokio::time::timeout(patience, self.run(module)).await;
+        let ended = ended.map_err(|late| untried(&late))?.map_err(|error| untried(&error))?;
+        let detail = match ended.status.code() {
+            Some(0) if ended.stdout.is_empty() => return Ok(()),
+            Some(0) => String::from_utf8_lossy(&ended.stdout).into_owned(),
+            Some(1 | 2) => return Err(untried(&String::from_utf8_lossy(&ended.stderr).trim())),
+            // A signal, or the panic of a thread that could get no memory.
+            _ => format!(
+                "the module did not compile within {} MiB and {} s of CPU time; split its largest \
+                 functions, or raise --compile-bytes or --compile-seconds",
+                self.memory_bytes >> 20,
+                self.cpu_seconds
+            ),
+        };
+        Err(Problem::new(Code::BadModule, detail))
+    }
+
+    async fn run(self, module: &[u8]) -> io::Result<std::process::Output> {
+        let mut command = Command::new(own_program()?);
+        command
+            .arg(Self::SUBCOMMAND)
+            .args([self.memory_bytes, self.cpu_seconds].map(|n| n.to_string()));
+        // So that a module fares alike on any machine, and the allocator takes no more than it uses.
+        command.env("RAYON_NUM_THREADS", "2").env("MIMALLOC_ARENA_RESERVE", "32MiB");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.kill_on_drop(true).spawn()?;
+        // If it has died already, its status says more than the broken pipe.
+        let _ = child.stdin.take().expect("it was piped").write_all(module).await;
+        child.wait_with_output().await
+    }
+}
+
+/// On Linux, this very program even if an upgrade has replaced its file.
+fn own_program() -> io::Result<PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
