@@ -22,7 +22,18 @@ term. Nothing committed was at risk, but a forward is taken once *for each term*
 after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one
 position (seed 332, one of 400).
 
+**After a full disk, one shard's writes were confirmed and never written.** The log told the writes of a retry from new ones by their
+ids, and once a node had several shards, each numbered its own. Those of the shard with the lower numbers were skipped: a vote or the
+last entries would be lost in silence, and anything later tripped the assertion that a log has no gaps. It now counts. The simulator has
+a log of its own and one shard, so it could not see this. Found by the first run of `full_disks_refuse_input_and_recover_when_there_is_room`.
+
+**A kernel that was vouched for dropped, repeated or waited for ever for other kernels' messages,** and a node that had been left out
+could be counted as holding the new log. Found by reading, against the promise; see [reopening.md](reopening.md).
+
 ## Crashes
+
+**A failed sync ended the node with a library's panic and no word of the disk.** Storage turns that panic into an error, but the server's
+hook aborted first. Nothing was at risk. Found by `a_failed_sync_stops_the_node_before_it_confirms`.
 
 **A follower that was told to skip ahead panicked in raft-rs.** We called a snapshot applied before it was synced, which the
 library does not allow. Every catch-up from a checkpoint died. Found by seed 1, and by 88 of the first 400.
@@ -64,3 +75,6 @@ at once, their checkpoints overran the archive's budget before the next heartbea
 the early roots anyway. Allowing eight checkpoints had only made this rarer. A replica now loads nothing older than what it knows a
 majority to have archived, so the second try fetches a peer's. Found by the demand to recover, in 25,000 seeds with concentrated
 mixes (40004095, with `--only rollback,diverge,pause,partial-partition,kill,echo,slow-disk`).
+
+**The scrub read one segment a second, however small.** With frequent checkpoints it barely outran the history's growth, and a damaged
+segment was still there after two minutes. It now spends its budget of bytes. Found by the independent check of the promises.

@@ -122,14 +122,18 @@ impl Cluster {
 
     /// Starts nodes that are down, without waiting for them to serve.
     pub fn restart(&mut self, nodes: &[u64]) -> Result<()> {
-        for id in nodes {
-            let node = self.nodes.get_mut(id).context("no such node")?;
-            ensure!(node.state == State::Down, "node {id} is not down");
-            let log = log_path(self.pen.folder(), *id);
-            node.pid =
-                self.pen.spawn(Command::new(&node.command[0]).args(&node.command[1..]), &log)?;
-            node.state = State::Running;
-        }
+        nodes.iter().try_for_each(|&id| self.restart_with(id, &[]))
+    }
+
+    /// Starts one node that is down, with more in its environment.
+    pub fn restart_with(&mut self, id: u64, environment: &[(&str, &Path)]) -> Result<()> {
+        let log = log_path(self.folder(), id);
+        let node = self.nodes.get_mut(&id).context("no such node")?;
+        ensure!(node.state == State::Down, "node {id} is not down");
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).envs(environment.iter().copied());
+        node.pid = self.pen.spawn(&mut command, &log)?;
+        node.state = State::Running;
         Ok(())
     }
 
@@ -139,6 +143,13 @@ impl Cluster {
         let mut words = command.iter_mut().skip_while(|word| *word != flag);
         *words.nth(1).with_context(|| format!("node {id} has no {flag}"))? = value.to_owned();
         Ok(())
+    }
+
+    /// Waits for a node to end by itself.
+    pub fn wait_until_ended(&mut self, id: u64) -> Result<()> {
+        let node = self.nodes.get_mut(&id).context("no such node")?;
+        node.state = State::Down;
+        poll("a node to end", || Ok((!self.pen.holds(node.pid)).then_some(())))
     }
 
     /// Deletes the data of a node that is down.

@@ -4,12 +4,18 @@
 //! [`crank_harness::PATIENCE`]. A test that fails prints the end of every node's log.
 
 mod audit;
+mod bad_disks;
 mod bad_input;
 mod chaos;
+mod clocks;
+mod compile_bombs;
 mod crashes;
+mod divergence;
+mod failing_disks;
 mod full_size;
 mod http;
 mod lost_disks;
 mod lost_majority;
+mod mishaps;
 mod stage;
 mod streams;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
-use crank_client::api::{Kernel, Outcome, Problem};
+use crank_client::api::{Kernel, Outcome, Problem, Replica};
 use crank_client::{Method, Response};
 use crank_harness::{Cluster, Setup};
 use serde_json::Value;
@@ -107,6 +107,25 @@ pub fn expect_notices(cluster: &mut Cluster, drill: &str, firm: &str, count: u64
 
 pub fn hosts(kernel: &Kernel) -> Vec<u64> {
     kernel.replicas.iter().map(|replica| replica.node).collect()
+}
+
+/// One replica, as `/v1/cluster` describes it.
+pub fn replica(cluster: &Cluster, kernel: u32, node: u64) -> Option<Replica> {
+    let replicas = cluster.describe().ok()?.kernels.swap_remove(kernel as usize).replicas;
+    replicas.into_iter().find(|replica| replica.node == node)
+}
+
+/// Waits until kernel 0 is led by the given node, which must be the one that it prefers.
+pub fn wait_for_lead(cluster: &mut Cluster, node: u64) {
+    let leads =
+        |cluster: &Cluster| cluster.describe().ok()?.kernels[0].leader.filter(|&it| it == node);
+    cluster.wait_for("the preferred leader", leads).unwrap();
+}
+
+/// Asks one node, once, to open a firm.
+pub fn try_to_open(cluster: &Cluster, node: u64, firm: &str) -> anyhow::Result<Response> {
+    let path = format!("/v1/actors/firm/{firm}/open");
+    cluster.http(node, (Method::POST, &path), &[], r#"{"cash": 1, "holdings": {}}"#)
 }
 
 /// Posts to `/v1/actors/{path}` on one node, once.

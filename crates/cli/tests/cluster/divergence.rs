@@ -1,0 +1,132 @@
+//! A replica that computes something else halts before any of it leaves, and says so until repaired.
+
+use std::collections::BTreeMap;
+
+use crank_client::api::{Outcome, ReplicaState};
+use crank_harness::Cluster;
+use tidewater::actors::{self, Balance};
+
+use crate::stage::{
+    Trading, body, expect_notices, open_firm_on, post, problem, replica, setup, try_to_open,
+    wait_for_lead,
+};
+
+fn start(kernels: u32) -> Cluster {
+    let mut cluster = setup(3, kernels)
+        .flags(["--allow-faults", "--checkpoint-bytes", "200000"])
+        .start()
+        .unwrap();
+    cluster.wait_until_serving().unwrap();
+    wait_for_lead(&mut cluster, 1);
+    cluster
+}
+
+/// Runs a `crank` command on a replica of kernel 0.
+fn order(cluster: &Cluster, command: &str, node: u64) {
+    let line = format!("{command} --kernel 0 --node {node}");
+    let output = cluster.crank().args(line.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// Waits until a replica of kernel 0 has halted, and returns the batch that it names.
+fn halted_at(cluster: &mut Cluster, node: u64) -> u64 {
+    let halted = |cluster: &Cluster| {
+        replica(cluster, 0, node).filter(|replica| replica.state == ReplicaState::Halted)
+    };
+    cluster.wait_for("a replica to halt", halted).unwrap().diverged_at.unwrap()
+}
+
+/// Node 1 leads.
+fn halts_until_repaired(node: u64) {
+    let mut cluster = start(2);
+    let firm = cluster.id_on(0, "firm", "f").unwrap();
+    order(&cluster, "fault diverge", node);
+    let answer = cluster.send(&actors::open_firm(&firm, 1000, &BTreeMap::new())).unwrap();
+    let batch = answer.batch.unwrap();
+
+    // The receipt is the majority's, and the altered value is not to be had through any node.
+    assert_eq!(answer.hash, Some(cluster.hash_at(3, 0, batch).unwrap()));
+    let is_hidden = |cluster: &mut Cluster| {
+        for query in [String::new(), format!("?min_batch={batch}")] {
+            let path = format!("/v1/actors/firm/{firm}/balance{query}");
+            let read =
+                |cluster: &Cluster| cluster.get(node, &path).ok().filter(|it| it.status < 500);
+            assert_eq!(
+                body(&cluster.wait_for("a read", read).unwrap(), 200)["result"]["cash"],
+                1000
+            );
+        }
+        let own = cluster.get(node, &format!("/v1/node/kernels/0/batches/{batch}")).unwrap();
+        assert_eq!(own.status, 404, "{own:?}");
+    };
+    assert_eq!(halted_at(&mut cluster, node), batch);
+    is_hidden(&mut cluster);
+    let status = String::from_utf8(cluster.crank().arg("status").output().unwrap().stdout).unwrap();
+    assert!(
+        status.contains(&format!("kernel 0 on node {node} is halted (diverged at batch {batch})")),
+        "{status}"
+    );
+    let log = cluster.log(node).unwrap();
+    assert!(log.contains(&format!("halted: its hash of batch {batch} differs")), "{log}");
+
+    for stop in [Cluster::kill, Cluster::terminate] {
+        stop(&mut cluster, &[node]).unwrap();
+        cluster.restart(&[node]).unwrap();
+        assert_eq!(halted_at(&mut cluster, node), batch);
+        is_hidden(&mut cluster);
+    }
+    let trading = Trading::begin(&mut cluster);
+    assert_eq!(replica(&cluster, 1, node).unwrap().state, ReplicaState::Serving);
+    assert_eq!(halted_at(&mut cluster, node), batch);
+
+    order(&cluster, "repair", node);
+    cluster.wait_until_serving().unwrap();
+    // And once more under load, where messages to other kernels wait at its gate too.
+    wait_for_lead(&mut cluster, 1);
+    order(&cluster, "fault diverge", node);
+    assert!(halted_at(&mut cluster, node) > batch);
+    trading.goes_on(&mut cluster);
+    order(&cluster, "repair", node);
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_diverged_leader_halts_until_it_is_repaired() {
+    halts_until_repaired(1);
+}
+
+#[test]
+fn a_diverged_follower_halts_until_it_is_repaired() {
+    halts_until_repaired(2);
+}
+
+#[test]
+fn with_no_majority_for_any_hash_nothing_is_released() {
+    let mut cluster = start(2);
+    let (drill, firm) = (cluster.id_on(0, "drill", "d").unwrap(), open_firm_on(&cluster, 1));
+    let notices =
+        |cluster: &Cluster| cluster.result::<Balance>(&actors::balance(&firm)).unwrap().notices;
+    let released = replica(&cluster, 0, 1).unwrap().committed.unwrap();
+    [1, 2].into_iter().for_each(|node| order(&cluster, "fault diverge", node));
+
+    let (path, flood) =
+        (format!("drill/{drill}/flood"), format!(r#"{{"firm": "{firm}", "count": 5, "spin": 0}}"#));
+    problem(&post(&cluster, 3, &path, &[], &flood), 504, Outcome::Unknown);
+    let other = cluster.id_on(0, "firm", "other").unwrap();
+    for node in cluster.all() {
+        problem(&try_to_open(&cluster, node, &other).unwrap(), 503, Outcome::Refused);
+        let replica = replica(&cluster, 0, node).unwrap();
+        assert!(
+            replica.committed > Some(released) && replica.batch <= Some(released),
+            "{replica:?}"
+        );
+        assert_ne!(replica.state, ReplicaState::Halted);
+    }
+    assert_eq!(notices(&cluster), 0);
+
+    // A restart runs the batch again, and rightly, which makes a majority against the last of them.
+    cluster.kill(&[2]).and_then(|()| cluster.restart(&[2])).unwrap();
+    assert!(halted_at(&mut cluster, 1) > released);
+    expect_notices(&mut cluster, &drill, &firm, 5);
+}

@@ -1,0 +1,98 @@
+//! Disks that fail under a running node: a write that tears, a sync that fails, no room.
+
+use std::collections::BTreeMap;
+
+use crank_client::api::Outcome;
+use crank_harness::Cluster;
+use tidewater::actors;
+
+use crate::mishaps::{Mishap, Mishaps};
+use crate::stage::{
+    Trading, is_open, open_firm_on, problem, setup, start, try_to_open, wait_for_lead,
+};
+
+/// With no peer to hide behind: the mishap ends the node, which has confirmed nothing that it lacks.
+fn ends_a_lone_node(mishap: Mishap) -> Cluster {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let mishaps = Mishaps::of(&mut cluster, 1);
+    let saved = open_firm_on(&cluster, 0);
+    mishaps.set(mishap, true);
+    let attempt = try_to_open(&cluster, 1, "unconfirmed");
+    assert!(attempt.is_err(), "{attempt:?}");
+    cluster.wait_until_ended(1).unwrap();
+
+    cluster.restart(&[1]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(is_open(&cluster, &saved));
+    open_firm_on(&cluster, 0);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+    cluster
+}
+
+#[test]
+fn a_torn_tail_is_dropped_and_is_not_taken_for_damage() {
+    let cluster = ends_a_lone_node(Mishap::WriteTears);
+    assert!(!is_open(&cluster, "unconfirmed"));
+    assert!(!cluster.log(1).unwrap().contains("damaged"), "{}", cluster.log(1).unwrap());
+}
+
+#[test]
+fn a_failed_sync_stops_the_node_before_it_confirms() {
+    let cluster = ends_a_lone_node(Mishap::SyncFails);
+    assert!(
+        cluster.log(1).unwrap().contains("stopping: the log cannot be written"),
+        "{}",
+        cluster.log(1).unwrap()
+    );
+}
+
+#[test]
+fn settlements_go_on_when_a_leaders_write_tears_or_its_sync_fails() {
+    let mut cluster = start(3, 2);
+    let trading = Trading::begin(&mut cluster);
+    for mishap in [Mishap::WriteTears, Mishap::SyncFails] {
+        let mishaps = Mishaps::of(&mut cluster, 1);
+        wait_for_lead(&mut cluster, 1);
+        mishaps.set(mishap, true);
+        cluster.wait_until_ended(1).unwrap();
+        trading.goes_on(&mut cluster);
+        cluster.restart(&[1]).unwrap();
+        cluster.wait_until_serving().unwrap();
+    }
+    assert!(!cluster.node(1).data_dir.join("log.damaged").exists());
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn full_disks_refuse_input_and_recover_when_there_is_room() {
+    let mut cluster = start(3, 2);
+    let disks = [1, 2, 3].map(|node| Mishaps::of(&mut cluster, node));
+    let trading = Trading::begin(&mut cluster);
+    let fill = |cluster: &mut Cluster, node: u64| {
+        disks[node as usize - 1].set(Mishap::DiskFull, true);
+        let noticed =
+            |cluster: &Cluster| cluster.log(node).unwrap().contains("short of room").then_some(());
+        cluster.wait_for("a node to find its disk full", noticed).unwrap();
+    };
+    fill(&mut cluster, 1);
+    trading.goes_on(&mut cluster);
+
+    fill(&mut cluster, 2);
+    let mut tries = 0;
+    let refused = cluster.wait_for("a refusal", |cluster| {
+        tries += 1;
+        let firm = format!("try-{tries}");
+        let response = try_to_open(cluster, 3, &firm).unwrap();
+        // One that was sent before the leader knew may be `unknown`. None may be confirmed.
+        (response.status != 504).then(|| (problem(&response, 503, Outcome::Refused), firm))
+    });
+    let (_, refused) = refused.unwrap();
+
+    disks.iter().for_each(|disk| disk.set(Mishap::DiskFull, false));
+    trading.goes_on(&mut cluster);
+    trading.finish();
+    assert!(!is_open(&cluster, &refused));
+    cluster.send(&actors::open_firm(&refused, 1, &BTreeMap::new())).unwrap();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
