@@ -48,7 +48,7 @@ struct World {
 pub fn talk(choices: &mut Unstructured<'_>) -> Result<()> {
     let mut world = World::default();
     NODES.into_iter().for_each(|id| world.boot(id, Disk::default()));
-    world.run_calmly(8);
+    world.run_calmly(4);
     for (kernel, command) in (0..KERNELS).flat_map(|kernel| deploy().map(|it| (kernel, it))) {
         world.ask(NODES[0], KernelId(kernel), Operation::Command(command));
         world.deliver(DELIVERIES_MAX);
@@ -131,8 +131,9 @@ impl World {
     }
 
     fn run_calmly(&mut self, heartbeats: usize) {
-        for _ in 0..heartbeats {
-            self.pass(Timing::default().heartbeat);
+        // In longer steps all replicas would stand for election at once, every time.
+        for _ in 0..heartbeats * 4 {
+            self.pass(Timing::default().heartbeat / 4);
             self.deliver(DELIVERIES_MAX);
         }
     }
