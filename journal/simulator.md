@@ -59,7 +59,7 @@ are rough.
 
 None survived, but the deposed leader is weak. It needs a leader that does not know, a client that goes to it, and a poll before the
 news arrives. It began at 7 in 5,000. Sending clients to whoever still claims to lead, to look for what was just answered, made it 20
-in 3,880. Then reads began to ride on batches, which the planted bug does not touch, and it fell to 10 in 5,000; letting clients reach
+in 3,880. Then reads began to ride on batches, which the planted bug does not touch, and it fell to 10 in 5,000, probably for that reason; letting clients reach
 a suspended machine before its peers do brought it to the figure above. CI's 300 seeds would miss it, so a story tells it as well.
 
 ## What was wrong with the simulator
