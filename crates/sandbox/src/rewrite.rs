@@ -36,10 +36,10 @@ pub fn rewrite(wasm: &[u8], outline: &Outline<'_>, optimize: Optimize) -> Result
             Payload::CodeSectionStart { .. } => {
                 let mut code = CodeSection::new();
                 for function in &outline.functions {
-                    let body = instrument(wasm, outline, function, optimize)?;
-                    let size = body.len() as u64;
+                    // Measured as it is at its largest, since no refusal may depend on `optimize`.
+                    let size = instrument(wasm, outline, function, Optimize::None)?.len() as u64;
                     at_most("bytes in one instrumented function", size, MAX_INSTRUMENTED_BYTES)?;
-                    code.raw(&body);
+                    code.raw(&instrument(wasm, outline, function, optimize)?);
                 }
                 module.section(&code);
             }
