@@ -30,12 +30,12 @@ The local wins by less than we guessed. It has a price: a trap loses what was sp
 on every machine, and at most one function's length, since loop heads save. A trap's flat price covers it in ordinary code.
 
 Skipping repeated marks gains 4%, but needs a model of the operand stack in the one place where a mistake lets one actor's
-bytes reach another. It was built as an experiment and left out. It should come back only with a fuzzer beside it.
+bytes reach another. It was built as an experiment and left out. It [came back](delivery-cost.md) with a fuzzer beside it.
 
 ## Cards
 
 A store marks the card of its base address, with whole cards of its static offset folded into the mark's own offset. So a
-mark is a shift and a byte store, and covers 1,032 bytes: two cards and a straddling word. It is made after the store,
+mark is a shift and a byte store, and covers 1,088 bytes: two cards, and a line for a straddling word. It is made after the store,
 so a marked card is always in bounds. Marks are charged for, so they must be the same on a warm instance as on a new one.
 One would not be: an empty `memory.fill` at the very end marks a card past it, which a later run that grew memory would have
 paid for. It is cleared, and a test holds it so.

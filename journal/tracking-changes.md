@@ -28,6 +28,10 @@ of 1,024 and lanes linked, the longest were 0.6, 5.0 and 5.3 ms, on the same ove
 The type system does the rest: a tracked value can only be changed through its list. Tests compare all
 checkpoints laid over each other with a listing of the live state.
 
+Messages and turns were later [spared](delivery-cost.md) their entries unless they outlive their batch. There the types
+no longer suffice: the owner must adopt them, and only those tests would notice if it did not.
+
 **What that did not catch.** State can also hide in the *shape* of the structures. The door's check returned
 early when a peer had no outbox, and an empty outbox has no records, so a restored kernel could admit what
-another refused. It needed a kernel limit below the window, which the defaults do not have. Rereading found it.
+another refused. It needed a kernel limit below the window, which the defaults do not have. Rereading found it,
+and a test now holds it.

@@ -29,7 +29,7 @@ struct Load {
 /// How hard the compiler works. It never changes a result.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Optimize {
-    /// Compile quickly.
+    /// Compile quickly, and mark a card at every store.
     None,
     /// Run quickly.
     Speed,
