@@ -40,10 +40,11 @@ pub fn find_or_install(folder: &Path) -> Result<PathBuf, Error> {
 fn unpack(folder: &Path) -> Result<(), Error> {
     let downloads = folder.join("downloads");
     fs::create_dir_all(&downloads).at(&downloads)?;
-    if download(&downloads).is_err() {
-        // A fresh machine has no package lists, and an old one lists versions that are gone.
-        run(Command::new("apt-get").arg("update"))?;
-        download(&downloads)?;
+    // A fresh machine has no package lists, and an old one may list a compiler that is too old and
+    // can still be downloaded. Only root can renew them, so for others the lists at hand must do.
+    let renewed = run(Command::new("apt-get").arg("update"));
+    if let Err(error) = download(&downloads) {
+        return Err(renewed.err().unwrap_or(error));
     }
     for package in files_in(&downloads)? {
         run(Command::new("dpkg").arg("--extract").arg(package).arg(folder))?;
