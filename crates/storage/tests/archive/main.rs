@@ -132,6 +132,27 @@ fn a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice() {
     assert_eq!(group.members[2].disk.faults.lock().unwrap().puts, pieces + 1);
 }
 
+/// A transfer resumes by the piece, so lives that are too short for the largest never finish it.
+#[test]
+fn a_transfer_cut_short_inside_a_piece_keeps_its_whole_pieces() {
+    for messages in (0..).map(|power| 3_usize.pow(power)) {
+        let mut group = two_ahead(60);
+        let pieces = manifest(&group, 0).pieces().count();
+        group.restart(2, 60);
+        group.deliver(messages);
+        if is_loaded(2)(&group) {
+            assert!(messages > 2 * pieces, "no piece took more than one exchange");
+            break;
+        }
+        // What was on its way to the last life reaches the next.
+        group.restart(2, 60);
+        group.until(|group| group.same_files(0, 2));
+        let files = group.members[2].disk.memory.files().len();
+        assert_eq!(group.members[2].disk.faults.lock().unwrap().puts, files, "cut at {messages}");
+        assert!(is_loaded(2)(&group));
+    }
+}
+
 #[test]
 fn a_transfer_survives_its_donor_dying() {
     let mut group = two_ahead(60);
