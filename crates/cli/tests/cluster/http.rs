@@ -191,6 +191,7 @@ fn a_lone_replica_answers_a_min_batch_read_but_no_linearizable_one() {
     let hosts = hosts(&cluster.describe().unwrap().kernels[kernel as usize]);
     let follower = hosts.into_iter().find(|&node| node != leader).unwrap();
     let others: Vec<_> = cluster.all().into_iter().filter(|&node| node != follower).collect();
+    // The reads above may have been forwarded: a follower hears only later that a batch is agreed.
     cluster.hash_at(follower, kernel, batch).unwrap();
     cluster.kill(&others).unwrap();
     shows_the_call(&cluster, follower);
