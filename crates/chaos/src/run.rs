@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use crank_harness::{Cluster, Setup};
 
 use crate::judge::{Verdict, judge};
-use crate::nemesis::{self, Nemesis};
+use crate::nemesis::Nemesis;
 use crate::record::{self, Entry};
 use crate::{Session, Workload};
 
@@ -57,7 +57,7 @@ impl Run {
         let setup = Setup::new(crank).app(&self.app).shape(nodes, *kernels, *replicas).inside(&out);
         let flags = ["--allow-faults", "--checkpoint-bytes", CHECKPOINT_BYTES];
         let mut cluster = setup.flags(flags).flags(THREADS).start()?;
-        let network = nemesis::interpose(&mut cluster)?;
+        let network = cluster.interpose()?;
 
         let record = out.join("record.ndjson");
         let mut session = Session::begin(&cluster.urls(), workload, &record)?;

@@ -19,10 +19,12 @@
 //! any way at all. Set `CRANK_KEEP=1` to keep the folder.
 
 mod cluster;
+mod network;
 mod pen;
 mod questions;
 mod setup;
 
 pub use cluster::{Cluster, Node};
+pub use network::{Network, Way};
 pub use questions::{PATIENCE, Replayed};
 pub use setup::Setup;

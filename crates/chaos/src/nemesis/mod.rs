@@ -4,7 +4,6 @@
 //! all are good, and then at most a minority of any group, since no more than that is promised.
 
 mod disks;
-mod network;
 mod schedule;
 
 use std::thread::sleep;
@@ -12,14 +11,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crank_client::api::ReplicaState::{Halted, Serving};
-use crank_harness::Cluster;
+use crank_harness::{Cluster, Network};
 use fastrand::Rng;
 use strum::VariantArray;
 use tokio::runtime::Handle;
 
 use crate::clients::{Session, Wire};
 use crate::record::{Divergence, Entry, Moment, Outage};
-pub use network::Network;
 use schedule::{Episode, Fault};
 
 /// For a signal to have reached every thread of a process.
@@ -41,23 +39,6 @@ struct Scene {
     down: Vec<u64>,
     paused: Vec<u64>,
     diverged: Vec<(u64, Moment)>,
-}
-
-/// Starts every node again, to reach its peers through a new network.
-pub fn interpose(cluster: &mut Cluster) -> Result<Network> {
-    let (network, nodes) = (Network::new()?, cluster.all());
-    cluster.terminate(&nodes)?;
-    for &from in &nodes {
-        let mut peers = Vec::new();
-        for &to in &nodes {
-            let own = cluster.node(to).peer.parse()?;
-            let address = if from == to { own } else { network.proxy((from, to), own)? };
-            peers.push(format!("{to}={address}"));
-        }
-        cluster.set_flag(from, "--peers", &peers.join(","))?;
-    }
-    cluster.restart(&nodes)?;
-    Ok(network)
 }
 
 impl<'a> Nemesis<'a> {

@@ -7,15 +7,28 @@ use tidewater::actors::{self, Balance};
 
 use crate::stage::{Act, expect_notices, fresh_id, hosts, open_firm_on, start};
 
+const NOTICES: u64 = 8_000;
+
+/// A kernel that shares no node with kernel 0, and the nodes of kernel 0.
+fn apart_from_the_first(cluster: &mut Cluster) -> (u32, Vec<u64>) {
+    let kernels = cluster.wait_until_serving().unwrap().kernels;
+    let away = hosts(&kernels[0]);
+    let apart = kernels.iter().find(|kernel| hosts(kernel).iter().all(|it| !away.contains(it)));
+    (apart.expect("two kernels share no node").id, away)
+}
+
+fn wait_for_more_notices(cluster: &mut Cluster, firm: &str, than: u64) {
+    let has_more = |cluster: &Cluster| {
+        (cluster.result::<Balance>(&actors::balance(firm)).unwrap().notices > than).then_some(())
+    };
+    cluster.wait_for("the first notices", has_more).unwrap();
+}
+
 /// The receiver is away while the sender sends, so every message is certain to be unacknowledged
 /// when the sender's leader is killed.
 fn kill_the_sender_with_thousands_unacknowledged(lose: Act, regain: Act) {
-    const NOTICES: u64 = 8_000;
     let mut cluster = start(6, 6);
-    let kernels = cluster.wait_until_serving().unwrap().kernels;
-    let (receiver, away) = (0, hosts(&kernels[0]));
-    let apart = kernels.iter().find(|kernel| hosts(kernel).iter().all(|it| !away.contains(it)));
-    let sender = apart.expect("two kernels share no node").id;
+    let (receiver, (sender, away)) = (0, apart_from_the_first(&mut cluster));
     let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, receiver));
 
     for round in 0..3 {
@@ -43,6 +56,34 @@ fn a_new_leader_sends_again_what_never_arrived() {
     kill_the_sender_with_thousands_unacknowledged(Cluster::kill, Cluster::restart);
 }
 
+/// A new leader asks where the receiver stands, so in the two tests above nothing arrives twice. Here
+/// the network keeps the dead leader's packets until its successor has sent the same ones.
+#[test]
+fn a_dead_leaders_packets_that_arrive_late_are_not_applied_again() {
+    let mut cluster = start(6, 6);
+    let network = cluster.interpose().unwrap();
+    let (receiver, (sender, away)) = (0, apart_from_the_first(&mut cluster));
+    let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, receiver));
+
+    for sent in (0..3).map(|round| round * (NOTICES + 3)) {
+        // This opens the connection that is to be cut, and shows each leader who the other is.
+        expect_notices(&mut cluster, &drill, &firm, sent);
+        let leader = cluster.leader(sender).unwrap();
+        network.cut(away.iter().flat_map(|&node| [(leader, node), (node, leader)]));
+        cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+        cluster.kill(&[leader]).unwrap();
+        wait_for_more_notices(&mut cluster, &firm, sent + 1);
+        // The way back stays shut: a byte for the dead node would close the connection too soon.
+        network.mend(away.iter().map(|&node| (leader, node)));
+        expect_notices(&mut cluster, &drill, &firm, sent + 1 + NOTICES);
+        network.heal(false);
+
+        cluster.restart(&[leader]).unwrap();
+        cluster.wait_until_serving().unwrap();
+        expect_notices(&mut cluster, &drill, &firm, sent + 2 + NOTICES);
+    }
+}
+
 /// Here the stream is flowing at each kill, so some messages are applied and not yet acknowledged.
 #[test]
 fn leaders_at_both_ends_die_in_the_middle_of_a_flood() {
@@ -56,11 +97,7 @@ fn leaders_at_both_ends_die_in_the_middle_of_a_flood() {
         let (leader, flood) =
             (cluster.leader(kernel).unwrap(), actors::flood(&drill, &firm, NOTICES, 2_000));
         cluster.send(&flood.clone().until_saved()).unwrap();
-        let is_flowing = |cluster: &Cluster| {
-            (cluster.result::<Balance>(&actors::balance(&firm)).unwrap().notices > sent)
-                .then_some(())
-        };
-        cluster.wait_for("the first notices", is_flowing).unwrap();
+        wait_for_more_notices(&mut cluster, &firm, sent);
         cluster.kill(&[leader]).unwrap();
 
         assert_eq!(cluster.result::<Value>(&flood).unwrap(), json!({"sent": NOTICES}));

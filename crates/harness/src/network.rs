@@ -12,9 +12,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+use crate::Cluster;
+
 /// From one node to another.
 pub type Way = (u64, u64);
 
+/// The proxies between a cluster's nodes. They close when it is dropped.
 pub struct Network {
     runtime: Runtime,
     state: watch::Sender<State>,
@@ -27,14 +30,33 @@ struct State {
     era: u64,
 }
 
+impl Cluster {
+    /// Starts every node again, to reach its peers through a new network.
+    pub fn interpose(&mut self) -> anyhow::Result<Network> {
+        let (network, nodes) = (Network::new()?, self.all());
+        self.terminate(&nodes)?;
+        for &from in &nodes {
+            let mut peers = Vec::new();
+            for &to in &nodes {
+                let own = self.node(to).peer.parse()?;
+                let address = if from == to { own } else { network.proxy((from, to), own)? };
+                peers.push(format!("{to}={address}"));
+            }
+            self.set_flag(from, "--peers", &peers.join(","))?;
+        }
+        self.restart(&nodes)?;
+        Ok(network)
+    }
+}
+
 impl Network {
-    pub fn new() -> io::Result<Self> {
+    fn new() -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         Ok(Self { runtime, state: watch::Sender::default() })
     }
 
     /// Returns the address that one node is to dial, to reach another that listens at `target`.
-    pub fn proxy(&self, way: Way, target: SocketAddr) -> io::Result<SocketAddr> {
+    fn proxy(&self, way: Way, target: SocketAddr) -> io::Result<SocketAddr> {
         let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
         let (address, state) = (listener.local_addr()?, self.state.subscribe());
         self.runtime.spawn(async move {
@@ -47,8 +69,15 @@ impl Network {
         Ok(address)
     }
 
+    /// Holds back all that is sent these ways from now on.
     pub fn cut(&self, ways: impl IntoIterator<Item = Way>) {
         self.state.send_modify(|state| state.cut.extend(ways));
+    }
+
+    /// Ends some cuts, and delivers what they held back.
+    pub fn mend(&self, ways: impl IntoIterator<Item = Way>) {
+        let ways = BTreeSet::from_iter(ways);
+        self.state.send_modify(|state| state.cut.retain(|way| !ways.contains(way)));
     }
 
     /// Ends all cuts. What they held back is either delivered late, or lost with its connection.
