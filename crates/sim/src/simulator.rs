@@ -13,9 +13,12 @@ use crate::probe::Probe;
 use crate::shape::ms;
 use crate::{App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
 
-/// How long a healed cluster gets for each thing that is demanded of it, counted from the last new
-/// message on any stream. There are only so many of those, but a flood through a window of two is slow.
+/// How long a healed cluster gets for each thing that is demanded of it.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Beyond that, it gets only this long after each new message on any stream. There are only so many
+/// of those, but a flood through a window of two is slow.
+const GRACE: Duration = Duration::from_secs(15);
 
 /// A cluster is at rest once nothing has been written anywhere for this long.
 const QUIET: Duration = Duration::from_secs(3);
@@ -194,7 +197,7 @@ impl Run {
     fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
         let mut time = PATIENCE;
         while !self.pass(time, &done) {
-            time = (self.world.judge.last_news + PATIENCE).saturating_sub(self.world.now());
+            time = (self.world.judge.last_news + GRACE).saturating_sub(self.world.now());
             assert!(!time.is_zero(), "the healed cluster does not {what}{}", self.world.describe());
         }
     }
