@@ -1,0 +1,53 @@
+# Fault tests that were changed after they failed
+
+A test that is changed until it passes may be hiding a bug. So each such change gets an independent check, by someone who wrote
+neither the test nor the change. Each verdict says whether it rests on a run or only on reading.
+
+## Real processes
+
+**A lone replica and `min_batch`** (`http.rs`) got a 503. *The test was wrong, though not for the reason first given.* That was a
+later batch, still unattested. The first scenario was repeated 34 times on three nodes, asking the survivor each time whether it had
+reached batch N. All 15 that answered 503 had not: those looked at had committed N and released N - 1. All 19 that had reached it
+answered, among them all 17 that were waited for. A follower hears only later that a batch is agreed, and the test's earlier reads,
+which seemed to show that it had, were forwarded. The cure is the wait that came with the change, and the assertions are the same.
+The first reason is possible too (read, not seen): without a leader, a replica that has committed more than it has released answers
+no read at all. The contract allows that, but do not count on `min_batch` reads from a busy kernel that has lost its majority.
+
+**A sender killed with thousands unacknowledged** (`streams.rs`). *Too loose; a test is added.* With the kernel changed to accept
+repeats, every stream test passed, three runs of three, even the one whose stream is flowing. A new leader asks before it sends
+again, so nothing arrived twice. In the new test the network holds the dead leader's packets until its successor's have been
+applied. It failed in all three of those runs (9,075, 8,102 and 8,192 notices for 8,002), and passes on the real kernel.
+
+## Storage
+
+Neither first draft was committed, so these are judged by what they demand now.
+
+**A transfer across restarts** first restarted every 150 KiB and never finished. *The limit is real, and recorded* in
+[checkpoint-layers.md](checkpoint-layers.md): a transfer resumes by the piece, so a replica must live as long as its largest takes
+(about 2 MiB, or a module). That costs time and no answer. The replacement is strict about progress, but died only at writes. A
+second test now restarts the receiver after 1, 3, 9, ... messages, with answers to its last life still on their way, and demands
+the donor's very files, each written once. It passes.
+
+**A full disk** first demanded that every retry fail. *The test was wrong* (read, and run on a real tmpfs): a failed write wakes the
+purge, which frees files, so a retry may rightly succeed. Every write that succeeded must still be there after a restart, and none
+that failed. Where a test may not mount a tmpfs, it says so and passes.
+
+## The simulator
+
+All by reading, but for the first. No change weakened a check on an answer, a hash or a saved batch while a promise held.
+
+| Change | Verdict |
+|---|---|
+| A healed cluster's 60 s count from the last new message on any stream | *Too loose*: a stream that moved once a minute passed. Now 60 s from the demand, or 15 s from that message. 15,000 seeds pass, so nothing was hiding there |
+| Logs of a group not yet founded were spared | *It hid a real bug*, since fixed ([bugs.md](bugs.md)). The exemption is gone |
+| A drained node is restarted, and the storm always ends, before anything is demanded | Sound: both were faults that had not been healed |
+| No siege while a replica is about to diverge | Sound: that would be more than a minority |
+| A saved request may be absent; set-up has no storm | Sound: only in seeds whose keys expire |
+| A group of one may keep a rotten file | Sound: such groups had no rot before, and have no peer to mend it |
+| No siege cuts only the link between two kernels' leaders | *A real limit*, stated in the simulator's guide: nothing relays a stream, so it waits for as long as that link is down |
+| After a vouch the judge adjourns, and no reopening is demanded of a survivor that was still fetching its checkpoint | Added coverage, but the second part *steps round a known hole*: there a vouch does nothing |
+
+**`Directive::Resume`** gives a committed batch a new term, which the ledger would call a replaced batch. *The judge is right and is
+left alone*: the batch is the same, and `Resume` follows only a vouch, after which no promise holds. But it is *thinly tested*. The
+simulator always leaves a survivor with a log and never aims at it, and the model check has no checkpoints. Only `lost_disks.rs`
+reaches it on purpose, and no test crashes a node in the middle of it.
