@@ -77,4 +77,5 @@ majority to have archived, so the second try fetches a peer's. Found by the dema
 mixes (40004095, with `--only rollback,diverge,pause,partial-partition,kill,echo,slow-disk`).
 
 **The scrub read one segment a second, however small.** With frequent checkpoints it barely outran the history's growth, and a damaged
-segment was still there after two minutes. It now spends its budget of bytes. Found by the independent check of the promises.
+segment was still there after two minutes. It now spends its budget of bytes. Found by the independent check of the promises, and
+by the simulator (seed 100020909, one of 25,000).

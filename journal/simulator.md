@@ -79,3 +79,9 @@ a suspended machine before its peers do brought it to the figure above. CI's 300
 
 The simulator has its own log and its own routing between shards, so a bug in the real ones is out of its sight. One lost data: the
 real log skipped retried writes by an id that shards had made ambiguous. A test with a real full disk found it.
+
+## Where it stands
+
+Seeds 200,000,000 to 200,019,999, never run before, pass on 4b6435c, and reach every probe. The rarest are a caretaker leader (10
+seeds), a replica with no checkpoint to be had (28) and an abandoned transfer (55). The two sweeps of that size before it, on earlier
+builds, failed on five seeds of 30,000 and one of 25,000, so more seeds would probably find more.
