@@ -1,13 +1,12 @@
-//! The repository's own commands. Each is one file, with an `Options` and its `run`.
+//! The repository's own commands. Each has a file, with its `Options`.
 
 mod build;
-mod chaos;
 mod demo;
 mod fuzz;
 mod planted;
 mod shell;
-mod sim;
 mod test;
+mod tools;
 
 use std::process::ExitCode;
 
@@ -20,7 +19,7 @@ enum Task {
     /// Build target/release/crank, target/release/tidewater and target/apps/tidewater.wasm
     Build(build::Options),
     /// Hurt a real cluster under load, and judge what its clients saw against every promise
-    Chaos(chaos::Options),
+    Chaos(tools::Options),
     /// Start a real cluster, settle trades, kill a leader, and audit the history
     Demo(demo::Options),
     /// Fuzz the peer protocol, the files on disk, the kernel's inputs and the sandbox
@@ -28,7 +27,7 @@ enum Task {
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
     Planted(planted::Options),
     /// Run whole clusters from seeds, through storms of faults, and check every promise
-    Sim(sim::Options),
+    Sim(tools::Options),
     /// Run everything that CI runs: format, lints and all tests
     Test(test::Options),
 }
@@ -36,11 +35,11 @@ enum Task {
 fn main() -> ExitCode {
     let result = match Task::parse() {
         Task::Build(options) => options.run(),
-        Task::Chaos(options) => options.run(),
+        Task::Chaos(options) => options.chaos(),
         Task::Demo(options) => options.run(),
         Task::Fuzz(options) => options.run(),
         Task::Planted(options) => options.run(),
-        Task::Sim(options) => options.run(),
+        Task::Sim(options) => options.simulate(),
         Task::Test(options) => options.run(),
     };
     // Not returned, since a backtrace of xtask would bury the message of the step that failed.
