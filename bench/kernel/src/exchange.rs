@@ -26,6 +26,8 @@ pub struct Spent {
     pub deliveries: u64,
     pub fuel: u64,
     pub longest_batch: Duration,
+    /// The messages that went from one kernel to another, each of which is also logged.
+    pub stream_bytes: usize,
 }
 
 /// A contract, and the firms between which it moves the symbol of that number.
@@ -43,6 +45,8 @@ pub struct Exchange {
     /// Whether acks wait for a ride on other traffic, as a node has them do.
     pub acks_wait: bool,
     pub spent: Spent,
+    /// Each kernel's batches, encoded, if they are to be kept.
+    pub logs: Option<Vec<Vec<u8>>>,
     manifest: Manifest,
     inboxes: Vec<Vec<Input>>,
     now: Time,
@@ -72,6 +76,7 @@ impl Exchange {
             cut_off: None,
             acks_wait: false,
             spent: Spent::default(),
+            logs: None,
             now: Time(1_800_000_000_000),
             requests: 0,
             bought: BTreeMap::new(),
@@ -133,6 +138,11 @@ impl Exchange {
     pub fn spend_keys(&mut self, count: usize) -> Result<()> {
         (0..count).try_for_each(|_| self.call("drill", "d0", "relay", &json!({"path": []})))?;
         self.expect(count, &json!({"hops": 0}))
+    }
+
+    /// Asks a drill to call another so many times in a row, without waiting for it.
+    pub fn ask_to_rally(&mut self, drill: &str, partner: &str, calls: usize) -> Result<()> {
+        self.call("drill", drill, "rally", &json!({"partner": partner, "calls": calls}))
     }
 
     /// Sends a firm notices, and waits until they are delivered.
@@ -207,6 +217,9 @@ impl Exchange {
         self.now.0 += 1;
         let inputs = std::mem::take(&mut self.inboxes[kernel]);
         let batch = Batch { time: self.now, fuel: BATCH_FUEL, seed: 1, checkpoint: false, inputs };
+        if let Some(logs) = &mut self.logs {
+            logs[kernel].extend_from_slice(&batch.encode());
+        }
         let start = cpu_time();
         let outputs = self.kernels[kernel].run(&batch)?;
         let cpu = cpu_time() - start;
@@ -217,6 +230,7 @@ impl Exchange {
         self.spent.fuel += outputs.fuel_used;
         for packet in outputs.packets {
             let to = packet.to.0 as usize;
+            self.spent.stream_bytes += packet.messages.len();
             if self.cut_off != Some(to) && !(self.acks_wait && packet.count == 0) {
                 self.inboxes[to].push(Input::Packet(packet));
             }

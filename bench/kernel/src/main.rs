@@ -5,7 +5,11 @@
 //! Every answer is checked, and so are all the firms' books at the end.
 
 mod exchange;
+mod long_task;
 mod node;
+mod sizes;
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -34,9 +38,12 @@ struct Options {
     /// How many settlements each figure rests on.
     #[arg(long, default_value_t = 50_000)]
     settlements: usize,
-    /// How many contracts the `large` and `node` workloads open.
+    /// How many contracts the `large`, `node` and `sizes` workloads open.
     #[arg(long, default_value_t = 2_000_000)]
     contracts: usize,
+    /// A build of Tidewater to use in place of this checkout's, so that two can be run in turn.
+    #[arg(long, requires = "workload")]
+    module: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -53,6 +60,10 @@ enum Workload {
     BigFirm,
     /// One-way notices to one firm, cheap and costly.
     Flood,
+    /// The bytes of `node`'s traffic on streams and in logs, and of its state.
+    Sizes,
+    /// Tasks that wait 2, 10, 50 and 500 times: their cost, and their size at the last wait.
+    LongTask,
     /// The memory of a kept idempotency key, when each ends in a batch of its own.
     LoneKeys,
     /// The same, when many end together.
@@ -62,7 +73,7 @@ enum Workload {
 }
 
 fn main() -> Result<()> {
-    let Options { workload, settlements, contracts } = Options::parse();
+    let Options { workload, settlements, contracts, module } = Options::parse();
     let Some(workload) = workload else {
         // Memory that one workload has freed would hide what the next one needs.
         for name in Workload::value_variants().iter().filter_map(Workload::to_possible_value) {
@@ -74,7 +85,8 @@ fn main() -> Result<()> {
         return Ok(());
     };
     let sandbox = Sandbox::new(Optimize::Speed)?;
-    let bench = Bench { sandbox, module: crank_forge::app("tidewater").into(), settlements };
+    let module = std::fs::read(module.unwrap_or_else(|| crank_forge::app_path("tidewater")))?;
+    let bench = Bench { sandbox, module: module.into(), settlements };
     match workload {
         Workload::Small => bench.market("1,000 actors", 1, 100, 900),
         Workload::Streams => bench.market("1,000 actors on 4 kernels", 4, 100, 900),
@@ -85,6 +97,8 @@ fn main() -> Result<()> {
             bench.one_firm("2,000 symbols, 10,000 holds", 2000, 10_000)
         }
         Workload::Flood => bench.flood(),
+        Workload::Sizes => sizes::run(bench.exchange(&Settings::new(64))?, contracts, settlements),
+        Workload::LongTask => long_task::run(bench.exchange(&Settings::new(2))?, settlements),
         Workload::LoneKeys => bench.keys(1),
         Workload::Keys => bench.keys(IN_FLIGHT),
         Workload::Checkpoint => bench.checkpoint(),

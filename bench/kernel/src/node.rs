@@ -20,14 +20,12 @@ const FIRMS: usize = 30_000;
 /// As in real clearing, this many are on half of all sides.
 const LARGE_FIRMS: usize = 5;
 /// How many requests arrive while every kernel runs one batch: a millisecond's worth.
-const REQUESTS_PER_STEP: usize = 135;
+pub const REQUESTS_PER_STEP: usize = 135;
 /// One kernel takes a checkpoint after this many steps, each in its turn.
 const STEPS_PER_CHECKPOINT: usize = 4;
 
 pub fn run(mut exchange: Exchange, contracts: usize, settlements: usize) -> Result<()> {
-    (0..FIRMS).try_for_each(|firm| exchange.open_firm(&id('f', firm), symbols(firm)))?;
-    exchange.open_contracts((0..contracts).map(contract))?;
-
+    open(&mut exchange, contracts)?;
     let (deltas, to_seal) = channel();
     let sealer = std::thread::Builder::new().name("sealer".into()).spawn(move || seal(to_seal))?;
     let (mut random, settled) = (SmallRng::seed_from_u64(1), json!({"status": "settled"}));
@@ -58,7 +56,12 @@ pub fn run(mut exchange: Exchange, contracts: usize, settlements: usize) -> Resu
     exchange.check_books()
 }
 
-fn contract(number: usize) -> Contract {
+pub fn open(exchange: &mut Exchange, contracts: usize) -> Result<()> {
+    (0..FIRMS).try_for_each(|firm| exchange.open_firm(&id('f', firm), symbols(firm)))?;
+    exchange.open_contracts((0..contracts).map(contract))
+}
+
+pub fn contract(number: usize) -> Contract {
     let mut random = SmallRng::seed_from_u64(number as u64);
     let [buyer, seller] = [(); 2].map(|()| {
         let among = if random.random() { LARGE_FIRMS } else { FIRMS };

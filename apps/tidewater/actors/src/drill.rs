@@ -36,6 +36,16 @@ pub struct Hops {
     pub hops: u64,
 }
 
+/// Calls in a row, which make one long task.
+#[crankworks::data]
+#[serde(deny_unknown_fields)]
+pub struct Rally {
+    /// The drill that answers them.
+    pub partner: String,
+    /// How many.
+    pub calls: u64,
+}
+
 /// A flood of notices.
 #[crankworks::data]
 #[serde(deny_unknown_fields)]
@@ -98,6 +108,22 @@ impl Drill {
         let (next, forward) = (relay.path.remove(0), relay.forward);
         let call = ctx.actor::<Drill>(&next).pass(Baton { relay, hops: hops + 1 });
         Ok(if forward { call.forward() } else { Answer::Value(call.await?) })
+    }
+
+    /// Calls another drill again and again, each time after its answer, and counts the calls.
+    #[public]
+    async fn rally(ctx: Context<Self>, Rally { partner, calls }: Rally) -> Result<Hops> {
+        let mut hops = 0;
+        while hops < calls {
+            hops = ctx.actor::<Drill>(&partner).stroke(hops).await?;
+        }
+        Ok(Hops { hops })
+    }
+
+    /// One call of a rally.
+    #[internal(Drill)]
+    fn stroke(hops: u64) -> u64 {
+        hops + 1
     }
 
     /// Sends a firm numbered notices, and answers when all are sent.

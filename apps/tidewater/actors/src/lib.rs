@@ -20,7 +20,7 @@ mod firm;
 
 pub use amount::Amount;
 pub use contract::{Contract, Outcome, Summary, Terms, Trade};
-pub use drill::{Drill, Flood, Flooded, Hops, Nap, Napped, Relay};
+pub use drill::{Drill, Flood, Flooded, Hops, Nap, Napped, Rally, Relay};
 pub use firm::{Balance, Firm, Opening};
 
 crankworks::app!("tidewater": Firm, Contract, Drill);

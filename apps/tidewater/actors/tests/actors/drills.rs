@@ -52,6 +52,12 @@ fn each_turn_of_a_spin_costs_fuel() {
 }
 
 #[test]
+fn a_rally_makes_as_many_calls_as_it_was_asked_to() {
+    let rallied = Exchange::new().call("drill/a/rally", json!({"partner": "b", "calls": 50}));
+    assert_eq!(rallied, Ok(json!({"hops": 50})));
+}
+
+#[test]
 fn a_nap_lasts_as_long_as_it_was_asked_to() {
     let napped = Exchange::new().call("drill/a/nap", json!({"ms": 300}));
     assert_eq!(napped, Ok(json!({"from_ms": 1, "until_ms": 301})));
