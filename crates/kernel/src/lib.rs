@@ -18,6 +18,7 @@ mod encoding;
 mod fifo;
 mod id;
 mod incident;
+mod journal;
 mod kernel;
 mod keys;
 mod lookup;

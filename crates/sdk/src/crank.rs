@@ -16,13 +16,11 @@ pub struct Crank {
     pub now_ms: u64,
     /// The root value as it now stands, with this crank's writes.
     pub root: Option<Cow<'static, [u8]>>,
-    /// The caller, in a handler's first crank.
+    /// The caller.
     stamped: Option<crank_abi::Caller<'static>>,
-    /// The caller, in its later ones.
-    kept: Option<Caller>,
 }
 
-const BETWEEN_CRANKS: Crank = Crank { id: "", now_ms: 0, root: None, stamped: None, kept: None };
+const BETWEEN_CRANKS: Crank = Crank { id: "", now_ms: 0, root: None, stamped: None };
 
 thread_local! {
     // The guest has one thread, so with nothing to drop this is a plain static, and free to set up.
@@ -32,7 +30,7 @@ thread_local! {
 
 impl Crank {
     pub fn caller(&self) -> Caller {
-        let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
+        let caller = self.stamped.map(Caller::from);
         caller.expect("every handler was started by someone")
     }
 }
@@ -42,15 +40,7 @@ pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>)
         crank.id = scene.actor.id;
         crank.now_ms = scene.now_ms;
         crank.root = scene.root.map(Cow::Borrowed);
-        crank.stamped = caller;
-    });
-}
-
-/// Lets go of every reference into the entry.
-pub fn end() {
-    with(|crank| {
-        let kept = crank.kept.take().or_else(|| crank.stamped.map(Caller::from));
-        *crank = Crank { kept, ..BETWEEN_CRANKS };
+        crank.stamped = caller.or(crank.stamped);
     });
 }
 
