@@ -18,15 +18,6 @@ pub enum Entry<'a> {
         #[serde(borrow)]
         cause: Cause<'a>,
     },
-    /// An earlier crank of a task, again. Asks that have no answer may be left out.
-    Replay {
-        /// As it was then.
-        #[serde(borrow)]
-        scene: Scene<'a>,
-        /// Likewise.
-        #[serde(borrow)]
-        cause: Cause<'a>,
-    },
 }
 
 /// What every crank is told, whatever it delivers.

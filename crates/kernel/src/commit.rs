@@ -13,11 +13,10 @@ use crate::crank::Crank;
 use crate::door::overloaded;
 use crate::effects::{Effects, Writer};
 use crate::encoding::decode_own;
-use crate::journal::Journal;
 use crate::message::{Manner, Verdict};
 use crate::reader::{run_guest, write_entry};
 use crate::stored::Stored;
-use crate::task::{Due, OpenCall, Phase, Task, Wait, open_start};
+use crate::task::{Due, OpenCall, Phase, Task, Wait};
 use crate::{Fault, Hash, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
@@ -38,25 +37,15 @@ impl Crank<'_> {
         cause: Cause<'_>,
     ) -> Result<Run<'a>, Fault> {
         let name = ActorName::new(self.vat, actor);
-        let (earlier, start) = match &task.phase {
-            Phase::Waiting { image, .. } => {
-                (&image.read()?[..], Some(open_start(&task.start)?.cause()))
-            }
-            _ => (&[][..], None),
+        let image = match &task.phase {
+            Phase::Waiting { image, .. } => Some(Image(image.read()?.clone())),
+            _ => None,
         };
         let mut entry = mem::take(&mut self.work.entry);
         write_entry(&mut entry, &self.state.actors, (actor, &name), self.state.head.time, cause)?;
         let mut effects = mem::take(&mut self.work.effects);
-        let [mut answers, mut buffer] = mem::take(&mut self.work.journal);
-        let mut journal = Journal::new(earlier, (actor, start), &entry, &mut answers);
-        journal.next_entry(&mut buffer);
         let mut writer = Writer { crank: self, effects: &mut effects, task, actor, name: &name };
-        let (fuel, end) = run_guest(&program.module, &buffer, Some(&mut journal), &mut writer)?;
-        let end = match end {
-            Ok(Some(_)) => journal.extended(&mut buffer)?.map(Some),
-            end => end,
-        };
-        self.work.journal = [answers, buffer];
+        let (fuel, end) = run_guest(&program.module, &entry, image.as_ref(), &mut writer)?;
         let end = end.and_then(|image| check_end(task, &effects, image));
         (self.work.entry, self.work.effects) = (entry, effects);
         self.fuel += fuel;

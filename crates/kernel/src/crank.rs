@@ -311,7 +311,7 @@ impl Crank<'_> {
 }
 
 impl<'a> Start<'a> {
-    pub(crate) fn cause(self) -> Cause<'a> {
+    fn cause(self) -> Cause<'a> {
         let Envelope { method, argument, .. } = self.envelope;
         Cause::Start { caller: self.caller, method, argument }
     }

@@ -18,7 +18,6 @@ mod encoding;
 mod fifo;
 mod id;
 mod incident;
-mod journal;
 mod kernel;
 mod keys;
 mod lookup;

@@ -5,7 +5,6 @@ use crank_sandbox::{End, Host, Module, Stop};
 
 use crate::actors::{ActorName, Actors, RowName, Span};
 use crate::encoding::{append, decode, encode};
-use crate::journal::{Journal, Player};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -66,16 +65,11 @@ pub(crate) type Ran = (u64, Result<Option<crank_sandbox::Image>, Failure>);
 pub(crate) fn run_guest(
     module: &Module,
     entry: &[u8],
-    journal: Option<&mut Journal<'_>>,
+    image: Option<&crank_sandbox::Image>,
     answers: &mut impl Answers,
 ) -> Result<Ran, Fault> {
     let mut host = Decoder { answers, halt: None };
-    let run = match journal {
-        Some(journal) => {
-            module.run(entry, None, CRANK_FUEL, &mut Player { journal, live: &mut host })?
-        }
-        None => module.run(entry, None, CRANK_FUEL, &mut host)?,
-    };
+    let run = module.run(entry, image, CRANK_FUEL, &mut host)?;
     let end = match (host.halt, run.end) {
         (Some(halt), _) => Err(halt.into_failure()?),
         (None, End::Done) => Ok(None),

@@ -68,12 +68,7 @@ impl Instance {
         if let Some(image) = task {
             self.resume(image)?;
         }
-        let mut returned = self.call(entry, host);
-        let mut next = std::mem::take(&mut self.image_buffer);
-        while matches!(returned, Ok(WAITING)) && host.next_entry(&mut next) {
-            returned = self.call(&next, host);
-        }
-        self.image_buffer = next;
+        let returned = self.call(entry, host);
 
         self.memory_bytes = Memories::measure(&mut self.store);
         let mut ledger = self.store.data_mut().memories().ledger();
@@ -84,7 +79,7 @@ impl Instance {
             ledger.mark(self.memory_bytes.saturating_sub(WORD_BYTES)..self.memory_bytes);
         }
         let cards = ledger.sweep(self.memory_bytes, &mut self.dirty);
-        let end = self.judge(returned, fuel_left, host.keeps_journal())?;
+        let end = self.judge(returned, fuel_left)?;
         self.reset();
 
         // What follows the guest's last instruction is charged for, but cannot fail the run.
@@ -128,15 +123,9 @@ impl Instance {
     }
 
     /// Says how the run ended, in our own words: the engine's may change.
-    fn judge(
-        &mut self,
-        returned: wasmtime::Result<i32>,
-        fuel_left: i64,
-        journaled: bool,
-    ) -> Result<End, Fault> {
+    fn judge(&mut self, returned: wasmtime::Result<i32>, fuel_left: i64) -> Result<End, Fault> {
         let end = match returned {
             Ok(DONE) => End::Done,
-            Ok(WAITING) if journaled => End::Waiting(Image(Arc::default())),
             Ok(WAITING) if fuel_left >= 0 => self.suspend(),
             Ok(status) => failed(
                 FailureKind::Violation,

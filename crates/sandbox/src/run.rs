@@ -6,16 +6,6 @@ use crate::Image;
 pub trait Host {
     /// Writes the answer to `question` into the empty `answer`, and returns the fuel that it cost.
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop>;
-
-    /// Whether the host resumes tasks by running them again, and so wants no image.
-    fn keeps_journal(&self) -> bool {
-        false
-    }
-
-    /// The guest waits. Writes the entry to go on with in the same run, if there is one.
-    fn next_entry(&mut self, _entry: &mut Vec<u8>) -> bool {
-        false
-    }
 }
 
 /// The host ends the run. It keeps the reason to itself.

@@ -3,6 +3,9 @@
 //! Most cranks allocate a few hundred bytes and end, and the host resets the heap. So the allocator
 //! starts from all zeroes, with nothing to set up, and mostly bumps a pointer. Freed blocks go on one
 //! list for each size, and are never split or merged: a heap lasts only as long as one handler.
+//!
+//! A waiting task is stored as the words that differ from the pristine image, where the heap is
+//! zero. So a block is zeroed as it is freed, and a task is no larger than what is live in it.
 
 #![allow(unsafe_code, reason = "an allocator")]
 
@@ -67,6 +70,8 @@ impl Heap {
     ///
     /// `block` came from [`allocate`](Self::allocate) for this size, and is not used again.
     unsafe fn release(&mut self, block: *mut u8, size: usize) {
+        // SAFETY: the block is ours again.
+        unsafe { ptr::write_bytes(block, 0, size) };
         let (class, bytes) = class_of(size);
         if block.wrapping_add(bytes) == self.base.wrapping_add(self.used) {
             self.used -= bytes;
@@ -126,6 +131,11 @@ mod guest {
             let heap = unsafe { &mut *self.0.get() };
             let block = heap.allocate(layout);
             if block.is_null() { extend_and_allocate(heap, layout) } else { block }
+        }
+
+        unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+            // SAFETY: the contract is the same, and every block comes zeroed.
+            unsafe { self.alloc(layout) }
         }
 
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {

@@ -41,20 +41,10 @@ impl Registered {
 pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize) -> i32 {
     let entry = ManuallyDrop::new(host::take(entry_length));
     #[allow(unsafe_code, reason = "saves copying the scene out of the entry")]
-    // SAFETY: these bytes are never freed.
+    // SAFETY: only `crank` keeps references to these bytes, and hands none to the actor's code.
+    // They are freed below, after it has let go, or never.
     let bytes: &'static [u8] = unsafe { std::slice::from_raw_parts(entry.as_ptr(), entry.len()) };
-    let parsed = match host::parse(bytes) {
-        Entry::Replay { scene, cause } => {
-            host::REPLAYING.set(true);
-            Entry::Deliver { scene, cause }
-        }
-        other => {
-            host::REPLAYING.set(false);
-            other
-        }
-    };
-    match parsed {
-        Entry::Replay { .. } => unreachable!("it was made a delivery above"),
+    match host::parse(bytes) {
         Entry::Describe => describe(name, version, types),
         Entry::Deliver { scene, cause: Cause::Start { caller, method, argument } } => {
             // The hook lives in memory, so a task that resumes still has it.
@@ -71,7 +61,14 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
             task::deliver(call, reply);
         }
     }
-    if task::advance() { WAITING } else { DONE }
+    if !task::advance() {
+        return DONE;
+    }
+
+    // What is left in memory now is stored, hashed and copied until the task resumes.
+    crank::end();
+    drop(ManuallyDrop::into_inner(entry));
+    WAITING
 }
 
 #[cold]

@@ -16,11 +16,13 @@ pub struct Crank {
     pub now_ms: u64,
     /// The root value as it now stands, with this crank's writes.
     pub root: Option<Cow<'static, [u8]>>,
-    /// The caller.
+    /// The caller, in a handler's first crank.
     stamped: Option<crank_abi::Caller<'static>>,
+    /// The caller, in its later ones.
+    kept: Option<Caller>,
 }
 
-const BETWEEN_CRANKS: Crank = Crank { id: "", now_ms: 0, root: None, stamped: None };
+const BETWEEN_CRANKS: Crank = Crank { id: "", now_ms: 0, root: None, stamped: None, kept: None };
 
 thread_local! {
     // The guest has one thread, so with nothing to drop this is a plain static, and free to set up.
@@ -30,7 +32,7 @@ thread_local! {
 
 impl Crank {
     pub fn caller(&self) -> Caller {
-        let caller = self.stamped.map(Caller::from);
+        let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
         caller.expect("every handler was started by someone")
     }
 }
@@ -40,7 +42,15 @@ pub fn begin(scene: &Scene<'static>, caller: Option<crank_abi::Caller<'static>>)
         crank.id = scene.actor.id;
         crank.now_ms = scene.now_ms;
         crank.root = scene.root.map(Cow::Borrowed);
-        crank.stamped = caller.or(crank.stamped);
+        crank.stamped = caller;
+    });
+}
+
+/// Lets go of every reference into the entry.
+pub fn end() {
+    with(|crank| {
+        let kept = crank.kept.take().or_else(|| crank.stamped.map(Caller::from));
+        *crank = Crank { kept, ..BETWEEN_CRANKS };
     });
 }
 

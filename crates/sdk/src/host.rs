@@ -9,28 +9,14 @@ use serde::Deserialize;
 /// Holds most asks whole, on the stack, which need not be zeroed afterwards.
 const USUAL_ASK_BYTES: usize = 384;
 
-/// The first byte of an encoded [`Ask::Call`].
-const CALL_TAG: u8 = 6;
-
-thread_local! {
-    /// Whether this crank has run before, and has had its effects.
-    pub static REPLAYING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
-
 /// Has the host do something that needs no answer.
 pub fn tell(ask: &Ask<'_>) {
-    if !REPLAYING.get() {
-        put(ask);
-    }
+    put(ask);
 }
 
 /// Puts a question to the host, and returns its answer, still encoded.
 pub fn ask(ask: &Ask<'_>) -> Vec<u8> {
-    take(match ask {
-        // The journal's answers are found by the kind of the question alone.
-        Ask::Call { .. } if REPLAYING.get() => imports::put_question(&[CALL_TAG]),
-        _ => put(ask),
-    })
+    take(put(ask))
 }
 
 /// Decodes what the host said.
