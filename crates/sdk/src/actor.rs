@@ -5,8 +5,8 @@ use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::encoding::{Data, decode, encode, unpack};
-use crate::{Result, crank, host};
+use crate::encoding::{Data, decode, encode};
+use crate::{Result, host};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](crate::actor).
 #[diagnostic::on_unimplemented(
@@ -67,19 +67,14 @@ pub fn default<A: Begins>() -> A {
 
 /// Decodes a method's argument, or fails the crank.
 pub fn argument<T: Data>(bytes: &[u8]) -> T {
-    fn misfit(error: &dyn std::fmt::Display) -> ! {
+    decode(bytes).unwrap_or_else(|error| {
         host::fail(FailureKind::BadArgument, format!("the argument does not fit: {error}"))
-    }
-    if crank::with(|crank| crank.is_from_actor()) {
-        unpack(bytes).unwrap_or_else(|error| misfit(&error))
-    } else {
-        decode(bytes).unwrap_or_else(|error| misfit(&error))
-    }
+    })
 }
 
 /// Checks that a method with no argument was given none: `null`, or `{}`.
 pub fn no_argument(bytes: &[u8]) {
-    if !matches!(bytes, [] | [0xf6 | 0xa0]) {
+    if !matches!(bytes, [0xf6 | 0xa0]) {
         host::fail(FailureKind::BadArgument, "this method takes no argument");
     }
 }

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::actor::Handle;
-use crate::encoding::{decode, pack};
+use crate::encoding::{decode, encode};
 use crate::task::Reply;
 use crate::{Answer, Error, Result, crank, host};
 
@@ -55,7 +55,8 @@ impl Handle<'_> {
     /// Writes a message to this actor.
     pub fn call<T>(&self, method: &'static str, argument: &impl Serialize) -> Call<T> {
         let id = self.id.unwrap_or_else(|| crank::with(|crank| crank.id)).to_owned();
-        let message = Message { actor_type: self.actor_type, id, method, argument: pack(argument) };
+        let message =
+            Message { actor_type: self.actor_type, id, method, argument: encode(argument) };
         let draft = Box::new(Draft { message, timeout_ms: None, undo: None });
         Call { stage: Stage::Written(draft), result: PhantomData }
     }

@@ -31,11 +31,6 @@ thread_local! {
 }
 
 impl Crank {
-    /// Whether the argument of the handler that is starting is in the compact form.
-    pub fn is_from_actor(&self) -> bool {
-        matches!(self.stamped, Some(crank_abi::Caller::Actor(_)))
-    }
-
     pub fn caller(&self) -> Caller {
         let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
         caller.expect("every handler was started by someone")

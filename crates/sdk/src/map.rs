@@ -6,7 +6,7 @@ use std::ops::{Bound, RangeBounds};
 
 use crank_abi::Ask;
 
-use crate::encoding::{decode_stored, pack};
+use crate::encoding::{decode_stored, encode};
 use crate::{Data, Key, Scan, WriteKey, host, key};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
@@ -41,7 +41,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: Some(&pack(value)) });
+        host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: Some(&encode(value)) });
     }
 
     /// Removes a row, if it is there.

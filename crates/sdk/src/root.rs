@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use crank_abi::Ask;
 
-use crate::encoding::{decode_stored, pack};
+use crate::encoding::{decode_stored, encode};
 use crate::{Actor, Error, Result, crank, ensure, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,10 +32,10 @@ pub fn read<A: Actor, R>(look: impl FnOnce(&A) -> R) -> Result<R> {
 pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
     let mut state = load::<A>()?;
     // An actor that is still as it began takes no room.
-    let initial = (!is_stored()).then(|| pack(&state));
+    let initial = (!is_stored()).then(|| encode(&state));
     let (result, alive) = lend(|| change(&mut state));
     if alive {
-        let root = pack(&state);
+        let root = encode(&state);
         if crank::with(|crank| crank.root.as_deref().or(initial.as_deref()) != Some(&root)) {
             store(root);
         }
@@ -47,7 +47,7 @@ pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
 pub fn create<A: Actor>(construct: impl FnOnce() -> Result<A>) -> Result<()> {
     ensure!(!is_stored(), "{} already exists", name::<A>());
     let (state, alive) = lend(construct);
-    let root = pack(&state?);
+    let root = encode(&state?);
     if alive {
         store(root);
     }
