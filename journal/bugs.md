@@ -32,6 +32,10 @@ could be counted as holding the new log. Found by reading, against the promise; 
 
 ## Crashes
 
+**One flipped bit in a log file's header could keep a node from ever starting.** The header has no checksum and holds an alignment.
+On meeting a torn tail raft-engine allocates that much, and a failed allocation aborts, so the log was never set aside. We now check
+that field first. Found by the `log` fuzzer, as an input that took 2.8 GB, after about 17,000 runs.
+
 **A failed sync ended the node with a library's panic and no word of the disk.** Storage turns that panic into an error, but the server's
 hook aborted first. Nothing was at risk. Found by `a_failed_sync_stops_the_node_before_it_confirms`.
 

@@ -91,12 +91,12 @@ fn assert_changed(files: &BTreeMap<PathBuf, Vec<u8>>) -> Result<()> {
 /// Appends two entries, sometimes over the last, and sometimes cuts.
 fn next_write(number: u64, kernel: KernelId, entries: &[Entry]) -> Write {
     let last = entries.last().map_or(0, |entry| entry.position.index.0);
-    let first = if number % 5 == 0 { last } else { last + 1 };
+    let first = if number.is_multiple_of(5) { last } else { last + 1 };
     let entry = |index| Entry {
         position: Position { term: number, index: BatchIndex(index) },
         batch: vec![number as u8; 40].into(),
     };
-    let cut = (number % 7 == 0).then(|| BatchIndex(last - 3));
+    let cut = number.is_multiple_of(7).then(|| BatchIndex(last - 3));
     let (entries, label) = (vec![entry(first), entry(first + 1)], number.to_string().into());
     Write { id: WriteId(number), kernel, clear: false, cut, entries, label }
 }

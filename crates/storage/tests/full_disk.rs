@@ -61,7 +61,9 @@ fn fill_and_free(disk: &Path) {
         // Until four tries in a row fail. Earlier ones may get through, as old files are freed.
         let (mut waiting, mut synced) = (Vec::new(), model.logs.clone());
         while waiting.len() < 4 {
-            waiting.push(model.write(KERNELS[waiting.len()], 50_000));
+            // Each is of another shard, so their ids are in no order.
+            let write = model.write(KERNELS[waiting.len()], 50_000);
+            waiting.push(crank_node::Write { id: crank_node::WriteId(1), ..write });
             match log.write(&waiting) {
                 Ok(()) => (waiting, synced) = (Vec::new(), model.logs.clone()),
                 Err(LogError::Full) => assert!(!reserve.exists(), "the reserve is used first"),

@@ -40,6 +40,7 @@ impl FileSystem for DryRun {
 
     fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> Result<Untouched> {
         let path = path.as_ref().to_owned();
+        check_header(&path)?;
         Ok(Untouched { is_finished: self.finished.contains(&path), path: Some(path) })
     }
 
@@ -61,6 +62,19 @@ impl FileSystem for DryRun {
     fn new_writer(&self, _: Arc<Untouched>) -> Result<Discard> {
         Ok(Discard)
     }
+}
+
+/// A file's header has no checksum, and ends with an alignment, which we never set. The engine would
+/// allocate as much as that says, and a failed allocation cannot be caught.
+fn check_header(path: &Path) -> Result<()> {
+    const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
+    let mut header = Vec::new();
+    File::open(path)?.take(MAGIC.len() as u64 + 16).read_to_end(&mut header)?;
+    let alignment = header.strip_prefix(MAGIC).and_then(|rest| rest.get(8..)).unwrap_or_default();
+    if alignment.iter().all(|&byte| byte == 0) {
+        return Ok(());
+    }
+    Err(io::Error::other(Damage(format!("the header of {} is damaged", path.display()))))
 }
 
 impl Handle for Untouched {

@@ -131,6 +131,20 @@ fn a_flipped_bit_in_the_last_file_is_not_taken_for_a_torn_tail() {
     assert!(refused > 100, "{refused}");
 }
 
+/// The engine once tried to allocate as much as the damaged header said, on meeting the torn tail.
+#[test]
+fn a_flipped_bit_in_a_header_before_a_torn_tail_is_harmless_or_noticed() {
+    let ending = Ending::new();
+    let (after, logs) = &ending.moments[3];
+    for at in 50..70 {
+        let mut files = after.clone();
+        let file = files.get_mut(&ending.file).unwrap();
+        file.extend([0; 32]);
+        file[at] ^= 1;
+        assert!(recover(&files).is_none_or(|found| found == *logs), "byte {at}");
+    }
+}
+
 #[test]
 fn damage_to_any_file_is_harmless_or_noticed() {
     let root = tempfile::tempdir().unwrap();
