@@ -1,10 +1,12 @@
 //! A replica that computes something else halts before any of it leaves, and says so until repaired.
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 
 use crank_client::api::{Outcome, ReplicaState};
 use crank_harness::Cluster;
-use tidewater::actors::{self, Balance};
+use tidewater::actors::{self, Balance, Trade};
 
 use crate::stage::{
     Trading, body, expect_notices, open_firm_on, post, problem, replica, setup, try_to_open,
@@ -129,4 +131,47 @@ fn with_no_majority_for_any_hash_nothing_is_released() {
     cluster.kill(&[2]).and_then(|()| cluster.restart(&[2])).unwrap();
     assert!(halted_at(&mut cluster, 1) > released);
     expect_notices(&mut cluster, &drill, &firm, 5);
+}
+
+/// Flips a bit wherever a child process's memory holds these bytes, and says how often.
+fn corrupt(pid: u32, wanted: [u8; 8]) -> usize {
+    let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    let (mut block, mut found) = (vec![0; 1 << 20], 0);
+    for line in maps.lines().filter(|line| line.contains(" rw-p ")) {
+        let (start, end) = line.split_once(' ').unwrap().0.split_once('-').unwrap();
+        let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
+        for at in (start..end).step_by(block.len() - wanted.len()) {
+            let length = memory.read_at(&mut block, at).unwrap_or(0);
+            for offset in memchr::memmem::find_iter(&block[..length], &wanted) {
+                memory.write_all_at(&[wanted[7] ^ 1], at + offset as u64 + 7).unwrap();
+                found += 1;
+            }
+        }
+    }
+    found
+}
+
+#[test]
+fn a_value_that_is_corrupted_in_the_leaders_memory_is_never_served() {
+    let mut cluster = start(1);
+    // Only a process's own parent may write to it everywhere.
+    cluster.terminate(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+    wait_for_lead(&mut cluster, 1);
+    // The cash that is left is a number that no request holds, so it is in the state alone.
+    let (cash, price) = (0x1234_5678_9abc_def0, 0x0101_0101_0101_0101);
+    cluster.send(&actors::open_firm("buyer", cash, &BTreeMap::new())).unwrap();
+    cluster.send(&actors::open_firm("seller", 0, &[("ACME".to_owned(), 1)].into())).unwrap();
+    cluster.send(&actors::open_contract("c", "buyer", "seller", "ACME")).unwrap();
+    cluster.send(&actors::settle("c", Trade { qty: 1, price })).unwrap();
+
+    assert!(corrupt(cluster.node(1).pid, u64::to_be_bytes(cash - price)) > 0);
+    let balance: Balance = cluster.result(&actors::balance("buyer")).unwrap();
+    assert_eq!(balance.cash, cash - price);
+    let halted =
+        |cluster: &Cluster| replica(cluster, 0, 1).filter(|it| it.state == ReplicaState::Halted);
+    let reason = cluster.wait_for("node 1 to halt", halted).unwrap().reason.unwrap();
+    assert!(reason.contains("damaged state"), "{reason}");
+    order(&cluster, "repair", 1);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }
