@@ -78,7 +78,13 @@ fn halts_until_repaired(node: u64) {
         is_hidden(&mut cluster);
     }
     let trading = Trading::begin(&mut cluster);
-    assert_eq!(replica(&cluster, 1, node).unwrap().state, ReplicaState::Serving);
+    // Its other replica, just restarted, gets as far as trading has, and serves.
+    let traded = cluster.send(&actors::balance(open_firm_on(&cluster, 1))).unwrap().batch;
+    let goes_on = |cluster: &Cluster| {
+        replica(cluster, 1, node)
+            .filter(|it| it.state == ReplicaState::Serving && it.batch >= traded)
+    };
+    cluster.wait_for("the node's other replica to go on", goes_on).unwrap();
     assert_eq!(halted_at(&mut cluster, node), batch);
 
     order(&cluster, "repair", node);
