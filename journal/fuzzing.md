@@ -1,0 +1,30 @@
+# Fuzzing what is behind a checksum
+
+Every frame, file and message is checksummed, so bytes from a fuzzer would test the checksums and nothing else. Each target
+therefore builds something real, bends it, and mends the checksum. Messages are bent through their `serde` form, one field at a
+time, which needs no `Arbitrary` on any production type and follows them as they change. Deriving it was not tried: a message
+made from nothing would not show the right pass, and so would never reach Raft.
+
+The targets are in a workspace crate and `fuzz/` is a dozen lines. CI then compiles and runs them with everything else, with no
+second build of wasmtime.
+
+**A fuzzer that finds nothing may be testing nothing.** `peers` first ran 13,000 inputs clean, with coverage that looked healthy.
+An assertion that its cluster had committed something before the bending began then failed at once: time moved a whole heartbeat
+at a step, so all three replicas stood for election together, every time. That assertion stays, and a test checks that most
+generated modules are run rather than refused.
+
+The first runs were short, on a busy machine, one core each:
+
+| Target | Seconds | Inputs | Found |
+|---|---|---|---|
+| `frames` | 280 | 2,789,672 | nothing |
+| `peers` | 330 | 21,986 | nothing |
+| `log` | 360 | 51,900 | an allocation of any size, from a damaged header ([bugs.md](bugs.md)) |
+| `archive` | 230 | 83,917 | nothing |
+| `export` | 230 | 53,945 | nothing |
+| `batches` | 580 | 20,654 | nothing |
+| `records` | 230 | 360,535 | nothing |
+| `modules` | 280 | 6,128 | nothing |
+| `module-bytes` | 280 | 26,022 | nothing |
+
+So this shows that the shallow bugs are gone, and no more. `peers`, `batches` and `modules` were still finding new paths when they stopped.
