@@ -32,6 +32,9 @@ the donor's very files, each written once. It passes.
 purge, which frees files, so a retry may rightly succeed. Every write that succeeded must still be there after a restart, and none
 that failed. Where a test may not mount a tmpfs, it says so and passes.
 
+**A halted replica's neighbour** had to be `serving` at one instant, two seconds after its node was restarted under load, and once was
+still catching up. It must now reach a batch that was committed after the trading, and serve there. *Not yet checked by anyone but its author.*
+
 ## The simulator
 
 All by reading, but for the first. No change weakened a check on an answer, a hash or a saved batch while a promise held.
@@ -47,7 +50,7 @@ All by reading, but for the first. No change weakened a check on an answer, a ha
 | No siege cuts only the link between two kernels' leaders | *A real limit*, stated in the simulator's guide: nothing relays a stream, so it waits for as long as that link is down |
 | After a vouch the judge adjourns, and no reopening is demanded of a survivor that was still fetching its checkpoint | Added coverage, but the second part *steps round a known hole*: there a vouch does nothing |
 
-**`Directive::Resume`** gives a committed batch a new term, which the ledger would call a replaced batch. *The judge is right and is
+**`Directive::Resume`** gives a committed batch the term of the furthest log that is left, which the ledger would call a replaced batch. *The judge is right and is
 left alone*: the batch is the same, and `Resume` follows only a vouch, after which no promise holds. But it is *thinly tested*. The
 simulator always leaves a survivor with a log and never aims at it, and the model check has no checkpoints. Only `lost_disks.rs`
 reaches it on purpose, and no test crashes a node in the middle of it.
