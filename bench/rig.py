@@ -19,7 +19,7 @@ from pathlib import Path
 from meter import Meter, RigError
 
 START_LIMIT_S = 180
-PATIENCE_S = 300
+PATIENCE_S = 120
 PR_SET_PDEATHSIG = 1
 
 
