@@ -103,9 +103,15 @@ class Node:
 
     def kill(self):
         os.kill(self.pid, signal.SIGKILL)
-        # Its ports and its folder's lock are free only once its last thread has ended.
-        threads = Path(f"/proc/{self.pid}/task")
-        wait_for("a node to end", lambda: len(list(threads.glob("*"))) <= 1)
+        wait_for("a node to end", self._has_ended)
+
+    def _has_ended(self):
+        """Its ports and its folder's lock are free only once its last thread is a zombie."""
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return True
+        return "State:\tZ" in status and "Threads:\t1\n" in status
 
     def pause(self):
         os.kill(self.pid, signal.SIGSTOP)
