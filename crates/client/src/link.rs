@@ -4,6 +4,9 @@
 //! so does a healthy node whose requests all wait for a distant kernel. After a short silence the
 //! link therefore asks `/healthz`. If that goes unanswered too, the link is *down*: its attempts
 //! end, and it takes no more until the node answers again. No request is spent on finding out.
+//!
+//! A node that is cut off from its peers, but not from us, passes that test and answers nothing. So
+//! silence also has the routes refreshed, and ends the attempts if the other nodes have lost it too.
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -49,13 +52,18 @@ struct Line {
     pipeline: Mutex<Option<Pipeline>>,
     /// Whether anything has arrived since the last tick.
     heard: AtomicBool,
-    went_down: Arc<Notify>,
+    /// Whether answers are overdue.
+    silent: AtomicBool,
+    /// Whether the other nodes could not reach it, when we last asked.
+    stranded: AtomicBool,
+    doubted: Arc<Notify>,
 }
 
 impl Link {
-    pub fn new(endpoint: Endpoint, went_down: Arc<Notify>) -> Self {
+    pub fn new(endpoint: Endpoint, doubted: Arc<Notify>) -> Self {
         let pipeline = Mutex::new(Some(Pipeline::default()));
-        let line = Line { endpoint, pipeline, heard: AtomicBool::new(false), went_down };
+        let (heard, silent, stranded) = Default::default();
+        let line = Line { endpoint, pipeline, heard, silent, stranded, doubted };
         Self { line: Arc::new(line), task: OnceLock::new() }
     }
 
@@ -65,6 +73,14 @@ impl Link {
 
     pub fn is_up(&self) -> bool {
         self.line.pipeline.lock().is_some()
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.line.silent.load(Relaxed)
+    }
+
+    pub fn set_stranded(&self, stranded: bool) {
+        self.line.stranded.store(stranded, Relaxed);
     }
 
     /// Sends a request once.
@@ -97,7 +113,7 @@ impl Line {
             };
             let pipeline = self.pipeline.lock().take();
             pipeline.expect("only this task takes the link down").abandon(&problem);
-            self.went_down.notify_one();
+            self.doubted.notify_one();
 
             let mut pause = Duration::from_millis(10);
             loop {
@@ -161,11 +177,15 @@ impl Line {
             });
             let heard = self.heard.swap(false, Relaxed);
             silent_ticks = if waiting && !heard { silent_ticks + 1 } else { 0 };
-            if silent_ticks == SILENT_TICKS {
+            self.silent.store(silent_ticks >= SILENT_TICKS, Relaxed);
+            if silent_ticks >= SILENT_TICKS && self.stranded.load(Relaxed) {
+                return Err(self.lost("its peers cannot reach the node"));
+            }
+            if silent_ticks > 0 && silent_ticks % SILENT_TICKS == 0 {
+                self.doubted.notify_one();
                 if !self.is_healthy().await && !self.heard.load(Relaxed) {
                     return Err(self.lost("the node has fallen silent"));
                 }
-                silent_ticks = 0;
             }
         }
     }

@@ -91,7 +91,8 @@ impl Routes {
             if self.table.read().all_leaders_are_up() {
                 let _ = timeout(REFRESH_PERIOD, self.doubted.notified()).await;
             }
-            if self.refresh(self.any().endpoint()).await.is_err() {
+            let informant = self.table.read().informant();
+            if self.refresh(informant.endpoint()).await.is_err() {
                 self.doubt();
             }
         }
@@ -107,11 +108,22 @@ impl Routes {
             let types = apps.apps.into_iter().flat_map(|app| app.manifest.types);
             table.types.extend(types.map(|actor_type| (actor_type.name, actor_type.vats)));
         }
+        // A node that is cut off finds all the others down, and its routes all lead to itself.
+        let sees_most =
+            2 * cluster.nodes.iter().filter(|node| node.up).count() > cluster.nodes.len();
+        if !sees_most && !table.kernels.is_empty() {
+            self.doubt();
+            return Ok(());
+        }
         let mut nodes = HashMap::new();
-        for node in cluster.nodes.into_iter().filter(|node| node.up) {
-            if let Some(Ok(endpoint)) = node.url.map(|url| url.parse()) {
-                nodes.insert(node.id, table.link_to(endpoint, &self.doubted));
-            }
+        for node in cluster.nodes {
+            let Some(Ok(endpoint)) = node.url.map(|url| url.parse()) else { continue };
+            let link = if node.up {
+                Some(&*nodes.entry(node.id).or_insert(table.link_to(endpoint, &self.doubted)))
+            } else {
+                table.links.iter().find(|link| *link.endpoint() == endpoint)
+            };
+            link.inspect(|link| link.set_stranded(sees_most && !node.up));
         }
         let link = |node: u64| nodes.get(&node).cloned();
         let hosts = cluster.kernels.iter().map(|kernel| Hosts {
@@ -131,6 +143,13 @@ impl Table {
 
     fn any(&self) -> Arc<Link> {
         any_up(&self.links).unwrap_or_else(|| self.links[0].clone())
+    }
+
+    /// Whom to ask for routes: not a node whose silence may be the reason for asking.
+    fn informant(&self) -> Arc<Link> {
+        let answering: Vec<_> =
+            self.links.iter().filter(|link| !link.is_silent()).cloned().collect();
+        any_up(&answering).unwrap_or_else(|| self.any())
     }
 
     fn all_leaders_are_up(&self) -> bool {
