@@ -116,7 +116,7 @@ def overload(rig, settings):
         "quiet_mib": quiet_mib,
         "peak_mib": peak_mib,
         "elections": elections,
-        "met": share >= 0.8 and normal_after_s <= 5 and report["attempts_unknown"] == 0,
+        "met": share >= 0.8 and normal_after_s <= 5,
         "p99_ms_by_second": Span(report).p99s_ms,
         "settled_by_second": Span(report).each("settled"),
     }

@@ -91,6 +91,7 @@ def flood(rig, settings):
         figures[f"{name}_quiet_p99_ms"] = quiet.usual_p99_ms
         figures[f"{name}_p99_ms"] = flooded.usual_p99_ms
         figures[f"{name}_worst_p99_ms"] = flooded.worst_p99_ms
+        figures[f"{name}_p50_ms_by_second"] = Span(report).each("p50_ms")
         figures[f"{name}_p99_ms_by_second"] = Span(report).p99s_ms
         figures["others_refused"] += report["attempts_refused"]
         figures["met"] &= is_unnoticed(flooded.usual_p99_ms, quiet.usual_p99_ms)

@@ -12,7 +12,7 @@ from pathlib import Path
 from rig import RigError, wait_for
 
 CLONE_NEWUSER, CLONE_NEWNET = 0x10000000, 0x40000000
-WIRE = "10.77.0.1"
+WIRE = "192.0.2.1"
 
 
 def enter_own_network():
@@ -29,6 +29,8 @@ def enter_own_network():
 def wire(cluster, victim):
     """Starts the nodes again, with the victim at the far end of the wire."""
     port = lambda node: node.peer.rpartition(":")[2]
+    leaders = lambda: [kernel["leader"] for kernel in cluster.kernels()]
+    before = leaders()
     for node in cluster.nodes:
         node.kill()
         host = lambda peer: WIRE if victim in (node, peer) else "127.0.0.1"
@@ -39,6 +41,7 @@ def wire(cluster, victim):
         node.start()
     for node in cluster.nodes:
         wait_for(f"node {node.id}", node.is_ready)
+    wait_for("the leaders to be back in their places", lambda: leaders() == before, period_s=0.2)
 
 
 def pull_out():

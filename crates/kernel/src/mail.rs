@@ -29,6 +29,10 @@ const MESSAGES_PER_TURN: u64 = 4;
 /// A vat with more than this waiting in an outbox is being flooded.
 const FLOOD_BACKLOG: u64 = 64;
 
+/// A flood is reported from this part of a vat's backlog limit on. That must be well under half a stream's
+/// window, which is all that ever piles up at a receiver that keeps pace.
+const FLOOD_PART_OF_LIMIT: u64 = 20;
+
 pub(crate) struct Mail {
     id: KernelId,
     pub slots: Slots,
@@ -41,8 +45,8 @@ pub(crate) struct Mail {
     unsettled: BTreeMap<VatId, u64>,
     /// Derived from the run queue.
     queued_requests: u64,
-    /// Whether the crank under way has sent beyond the runaway limit.
-    runaway: bool,
+    /// What the crank under way has raised its vat's `unsettled` to.
+    sent_up_to: u64,
 }
 
 impl Mail {
@@ -74,7 +78,7 @@ impl Mail {
             congestion: Congestion::restore(quotas.vat_backlog, saved)?,
             unsettled,
             queued_requests,
-            runaway: false,
+            sent_up_to: 0,
         })
     }
 
@@ -95,7 +99,7 @@ impl Mail {
             Sender::Vat(sender) => {
                 let unsettled = self.unsettled.entry(sender).or_default();
                 *unsettled += message.weight();
-                self.runaway |= *unsettled >= self.quotas.runaway_backlog;
+                self.sent_up_to = self.sent_up_to.max(*unsettled);
             }
         }
         self.queue(kernel).push(message);
@@ -166,12 +170,14 @@ impl Mail {
         self.run_queue.front().cloned()
     }
 
-    /// Ends the crank that [`Self::next`] began.
-    pub fn delivered(&mut self, fuel: u64) {
+    /// Ends the crank that [`Self::next`] began. Returns whether it was part of a flood: whether its
+    /// vat is far behind, or has sent far more than has been delivered.
+    pub fn delivered(&mut self, fuel: u64) -> bool {
         let (message, backlog) = self.run_queue.pop(fuel);
         let vat = message.lane.to;
         self.settle(&message);
-        if mem::take(&mut self.runaway) {
+        let sent = mem::take(&mut self.sent_up_to);
+        if sent >= self.quotas.runaway_backlog.max(1) {
             self.run_queue.suspend(vat);
         }
         let from = match message.lane.from {
@@ -181,6 +187,7 @@ impl Mail {
         for (peer, load) in self.congestion.delivered(vat, from, message.weight(), backlog) {
             self.streams.send(peer, Frame::Load(vat, load));
         }
+        backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT
     }
 
     /// The packets that end a batch.

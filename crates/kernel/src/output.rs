@@ -23,6 +23,8 @@ pub struct Outputs {
     pub deliveries: u64,
     /// What they cost.
     pub fuel_used: u64,
+    /// How much of that went to vats that are flooded, or flooding. It is advice for the leader.
+    pub flood_fuel: u64,
     /// What is left to do.
     pub pressure: Pressure,
 }

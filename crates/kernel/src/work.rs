@@ -1,5 +1,7 @@
 //! One batch, from its inputs to its hash.
 
+use crank_abi::VatId;
+
 use crate::chain::{Chain, Link};
 use crate::crank::Crank;
 use crate::effects::Effects;
@@ -27,6 +29,9 @@ pub(crate) struct Work {
     pub scratch: Vec<u8>,
     deliveries: u64,
     fuel_used: u64,
+    flood_fuel: u64,
+    /// The last vat found to be in a flood. Its last few messages are still part of it.
+    flooded: Option<VatId>,
 }
 
 impl State {
@@ -43,6 +48,8 @@ impl State {
             scratch: Vec::with_capacity(256),
             deliveries: 0,
             fuel_used: 0,
+            flood_fuel: 0,
+            flooded: None,
         };
         let time = self.head.time.max(batch.time);
         (self.head.rules, self.head.batch, self.head.time) = (RULES, index, time);
@@ -128,7 +135,10 @@ impl State {
             Crank { state: self, work, id, vat, fuel: BASE_FUEL, trace: trace.as_deref_mut() };
         crank.deliver(message)?;
         let fuel = crank.fuel;
-        self.mail.delivered(fuel);
+        if self.mail.delivered(fuel) || work.flooded == Some(vat) {
+            work.flooded = Some(vat);
+            work.flood_fuel += fuel;
+        }
         work.chain.add(Link::Crank, &(vat, message.letter.checksum().to_le_bytes(), fuel));
         work.deliveries += 1;
         work.fuel_used += fuel;
@@ -139,7 +149,16 @@ impl State {
     }
 
     fn finish(&mut self, batch: &Batch, work: Work) -> Result<Outputs, Fault> {
-        let Work { mut chain, mut notices, events, mut packets, deliveries, fuel_used, .. } = work;
+        let Work {
+            mut chain,
+            mut notices,
+            events,
+            mut packets,
+            deliveries,
+            fuel_used,
+            flood_fuel,
+            ..
+        } = work;
         packets.extend(match self.eras.is_reconciling() {
             true => self.ask_for_tallies(),
             false => self.mail.flush()?,
@@ -169,6 +188,7 @@ impl State {
             events,
             deliveries,
             fuel_used,
+            flood_fuel,
             pressure,
         })
     }

@@ -48,7 +48,7 @@ fn send(mail: &mut Mail, from: u64, to: u64, count: u64) {
 }
 
 fn deliver(mail: &mut Mail) -> Option<Message> {
-    mail.next().inspect(|_| mail.delivered(TURN_FUEL))
+    mail.next().inspect(|_| _ = mail.delivered(TURN_FUEL))
 }
 
 /// Passes packets back and forth until both kernels are silent.

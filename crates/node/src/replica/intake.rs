@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, RequestId};
+use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId};
 use rustc_hash::FxHashMap;
 
 use crate::message::Slip;
@@ -29,10 +29,10 @@ pub struct Waiter {
 /// Invariant: a waiter is in exactly one of the three collections.
 #[derive(Default)]
 pub struct Intake {
-    /// Not yet in a batch.
-    queue: VecDeque<(Input, Option<Waiter>)>,
+    /// Not yet in a batch. Packets carry on what was admitted before, so they never wait behind clients.
+    packets: VecDeque<Input>,
+    queue: VecDeque<(Input, Waiter)>,
     queued_bytes: usize,
-    queued_waiters: usize,
     /// In a batch, and neither saved nor refused yet.
     attempts: FxHashMap<Attempt, Waiter>,
     /// Saved, and running.
@@ -41,7 +41,7 @@ pub struct Intake {
 
 impl Intake {
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.packets.is_empty() && self.queue.is_empty()
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -50,33 +50,48 @@ impl Intake {
 
     /// Clients' inputs that have yet to be admitted or refused.
     pub fn undecided(&self) -> usize {
-        self.queued_waiters + self.attempts.len()
+        self.queue.len() + self.attempts.len()
     }
 
     /// When the client that has waited longest for a batch came.
     pub fn queued_since(&self) -> Option<Instant> {
-        let mut waiters = self.queue.iter().filter_map(|(_, waiter)| waiter.as_ref());
-        (self.queued_waiters > 0).then(|| waiters.next()).flatten().map(|waiter| waiter.since)
+        self.queue.front().map(|(_, waiter)| waiter.since)
     }
 
-    pub fn push(&mut self, input: Input, waiter: Option<Waiter>) {
+    /// Clients' inputs that are in no batch yet.
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn push(&mut self, input: Input, waiter: Waiter) {
         self.queued_bytes += size(&input);
-        self.queued_waiters += usize::from(waiter.is_some());
         self.queue.push_back((input, waiter));
     }
 
-    /// Takes the inputs of the batch that will have this index.
-    pub fn take(&mut self, batch: BatchIndex, max_bytes: usize) -> Vec<Input> {
+    pub fn push_packet(&mut self, packet: Packet) {
+        let input = Input::Packet(packet);
+        self.queued_bytes += size(&input);
+        self.packets.push_back(input);
+    }
+
+    /// Takes the inputs of the batch that will have this index. However many packets there are, one
+    /// client's input comes along.
+    pub fn take(&mut self, batch: BatchIndex, max_bytes: usize, max_requests: usize) -> Vec<Input> {
         let (mut inputs, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
-            && let Some((input, waiter)) = self.queue.pop_front()
+            && let Some(packet) = self.packets.pop_front()
         {
-            if let Some(waiter) = waiter {
-                self.queued_waiters -= 1;
-                self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
-            }
+            bytes += size(&packet);
+            inputs.push(packet);
+        }
+        for _ in 0..max_requests {
+            let Some((input, waiter)) = self.queue.pop_front() else { break };
+            self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
             bytes += size(&input);
             inputs.push(input);
+            if bytes >= max_bytes {
+                break;
+            }
         }
         self.queued_bytes -= bytes;
         inputs
@@ -120,8 +135,9 @@ impl Intake {
 
     /// Drops the inputs that are in no batch, and returns who sent them.
     pub fn drop_queued(&mut self) -> impl Iterator<Item = Origin> {
-        (self.queued_bytes, self.queued_waiters) = (0, 0);
-        self.queue.drain(..).filter_map(|(_, waiter)| Some(waiter?.origin))
+        self.queued_bytes = 0;
+        self.packets.clear();
+        self.queue.drain(..).map(|(_, waiter)| waiter.origin)
     }
 
     /// Everyone whose input is in a batch.

@@ -9,6 +9,7 @@ use super::Replica;
 use super::executor::Asker;
 use super::intake::Intake;
 use super::jury::{Finding, Juror, Jury};
+use super::pace::Pace;
 use super::reads::Reads;
 use super::serve::Register;
 use super::streams::Streams;
@@ -30,6 +31,7 @@ pub struct Lead {
     pub first: BatchIndex,
     pub elected: Instant,
     pub intake: Intake,
+    pub pace: Pace,
     pub reads: Reads,
     pub jury: Jury,
     pub streams: Streams,
@@ -75,6 +77,7 @@ impl Replica {
             first,
             elected: now,
             intake: Intake::default(),
+            pace: Pace::default(),
             reads: Reads::default(),
             jury: Jury::new(&self.peers),
             streams: Streams::new(self.id, term),
@@ -147,7 +150,7 @@ impl Replica {
         if let Some(missed) = lead.streams.hear(cx, &packet) {
             self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
         }
-        lead.intake.push(Input::Packet(packet), None);
+        lead.intake.push_packet(packet);
     }
 
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
@@ -196,6 +199,7 @@ impl Replica {
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
+        lead.pace.committed(self.consensus.committed(), cx.now.steady);
         let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
             return;
         };
@@ -222,10 +226,12 @@ impl Replica {
             if checkpoint {
                 lead.checkpoint = last.next();
             }
-            let inputs = lead.intake.take(last.next(), limits.batch_bytes);
-            let seed = cx.random.next_u64();
-            let batch = Batch { time, fuel: limits.batch_fuel, seed, checkpoint, inputs };
+            let inputs =
+                lead.intake.take(last.next(), limits.batch_bytes, lead.pace.requests(&limits));
+            let (fuel, seed) = (lead.pace.fuel(&limits, cx.now.steady), cx.random.next_u64());
+            let batch = Batch { time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
+            lead.pace.proposed(last.next(), cx.now.steady);
             for (query, origin) in lead.reads.ride() {
                 self.executor.ask(last.next(), query, Asker::Client(origin));
             }

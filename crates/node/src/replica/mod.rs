@@ -5,7 +5,7 @@
 //!                    (committed)   (hashed)   (agreed)
 //! ```
 //!
-//! The parts hold state and know nothing of each other: `intake`, `reads`, `executor`, `gate`, `jury`,
+//! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
 //! (towards its archive) and `vouch`. Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
@@ -21,6 +21,7 @@ mod keeper;
 mod label;
 mod lead;
 mod office;
+mod pace;
 mod reads;
 mod serve;
 mod streams;
@@ -193,6 +194,9 @@ impl Replica {
                 self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
                 for batch in results.batches {
                     self.keeper.ran(batch.bytes, batch.outputs.fuel_used, batch.delta.is_some());
+                    if let Some(lead) = &mut self.lead {
+                        lead.pace.ran(&batch.outputs, cx.now.steady);
+                    }
                     self.gate.hold_batch(batch.outputs, batch.delta);
                 }
                 for (asker, answer) in results.answers {

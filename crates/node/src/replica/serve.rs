@@ -12,6 +12,9 @@ use crate::context::Context;
 use crate::message::{Body, Forward, Response};
 use crate::{Freshness, NodeId, Operation, Remark, Reply, Until};
 
+/// More requests than the batches in flight take from a kernel that is behind.
+const LONG_QUEUE: usize = 256;
+
 /// The forwards seen in the last term in which this replica led.
 ///
 /// A forward is taken only in the term that it names, and only once. Were a copy of it taken after
@@ -102,7 +105,7 @@ impl Replica {
 
         let last = self.consensus.last().index;
         let lead = self.lead.as_mut().expect("only a leader admits");
-        let waiter = |until| Some(Waiter { origin, until, since: cx.now.steady });
+        let waiter = |until| Waiter { origin, until, since: cx.now.steady };
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
@@ -130,9 +133,12 @@ impl Replica {
 
     fn has_too_much_input(&self, cx: &Context) -> bool {
         let limits = &cx.config.limits;
-        // Beyond this wait doors and clients send again, and a queue full of their copies never clears.
-        let is_stale = |since| cx.since(since) > cx.config.timing.election / 2;
         self.lead.as_ref().is_some_and(|lead| {
+            // Beyond half an election doors and clients send again, and a queue full of their copies
+            // never clears. A long queue that has stood for a quarter of that is no hiccup either.
+            let is_long = lead.intake.queued() > LONG_QUEUE;
+            let patience = cx.config.timing.election / if is_long { 8 } else { 2 };
+            let is_stale = |since| cx.since(since) > patience;
             lead.intake.undecided() >= limits.queued_requests
                 || lead.intake.queued_bytes() >= limits.queued_bytes()
                 || lead.intake.queued_since().is_some_and(is_stale)
