@@ -36,6 +36,8 @@ pub enum Order {
     },
     /// A majority computed the same root for this sealed checkpoint. Earlier ones may go.
     Keep(BatchIndex),
+    /// Say if the checkpoint that is kept on this disk is later than the given batch.
+    LookBeyond(BatchIndex),
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
     /// About a second has passed: retry, fill gaps in the history, scrub.
@@ -55,6 +57,8 @@ pub enum Report {
     Sealed(Checkpoint),
     /// The answer to `Keep`, once a restart would load it and its batches are in the history.
     Kept(BatchIndex),
+    /// The answer to `LookBeyond`, if there is such a checkpoint: its batch.
+    Beyond(BatchIndex),
     /// The history here is durable and has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.
     History(BatchIndex),
@@ -90,6 +94,7 @@ impl std::fmt::Debug for Order {
             Self::Load { at_least } => write!(formatter, "Load(at least {at_least})"),
             Self::Seal { delta, .. } => write!(formatter, "Seal({})", delta.batch()),
             Self::Keep(batch) => write!(formatter, "Keep({batch})"),
+            Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
             Self::Tick => write!(formatter, "Tick"),
         }
@@ -102,6 +107,7 @@ impl std::fmt::Debug for Report {
             Self::Loaded { checkpoint, .. } => write!(formatter, "Loaded({checkpoint:?})"),
             Self::Sealed(checkpoint) => write!(formatter, "Sealed({checkpoint:?})"),
             Self::Kept(batch) => write!(formatter, "Kept({batch})"),
+            Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
             Self::History(batch) => write!(formatter, "History({batch})"),
             Self::Broken(reason) => write!(formatter, "Broken({reason})"),
             Self::Send(node, bytes) => write!(formatter, "Send({node}, {} bytes)", bytes.len()),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use crank_client::api::{Outcome, ReplicaState};
 use crank_harness::Cluster;
@@ -107,6 +108,33 @@ fn a_diverged_leader_halts_until_it_is_repaired() {
 #[test]
 fn a_diverged_follower_halts_until_it_is_repaired() {
     halts_until_repaired(2);
+}
+
+#[test]
+fn a_repaired_halt_does_not_come_back_with_an_old_log() {
+    let mut cluster = start(1);
+    let (log, old_log) = (cluster.node(3).data_dir.join("log"), cluster.folder().join("old-log"));
+    order(&cluster, "fault diverge", 3);
+    open_firm_on(&cluster, 0);
+    halted_at(&mut cluster, 3);
+    cluster.terminate(&[3]).unwrap();
+    assert!(Command::new("cp").arg("-R").args([&log, &old_log]).status().unwrap().success());
+    cluster.restart(&[3]).unwrap();
+    halted_at(&mut cluster, 3);
+    order(&cluster, "repair", 3);
+
+    let end_of_old_log = replica(&cluster, 0, 1).unwrap().committed;
+    let trading = Trading::begin(&mut cluster);
+    let moved_on =
+        |cluster: &Cluster| replica(cluster, 0, 3).filter(|it| it.checkpoint > end_of_old_log);
+    cluster.wait_for("a checkpoint after the repair", moved_on).unwrap();
+    cluster.kill(&[3]).unwrap();
+    fs::remove_dir_all(&log).and_then(|()| fs::rename(&old_log, &log)).unwrap();
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(cluster.log(3).unwrap().matches("halted before the restart").count() >= 2);
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
 #[test]

@@ -107,10 +107,7 @@ impl Replica {
             cx.remark(id, Remark::LogDamaged);
         }
         let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
-        if let Some(halt) = &label.halt {
-            cx.remark(id, Remark::StillHalted(halt.reason.clone()));
-        }
-        Self {
+        let replica = Self {
             id,
             rejoin: Rejoin::new(me, &peers, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
@@ -138,7 +135,9 @@ impl Replica {
             owes_testimony: false,
             called: false,
             reported_shut: false,
-        }
+        };
+        replica.recall_halt(cx);
+        replica
     }
 
     /// Acts on all that has happened since the last call.

@@ -43,6 +43,7 @@ impl Replica {
                     self.executor.seat(kernel);
                 }
             }
+            Report::Beyond(_) => self.repair(cx),
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}
             Report::Sealed(checkpoint) => self.keeper.on_sealed(checkpoint),
@@ -151,6 +152,16 @@ impl Replica {
             Some(Halt { reason, diverged_at, released: self.released(), left_out: false });
         self.label_changed = true;
         self.drop_kernel(cx);
+    }
+
+    /// Reports a halt that was found in the log, and asks whether it still stands.
+    ///
+    /// A halted replica keeps no more checkpoints. So if the archive has one from beyond both the halt
+    /// and the log, there was a repair, and the log has since lost its end and the record of that.
+    pub(super) fn recall_halt(&self, cx: &mut Context) {
+        let Some(halt) = &self.label.halt else { return };
+        cx.remark(self.id, Remark::StillHalted(halt.reason.clone()));
+        self.order(cx, Order::LookBeyond(halt.released.0.max(self.consensus.last().index)));
     }
 
     /// Lets a halted replica start again, from a checkpoint that a majority vouched for.

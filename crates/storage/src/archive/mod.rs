@@ -147,6 +147,10 @@ impl Archive {
             Order::Load { at_least } => self.load(at_least)?,
             Order::Seal { delta, batches } => self.seal(delta, batches),
             Order::Keep(batch) => self.keep(batch)?,
+            Order::LookBeyond(batch) if self.kept.checkpoint.batch > batch => {
+                self.report(Report::Beyond(self.kept.checkpoint.batch));
+            }
+            Order::LookBeyond(_) => {}
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Tick => self.tick()?,
         }

@@ -144,7 +144,7 @@ impl Group {
                     assert_eq!(kernel.batch(), checkpoint.batch);
                     member.kernel = Some(kernel);
                 }
-                Report::Sealed(_) => {}
+                Report::Sealed(_) | Report::Beyond(_) => {}
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Broken(_) => member.kernel = None,
