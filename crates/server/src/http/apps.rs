@@ -3,13 +3,16 @@
 //! A deploy installs the module on every kernel and only then activates it on any, so that no message
 //! meets a kernel that lacks its code. The door keeps no record of how far it got: both commands can be
 //! repeated, so a deploy that was cut short is finished by sending it again.
+//!
+//! Two deploys through different doors may reach the kernels in different orders. So each ends by asking
+//! every kernel what is active: whichever activated last then sees any mixture, and reports `unknown`.
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
-use crank_kernel::{Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem};
-use crank_node::{Operation, Reply};
+use crank_kernel::{Answer, Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem, Query};
+use crank_node::{Freshness, Operation, Reply};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
@@ -20,6 +23,9 @@ use super::{Door, Shared, body};
 
 /// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
 const BYTES_AT_ONCE: usize = 8 << 20;
+
+/// Each answer carries every app's manifest.
+const CONFIRMATIONS_AT_ONCE: usize = 32;
 
 /// `GET /v1/apps`
 pub async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
@@ -56,10 +62,11 @@ pub async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiE
         other => turned_away(other),
     })?;
 
+    confirm(&door, hash).await.map_err(unfinished)?;
     door.catalog.refresh(Instant::now()).await.map_err(unfinished)?;
     let known = door.catalog.known();
-    let overtaken = || unfinished(Problem::new(Code::Unavailable, "another deploy overtook it"));
-    let app = known.apps.iter().find(|app| app.module == hash).ok_or_else(overtaken)?;
+    let app = known.apps.iter().find(|app| app.module == hash);
+    let app = app.ok_or_else(|| unfinished(overtaken()))?;
     let (name, version) = (&app.manifest.name, &app.manifest.version);
     tracing::info!("deployed {name} {version}, module {hash}");
     Ok(Json(json!({"name": name, "version": version, "module": hash.to_string()})))
@@ -80,6 +87,26 @@ async fn command(
         }
     };
     stream::iter(kernels).map(on_one).buffer_unordered(at_once.max(1)).try_collect().await
+}
+
+/// Sees that a module is still the active one on every kernel.
+async fn confirm(door: &Door, module: Hash) -> Result<(), Problem> {
+    let on_one = |kernel| async move {
+        let read = Operation::Read(Query::Apps, Freshness::Linearizable);
+        match door.inbox.perform(KernelId(kernel), read, door.settings.request_timeout).await {
+            Reply::Read(Answer::Apps(apps), _) if apps.iter().any(|app| app.module == module) => {
+                Ok(())
+            }
+            Reply::Refused(problem) => Err(problem),
+            _ => Err(overtaken()),
+        }
+    };
+    let kernels = stream::iter(0..door.settings.kernel.kernels);
+    kernels.map(on_one).buffer_unordered(CONFIRMATIONS_AT_ONCE).try_collect().await
+}
+
+fn overtaken() -> Problem {
+    Problem::new(Code::Unavailable, "another deploy overtook it")
 }
 
 fn unfinished(problem: Problem) -> ApiError {

@@ -10,13 +10,12 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use crank_kernel::{ActorId, Answer, Code, KernelId, Problem, Query};
-use crank_node::{Freshness, Intervention, NodeId, Operation, ReplicaStatus, Reply};
+use crank_kernel::{ActorId, Code, KernelId, Problem};
+use crank_node::{Intervention, NodeId, ReplicaStatus};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::answer::turned_away;
 use super::error::ApiError;
 use super::{Door, Shared};
 use crate::desk::{NodeStatus, Question, Response};
@@ -62,24 +61,6 @@ pub async fn route(
         Survey::of(&door, group).await.leader(kernel, group)
     };
     Ok(Json(json!({"vat": vats.vat_name(actor.address()), "kernel": kernel, "leader": leader})))
-}
-
-/// `GET /v1/kernels/{kernel}/recoveries`
-pub async fn recoveries(
-    State(door): Shared,
-    kernel: Result<Path<u32>, PathRejection>,
-) -> Result<Json<Value>, ApiError> {
-    let kernel = KernelId(kernel?.0);
-    if door.placement.group(kernel).is_empty() {
-        return Err(ApiError::not_found(format!("there is no kernel {kernel}")));
-    }
-    let read = Operation::Read(Query::Recoveries, Freshness::Linearizable);
-    match door.inbox.perform(kernel, read, door.settings.request_timeout).await {
-        Reply::Read(Answer::Recoveries(recoveries), _) => {
-            Ok(Json(json!({"kernel": kernel, "recoveries": recoveries})))
-        }
-        other => Err(turned_away(other)),
-    }
 }
 
 /// `POST /v1/nodes/{node}/kernels/{kernel}/{intervention}`

@@ -158,7 +158,8 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
     }
 }
 
-fn failure_code(kind: FailureKind) -> &'static str {
+/// The name of a failure. Clients depend on it.
+pub fn failure_code(kind: FailureKind) -> &'static str {
     match kind {
         FailureKind::Error => "actor_error",
         FailureKind::Panic => "actor_panic",

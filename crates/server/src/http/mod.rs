@@ -7,6 +7,7 @@ mod body;
 mod cluster;
 mod error;
 mod history;
+mod incidents;
 mod lines;
 mod openapi;
 mod probes;
@@ -104,7 +105,11 @@ fn routes(door: Arc<Door>) -> Router {
         .route("/v1/apps", get(apps::list).post(apps::deploy))
         .route("/v1/route/{type}/{id}", get(cluster::route))
         .route("/v1/cluster", get(cluster::describe))
-        .route("/v1/kernels/{kernel}/recoveries", get(cluster::recoveries))
+        .route("/v1/kernels/{kernel}/recoveries", get(incidents::recoveries))
+        .route("/v1/kernels/{kernel}/dead-letters", get(incidents::dead_letters))
+        .route("/v1/kernels/{kernel}/stalled", get(incidents::stalled))
+        .route("/v1/kernels/{kernel}/parked", get(incidents::parked))
+        .route("/v1/kernels/{kernel}/parked/{vat}/unpark", post(incidents::unpark))
         .route("/v1/nodes/{node}/kernels/{kernel}/{intervention}", post(cluster::intervene))
         .route("/v1/node/kernels/{kernel}/batches/{batch}", get(history::hash))
         .route("/v1/node/kernels/{kernel}/history", get(history::inventory))

@@ -1,0 +1,51 @@
+//! Upgrading an app on a running cluster.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use crank_client::Method;
+use crank_client::api::Outcome::Unknown;
+use crank_harness::Cluster;
+use serde_json::Value;
+
+use crate::stage::{body, is_open, open_firm_on, problem, setup};
+
+/// Tidewater under another hash: it ends in an empty custom section with this name.
+fn version(name: u8) -> Vec<u8> {
+    [std::fs::read(crank_forge::app_path("tidewater")).unwrap(), vec![0, 2, 1, name]].concat()
+}
+
+/// Each node asks the kernel that it prefers to lead, so together they speak for all three.
+fn active_modules(cluster: &Cluster) -> BTreeSet<String> {
+    let listed = |node| -> Value { cluster.get(node, "/v1/apps").unwrap().json().unwrap() };
+    cluster.all().into_iter().map(|node| listed(node)["apps"][0]["module"].to_string()).collect()
+}
+
+#[test]
+fn two_deploys_at_once_leave_one_version_or_say_that_they_may_not_have() {
+    // This test does not retry, so a busy machine must cause no election and no timeout.
+    let flags = ["--election-ms", "20000", "--request-timeout-ms", "60000"];
+    let mut cluster = setup(3, 3).flags(flags).start().unwrap();
+    let firm = open_firm_on(&cluster, 2);
+    let deploy = |node, name| cluster.http(node, (Method::POST, "/v1/apps"), &[], version(name));
+    let answers = thread::scope(|scope| {
+        let deploys = [(1, b'a'), (2, b'b')];
+        let deploys = deploys.map(|(node, name)| scope.spawn(move || (name, deploy(node, name))));
+        deploys.map(|deploy| deploy.join().unwrap())
+    });
+    let mut deployed = BTreeSet::new();
+    for (name, answer) in answers {
+        let mut answer = answer.unwrap();
+        if answer.status != 200 {
+            problem(&answer, 504, Unknown);
+            answer = deploy(3, name).unwrap();
+        }
+        deployed.insert(body(&answer, 200)["module"].to_string());
+    }
+    assert_eq!(deployed.len(), 2);
+    let is_one = |active: &BTreeSet<_>| active.len() == 1 && active.is_subset(&deployed);
+    cluster
+        .wait_for("one version", |cluster| Some(active_modules(cluster)).filter(is_one))
+        .unwrap();
+    assert!(is_open(&cluster, &firm));
+}
