@@ -66,6 +66,7 @@ mod tests {
         let file = r#"
             id = 1
             kernels = 8
+            cluster = "clearing"
             data-dir = "data"
             allow_faults = true
             election-ms = 1234

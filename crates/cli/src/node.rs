@@ -36,8 +36,8 @@ pub struct Options {
     /// Replicas of each kernel: 1, 3 or 5. Fixed at the first start [default: 3, or 1 on fewer nodes]
     #[arg(long, env = "CRANK_REPLICAS", value_name = "R")]
     replicas: Option<usize>,
-    /// The cluster's name. Nodes and data folders of another name are refused
-    #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME", default_value = "crankworks")]
+    /// A name that no other cluster has had. Nodes and data folders of another name are refused
+    #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME")]
     cluster: String,
     /// The folder for the log, checkpoints and history
     #[arg(long, env = "CRANK_DATA_DIR", value_name = "DIR")]
