@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use crank_client::Method;
-use crank_client::api::{Cluster, Kernel, ReplicaState};
+use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
 use crank_kernel::{Gap, LOST_REPLY_PATIENCE_MS, Recovery};
 use serde::Deserialize;
 use serde_json::json;
@@ -59,7 +59,7 @@ impl Options {
             }
         }
 
-        self.wait_until_serving().await?;
+        self.wait_until_settled().await?;
         let (mut found, mut words) = (Vec::new(), format!("{risk}\n"));
         for &Kernel { id, .. } in &kernels {
             let path = format!("/v1/kernels/{id}/recoveries");
@@ -85,19 +85,36 @@ impl Options {
         self.kernel.iter().map(find).collect()
     }
 
-    /// Or until time runs out: a kernel may be waiting for another that is shut too.
-    async fn wait_until_serving(&self) -> Result<()> {
-        let serves = |kernel: &Kernel| {
-            let leader = kernel.replicas.iter().find(|it| Some(it.node) == kernel.leader);
-            leader.is_some_and(|leader| leader.state == ReplicaState::Serving)
-        };
+    /// Until they serve, or can get no further because another kernel is shut too, or time runs out.
+    async fn wait_until_settled(&self) -> Result<()> {
         let began = Instant::now();
-        while began.elapsed() < self.remote.timeout() && !self.describe().await?.iter().all(serves)
-        {
+        while began.elapsed() < self.remote.timeout() {
+            let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+            let (ours, others): (Vec<_>, Vec<_>) =
+                cluster.kernels.iter().partition(|kernel| self.kernel.contains(&kernel.id));
+            let is_blocked = others.into_iter().any(is_shut);
+            let has_settled = |leader: &Replica| {
+                leader.state == ReplicaState::Serving || (is_blocked && says(leader, "reopened"))
+            };
+            if ours.into_iter().all(|kernel| leader_of(kernel).is_some_and(has_settled)) {
+                break;
+            }
             tokio::time::sleep(POLL_PAUSE).await;
         }
         Ok(())
     }
+}
+
+fn leader_of(kernel: &Kernel) -> Option<&Replica> {
+    kernel.replicas.iter().find(|replica| Some(replica.node) == kernel.leader)
+}
+
+fn is_shut(kernel: &Kernel) -> bool {
+    kernel.leader.is_none() && kernel.replicas.iter().any(|replica| says(replica, "shut"))
+}
+
+fn says(replica: &Replica, word: &str) -> bool {
+    replica.reason.as_ref().is_some_and(|reason| reason.contains(word))
 }
 
 fn what_is_left(kernel: &Kernel) -> String {
