@@ -30,6 +30,13 @@ a log of its own and one shard, so it could not see this. Found by the first run
 **A kernel that was vouched for dropped, repeated or waited for ever for other kernels' messages,** and a node that had been left out
 could be counted as holding the new log. Found by reading, against the promise; see [reopening.md](reopening.md).
 
+**Two deploys at once could both answer 200, and leave kernels on different versions.** Each checked its work by asking one kernel.
+No promise was at risk, since activations are logged and a message that meets a version without its method fails like any other; but
+the 200 was untrue. A deploy now ends by asking every kernel. Found by reading, and not reproduced.
+
+**Clusters had a default name.** Two of one shape that were both left with it would take each other's disks, whose logs have the same
+terms and indexes with other batches in them. The name must now be given. Found by reading, and not reproduced.
+
 ## Crashes
 
 **One flipped bit in a log file's header could keep a node from ever starting.** The header has no checksum and holds an alignment.
@@ -83,3 +90,12 @@ mixes (40004095, with `--only rollback,diverge,pause,partial-partition,kill,echo
 **The scrub read one segment a second, however small.** With frequent checkpoints it barely outran the history's growth, and a damaged
 segment was still there after two minutes. It now spends its budget of bytes. Found by the independent check of the promises, and
 by the simulator (seed 100020909, one of 25,000).
+
+**A repaired halt came back with a log that had lost its end.** The halt was in the part that was left, and the repair was not. A
+halted replica now asks its archive for a checkpoint beyond both the halt and the log, which only a repair can have brought. Beyond the
+halt alone would not do: a replica that replays from the first batch, its checkpoint unreadable, can halt short of it. Found by the
+independent check of the promises; the simulator cannot find it, since it never ages a log without its archive.
+
+**`crank vouch` sat out its whole timeout while another kernel was shut too.** It waited for a kernel to serve that could not, before
+that other one was vouched for. It now returns, and names the kernels that are awaited. Found by running the independent check after
+reopening had changed.

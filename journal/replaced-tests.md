@@ -18,6 +18,17 @@ repeats, every stream test passed, three runs of three, even the one whose strea
 again, so nothing arrived twice. In the new test the network holds the dead leader's packets until its successor's have been
 applied. It failed in all three of those runs (9,075, 8,102 and 8,192 notices for 8,002), and passes on the real kernel.
 
+**A restored segment** (`checks/promises/drive/disks.py`) had to have its earlier bytes, and was changed to accept any peer's copy.
+*The test was wrong, and the change too loose.* Copies may rightly differ, in whether they hold a root. But the peer's copy was read
+after the fault and compared with nothing, so a system that spread the spoilt file to a peer, or fetched a copy with other batches,
+would have passed. A peer's copy now counts only if it is the earlier bytes with or without a root. One thing is still given up, and
+[documented](../docs/storage.md): a segment may come back without the root that it had. That tightening has had no independent check.
+
+**A halted replica's neighbour** (`divergence.rs`) was demanded to be serving at one instant, soon after its node's restart, and was
+not in 4 runs of 30 on a busy machine. *The test was wrong* (run): in 25 more, whenever it was not yet serving it was "running the
+batches that it missed", and then served. The replacement is *stricter*: it waits for that replica to serve and to reach
+a batch made after the restart, and still demands that the halt stands afterwards.
+
 ## Storage
 
 Neither first draft was committed, so these are judged by what they demand now.

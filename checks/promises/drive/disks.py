@@ -95,11 +95,18 @@ def _spoil(chance, file, how):
         file.write_bytes(data)
 
 
+def _is_twin(copy, whole):
+    """The same segment, but for the 32 bytes of root that only one of the two holds: see docs/storage.md."""
+    short, long = sorted([copy, whole], key=len)
+    # A file ends with 16 bytes of checksum, and what comes before the root takes at most 32.
+    return len(long) - len(short) == 32 and long[:-16].endswith(short[32:-16]) and long[:6] == short[:6]
+
+
 def _is_restored(stage, node, file, whole):
-    """It is as it was, or is a peer's copy. Those can differ: see RESULTS.md."""
+    """It is as it was, or is a peer's copy of the same batches."""
     name = file.relative_to(stage.cluster.disk(node))
-    copies = [stage.cluster.disk(peer) / name for peer in stage.others([node])]
-    return file.exists() and file.read_bytes() in [whole, *(copy.read_bytes() for copy in copies if copy.exists())]
+    copies = [copy.read_bytes() for peer in stage.others([node]) if (copy := stage.cluster.disk(peer) / name).exists()]
+    return file.exists() and file.read_bytes() in [whole, *(copy for copy in copies if _is_twin(copy, whole))]
 
 
 def _damage(stage, patterns):
