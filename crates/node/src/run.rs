@@ -46,6 +46,11 @@ impl Ran {
 }
 
 impl Run {
+    /// Whose run it is.
+    pub fn kernel(&self) -> KernelId {
+        self.id
+    }
+
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.
     pub fn perform(self) -> Ran {
         Ran { id: self.id, result: self.produce() }

@@ -31,7 +31,7 @@ const OPERATION_BYTES_MAX: usize = 128 << 20;
 pub struct Hands {
     pub log: LogWriter,
     /// Holds at most one run for each replica, since a run owns its kernel.
-    pub runs: Arc<Pool<Run>>,
+    pub runs: Vec<Arc<Pool<Run>>>,
     pub archives: Archives,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
@@ -151,7 +151,7 @@ impl Driver {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Write(write) => writes.push(write),
-                Effect::Run(run) => self.hands.runs.submit(run),
+                Effect::Run(run) => self.hands.runs[run.kernel().0 as usize % self.hands.runs.len()].submit(run),
                 Effect::Send(to, message) if to == self.me => relayed.push(message),
                 Effect::Send(to, message) => {
                     self.unflushed.push((to, self.hands.peers.send(to, message)));

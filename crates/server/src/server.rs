@@ -152,7 +152,9 @@ fn start(
         let done = run.perform();
         ran.report(done.kernel(), Event::Ran(done));
     };
-    let runs = Pool::start("run", settings.threads.runs.min(hosted.len()), perform)?;
+    let threads = settings.threads.runs.min(hosted.len());
+let pools: usize = std::env::var("POOLS").map_or(1, |v| v.parse().unwrap());
+let runs = (0..pools).map(|_| Pool::start("run", (threads / pools).max(1), perform.clone())).collect::<Result<_, _>>()?;
     let desk = Arc::new(Desk::new(&settings, inbox.clone()));
     let peers =
         Peers::start(&settings, boot, peer_listener, inbox.clone(), desk, Arc::clone(&metrics));
