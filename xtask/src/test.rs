@@ -32,7 +32,8 @@ impl Options {
             return Ok(());
         }
         build_apps()?;
-        run_tests()
+        run_tests()?;
+        check_promises()
     }
 }
 
@@ -67,4 +68,12 @@ fn run_tests() -> Result<()> {
     // Cargo's own runner cannot tell a cluster from a unit test, so it takes each for a cluster.
     let at_once = available_parallelism()?.get().div_ceil(CORES_PER_CLUSTER).to_string();
     run(cargo(&["test", "--no-fail-fast"]).args(EVERYTHING).env("RUST_TEST_THREADS", at_once))
+}
+
+/// The independent check, on the programs that the tests have just built.
+fn check_promises() -> Result<()> {
+    run(cargo(&["build", "--bins", "--tests", "--target-dir", "target"]).args(EVERYTHING))?;
+    let programs = ["--crank", "target/debug/crank", "--tidewater", "target/debug/tidewater"];
+    let mut check = command("python3", &["-B", "checks/promises/run", "--quick"]);
+    run(check.args(programs).args(["--app", "target/apps/tidewater.wasm"]))
 }

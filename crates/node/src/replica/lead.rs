@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Batch, BatchIndex, Command, Input, KernelId, Outputs, Packet, Query, Time};
+use crank_kernel::{Batch, BatchIndex, Command, Input, KernelId, Notice, Outputs, Packet, Query, Time};
 use rand_core::Rng;
 
 use super::Replica;
@@ -184,7 +184,14 @@ impl Replica {
         }
         let mut replies = Vec::new();
         for notice in outputs.notices {
-            let receipt = (outputs.batch, outputs.hash);
+            // A repeat gets the first attempt's receipt, while that batch's hash is at hand.
+            let receipt = match &notice {
+                Notice::Saved(_, request) => {
+                    self.gate.hash(request.batch).map(|hash| (request.batch, hash))
+                }
+                _ => None,
+            };
+            let receipt = receipt.unwrap_or((outputs.batch, outputs.hash));
             lead.intake.notify(notice, receipt, |origin, reply| replies.push((origin, reply)));
         }
         for (origin, reply) in replies {
