@@ -35,6 +35,9 @@ pub struct Tuning {
     /// Batches of one kernel that are cut but have not passed the gate
     #[arg(long, env = "CRANK_BATCHES_IN_FLIGHT", value_name = "N")]
     batches_in_flight: Option<NonZeroU64>,
+    /// The longest that a busy kernel lets inputs gather between two batches
+    #[arg(long, env = "CRANK_GATHER_US", value_name = "US")]
+    gather_us: Option<u64>,
     /// Run a batch while it is being saved, and not only once it is committed
     #[arg(long, env = "CRANK_RUN_AHEAD", value_name = "BOOL")]
     run_ahead: Option<bool>,
@@ -103,6 +106,7 @@ impl Tuning {
         set(&mut limits.operations, self.operations);
         set(&mut limits.queued_requests, self.queued_requests);
         set(&mut limits.batches_in_flight, self.batches_in_flight);
+        set(&mut limits.gather, self.gather_us.map(Duration::from_micros));
         set(&mut limits.run_ahead, self.run_ahead);
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.batch_fuel, self.batch_fuel);

@@ -26,6 +26,7 @@ mod inbox;
 mod json;
 mod listen;
 mod log_writer;
+mod mailbox;
 mod metrics;
 mod peer;
 mod pool;

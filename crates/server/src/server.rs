@@ -153,8 +153,10 @@ fn start(
         ran.report(done.kernel(), Event::Ran(done));
     };
     let threads = settings.threads.runs.min(hosted.len());
-let pools: usize = std::env::var("POOLS").map_or(1, |v| v.parse().unwrap());
-let runs = (0..pools).map(|_| Pool::start("run", (threads / pools).max(1), perform.clone())).collect::<Result<_, _>>()?;
+    let pools: usize = std::env::var("POOLS").map_or(1, |v| v.parse().unwrap());
+    let runs = (0..pools)
+        .map(|_| Pool::start("run", (threads / pools).max(1), perform.clone()))
+        .collect::<Result<_, _>>()?;
     let desk = Arc::new(Desk::new(&settings, inbox.clone()));
     let peers =
         Peers::start(&settings, boot, peer_listener, inbox.clone(), desk, Arc::clone(&metrics));
@@ -172,7 +174,7 @@ let runs = (0..pools).map(|_| Pool::start("run", (threads / pools).max(1), perfo
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
         let config = Config { me, boot, placement: placement.clone(), shard, timing, limits };
-        Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
+        Driver::start(config, logs, &mail, Arc::clone(&hands), Arc::clone(&metrics))?;
     }
 
     let door = Door {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Batch, BatchIndex, Command, Input, KernelId, Notice, Outputs, Packet, Query, Time};
+use crank_kernel::{
+    Batch, BatchIndex, Command, Input, KernelId, Notice, Outputs, Packet, Query, Time,
+};
 use rand_core::Rng;
 
 use super::Replica;
@@ -23,6 +25,11 @@ use crate::{Instant, NodeId, Remark, Reply};
 /// Batches without inputs that may wait to be run while the kernel has work left over. Two keep it
 /// busy; more would only stand in the way of new requests.
 const BATCHES_AHEAD: u64 = 2;
+
+/// A batch costs every replica several wake-ups, whatever is in it. So each input in one buys the next a
+/// moment to gather, and this many buy the whole of [`Limits::gather`](crate::Limits). A kernel that gets
+/// fewer in that time soon waits for nothing.
+const BUSY_INPUTS: u32 = 16;
 
 /// All that lasts for one term of leadership.
 pub struct Lead {
@@ -46,11 +53,17 @@ pub struct Lead {
     wake: Option<Instant>,
     /// Whether it has cut a batch.
     has_cut: bool,
+    /// Until then, inputs gather.
+    gather_until: Instant,
 }
 
 impl Lead {
     pub fn deadline(&self) -> Instant {
         [self.wake, self.streams.deadline()].into_iter().flatten().fold(self.next_beat, Ord::min)
+    }
+
+    fn take_idle_acks(&mut self) {
+        self.streams.take_idle_acks().for_each(|ack| self.intake.push_packet(ack));
     }
 
     /// How many followers that were heard from lately pass a test.
@@ -87,6 +100,7 @@ impl Replica {
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
+            gather_until: now,
         });
         if self.executor.has_kernel() {
             self.executor.ask(first, Query::Streams, Asker::Streams { term });
@@ -150,7 +164,9 @@ impl Replica {
         if let Some(missed) = lead.streams.hear(cx, &packet) {
             self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
         }
-        lead.intake.push_packet(packet);
+        if let Some(packet) = lead.streams.sift(packet) {
+            lead.intake.push_packet(packet);
+        }
     }
 
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
@@ -199,8 +215,8 @@ impl Replica {
         }
     }
 
-    /// Cuts a batch whenever there is something to do and room in the pipeline. There is no interval:
-    /// under load the pipeline is full, so inputs gather and batches grow.
+    /// Cuts a batch whenever there is something to do and room in the pipeline. A lone input
+    /// waits for nothing; under load inputs gather, and batches grow.
     pub(super) fn cut_batches(&mut self, cx: &mut Context) {
         let time = self.group_time(cx);
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
@@ -228,6 +244,11 @@ impl Replica {
             {
                 break;
             }
+            if cx.now.steady < lead.gather_until && !pressure.runnable {
+                lead.wake = Some(lead.gather_until);
+                return;
+            }
+            lead.take_idle_acks();
             let checkpoint =
                 self.keeper.is_due(&limits) && self.gate.ran() >= lead.checkpoint.max(lead.first);
             if checkpoint {
@@ -235,6 +256,10 @@ impl Replica {
             }
             let inputs =
                 lead.intake.take(last.next(), limits.batch_bytes, lead.pace.requests(&limits));
+            if lead.intake.is_empty() {
+                let share = inputs.len().min(BUSY_INPUTS as usize) as u32;
+                lead.gather_until = cx.now.steady + limits.gather * share / BUSY_INPUTS;
+            }
             let (fuel, seed) = (lead.pace.fuel(&limits, cx.now.steady), cx.random.next_u64());
             let batch = Batch { time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
@@ -276,6 +301,7 @@ impl Replica {
         lead.next_beat = cx.next_tick();
         self.consensus.beat();
         lead.streams.tick(cx);
+        lead.take_idle_acks();
         lead.intake
             .forget_before(Instant(now.0.saturating_sub(timing.election * LONGEST_RETRY * 2)));
         if let Some(term) = self.leading() {

@@ -19,12 +19,17 @@ use crate::{Instant, Remark};
 /// A bare ack for this many messages does not wait, for the sender's window may depend on it.
 const URGENT_ACK: u64 = 256;
 
+/// With less than this unacknowledged, no window is anywhere near full.
+const TRICKLE_BYTES: usize = 8 << 10;
+
 pub struct Streams {
     me: KernelId,
     term: u64,
     streams: BTreeMap<KernelId, Stream>,
     /// When the bare acks that wait are sent anyway.
     acks_due: Option<Instant>,
+    /// Bare acks from peers, which wait for a batch to ride in.
+    idle_acks: BTreeMap<KernelId, Packet>,
 }
 
 #[derive(Default)]
@@ -35,6 +40,8 @@ struct Stream {
     received: u64,
     /// The peer's, as heard.
     era: Era,
+    /// About how much of the kernel's window is in use: what was sent since an ack last went in.
+    unlogged_bytes: usize,
     /// The ack that the peer was last sent, and whether it is owed another.
     told: u64,
     owes_ack: bool,
@@ -48,7 +55,7 @@ struct Stream {
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
-        Self { me, term, streams: BTreeMap::new(), acks_due: None }
+        Self { me, term, streams: BTreeMap::new(), acks_due: None, idle_acks: BTreeMap::new() }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
@@ -72,6 +79,7 @@ impl Streams {
             stream.await_progress(cx);
         }
         stream.sent = stream.sent.max(packet.first + u64::from(packet.count) - 1);
+        stream.unlogged_bytes += packet.messages.len();
         let bare = packet.count == 0 && !packet.resend;
         if bare && stream.received - stream.told < URGENT_ACK {
             stream.owes_ack = true;
@@ -100,6 +108,27 @@ impl Streams {
         stream.resent = Some((packet.ack, cx.now.steady));
         cx.remark(self.me, Remark::StreamResent(packet.from));
         Some(Query::Resend { to: packet.from, after: packet.ack })
+    }
+
+    /// Gives back a packet that is worth a batch. One that only acknowledges a trickle is kept.
+    pub fn sift(&mut self, packet: Packet) -> Option<Packet> {
+        let stream = self.streams.entry(packet.from).or_default();
+        let bare = packet.count == 0 && !packet.probe && !packet.resend;
+        if bare && packet.ack >= stream.sent && stream.unlogged_bytes < TRICKLE_BYTES {
+            self.idle_acks.insert(packet.from, packet);
+            return None;
+        }
+        if packet.ack >= stream.sent {
+            stream.unlogged_bytes = 0;
+        }
+        Some(packet)
+    }
+
+    /// The acks that were kept.
+    pub fn take_idle_acks(&mut self) -> impl Iterator<Item = Packet> {
+        std::mem::take(&mut self.idle_acks).into_values().inspect(|packet| {
+            self.streams.entry(packet.from).or_default().unlogged_bytes = 0;
+        })
     }
 
     /// A peer has a new leader, which may have missed anything.
