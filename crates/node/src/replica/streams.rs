@@ -113,7 +113,8 @@ impl Streams {
     /// Gives back a packet that is worth a batch. One that only acknowledges a trickle is kept.
     pub fn sift(&mut self, packet: Packet) -> Option<Packet> {
         let stream = self.streams.entry(packet.from).or_default();
-        let bare = packet.count == 0 && !packet.probe && !packet.resend;
+        let asks = packet.probe || packet.resend || packet.is_tally();
+        let bare = packet.count == 0 && !asks && packet.era == stream.era;
         if bare && packet.ack >= stream.sent && stream.unlogged_bytes < TRICKLE_BYTES {
             self.idle_acks.insert(packet.from, packet);
             return None;
