@@ -1,4 +1,4 @@
-//! The loop around the node, or around one shard of it.
+//! The thread that owns the node, or one shard of it.
 //!
 //! Each round takes in all the mail that has come, polls once, and hands out the effects. So the
 //! busier the node, the more a round carries, and each round costs at most one wake-up of the log and
@@ -6,31 +6,31 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crank_kernel::{Code, KernelId, Problem, Time};
 use crank_node::{
-    Config, Effect, Event, Instant, Node, NodeId, Now, Operation, Reply, Run, SavedLog, Ticket,
+    Config, Effect, Event, Instant, Node, NodeId, Now, Operation, Reply, SavedLog, Ticket,
 };
 use rustc_hash::FxHashMap;
 
 use crate::archives::Archives;
 use crate::inbox::{Errand, Inbox, Mail, ReplyTo};
 use crate::log_writer::LogWriter;
-use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peer::{Channel, Peers};
-use crate::pool::Pool;
+use crate::runs::Runs;
 
+/// Mail that keeps coming must not keep the node from ever being polled.
+const MAIL_PER_ROUND_MAX: usize = 4096;
 /// The node bounds how many operations are in progress. This bounds their size.
 const OPERATION_BYTES_MAX: usize = 128 << 20;
 
 /// Those who carry out the node's effects.
 pub struct Hands {
     pub log: LogWriter,
-    /// Holds at most one run for each replica, since a run owns its kernel.
-    pub runs: Vec<Arc<Pool<Run>>>,
+    pub runs: Runs,
     pub archives: Archives,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
@@ -61,39 +61,46 @@ struct Waiting {
 }
 
 impl Driver {
-    /// Starts the node, as the reader of a mailbox.
+    /// Starts the node on a thread of its own.
     pub fn start(
         config: Config,
         logs: BTreeMap<KernelId, SavedLog>,
-        mailbox: &Arc<Mailbox<Mail>>,
+        mail: mpsc::Receiver<Mail>,
         hands: Arc<Hands>,
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
-        let started = std::time::Instant::now();
-        let mut driver = Self {
-            me: config.me,
-            node: Node::new(config, logs, now(started)),
-            started,
-            hands,
-            metrics,
-            waiting: FxHashMap::default(),
-            waiting_bytes: 0,
-            next_ticket: 0,
-            unflushed: Vec::new(),
-            replies: Vec::new(),
+        let live = move || {
+            let started = std::time::Instant::now();
+            let driver = Self {
+                me: config.me,
+                node: Node::new(config, logs, now(started)),
+                started,
+                hands,
+                metrics,
+                waiting: FxHashMap::default(),
+                waiting_bytes: 0,
+                next_ticket: 0,
+                unflushed: Vec::new(),
+                replies: Vec::new(),
+            };
+            driver.run(&mail)
         };
-        let mut effects = Vec::new();
-        mailbox.start("node", move |mail| driver.round(mail, &mut effects))
+        std::thread::Builder::new().name("node".to_owned()).spawn(live).map(drop)
     }
 
-    /// Returns when the next is due.
-    fn round(&mut self, mail: Vec<Mail>, effects: &mut Vec<Effect>) -> std::time::Instant {
-        let now = now(self.started);
-        mail.into_iter().for_each(|letter| self.open(now, letter));
-        self.node.poll(now, effects);
-        self.carry_out(effects);
-        self.metrics.rounds.add(1);
-        self.started + self.node.deadline().0
+    fn run(mut self, mail: &mpsc::Receiver<Mail>) {
+        let mut effects = Vec::new();
+        loop {
+            let sleep = self.node.deadline() - Instant(self.started.elapsed());
+            let first = mail.recv_timeout(sleep).ok();
+            let now = now(self.started);
+            for letter in first.into_iter().chain(mail.try_iter()).take(MAIL_PER_ROUND_MAX) {
+                self.open(now, letter);
+            }
+            self.node.poll(now, &mut effects);
+            self.carry_out(&mut effects);
+            self.metrics.rounds.add(1);
+        }
     }
 
     fn open(&mut self, now: Now, letter: Mail) {
@@ -143,9 +150,7 @@ impl Driver {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Write(write) => writes.push(write),
-                Effect::Run(run) => {
-                    self.hands.runs[run.kernel().0 as usize % self.hands.runs.len()].submit(run)
-                }
+                Effect::Run(run) => self.hands.runs.submit(run),
                 Effect::Send(to, message) if to == self.me => relayed.push(message),
                 Effect::Send(to, message) => {
                     self.unflushed.push((to, self.hands.peers.send(to, message)));

@@ -4,17 +4,13 @@
 //! allowance of bytes and wait for it, which stops their sockets being read, and neither can starve the
 //! other. The rest answers something that the node asked for, and is bounded by that.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use crank_kernel::{Command, KernelId, Query};
 use crank_node::{Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Write};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
-use crate::mailbox::Mailbox;
-
-/// Mail with more messages or errands than this is no job to do in passing.
-const LIGHT_MAX: usize = 32;
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
 const ALLOWANCE_BYTES: usize = 32 << 20;
 /// What any mail is reckoned to weigh besides its contents.
@@ -24,7 +20,7 @@ const OVERHEAD_BYTES: usize = 256;
 #[derive(Clone)]
 pub struct Inbox {
     shards: Shards,
-    mail: Arc<[Arc<Mailbox<Mail>>]>,
+    mail: Arc<[mpsc::Sender<Mail>]>,
     peers: Arc<Semaphore>,
     clients: Arc<Semaphore>,
 }
@@ -65,10 +61,10 @@ pub struct LineReply {
 
 impl Inbox {
     /// An inbox, and the ends of it that the shards' threads read.
-    pub fn new(shards: Shards) -> (Self, Vec<Arc<Mailbox<Mail>>>) {
-        let mail: Vec<_> = shards.iter().map(|_| Mailbox::new()).collect();
+    pub fn new(shards: Shards) -> (Self, Vec<mpsc::Receiver<Mail>>) {
+        let (mail, receivers): (Vec<_>, _) = shards.iter().map(|_| mpsc::channel()).unzip();
         let allowance = || Arc::new(Semaphore::new(ALLOWANCE_BYTES));
-        (Self { shards, mail: mail.clone().into(), peers: allowance(), clients: allowance() }, mail)
+        (Self { shards, mail: mail.into(), peers: allowance(), clients: allowance() }, receivers)
     }
 
     /// Tells the node of an event that concerns one kernel.
@@ -178,22 +174,7 @@ impl Inbox {
     }
 
     fn post(&self, shard: usize, mail: Mail) {
-        let in_passing = match &mail {
-            Mail::Event(Event::Written(_) | Event::Ran(_)) => true,
-            // Those without an allowance come from another shard, in the middle of its own round.
-            Mail::Messages(_, messages, allowance) => {
-                allowance.is_some() && messages.len() <= LIGHT_MAX
-            }
-            Mail::Errands(errands, _) => errands.len() <= LIGHT_MAX,
-            Mail::Event(_) | Mail::Inspect(..) => false,
-        };
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("NOPASS").is_ok());
-        if in_passing && !*OFF {
-            self.mail[shard].hand_in(mail)
-        } else {
-            self.mail[shard].post(mail)
-        }
+        self.mail[shard].send(mail).expect("the node's threads live as long as the process");
     }
 }
 

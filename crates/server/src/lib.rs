@@ -5,7 +5,7 @@
 //!
 //! ```text
 //!   clients ─▶ http ──┐             ┌─▶ log_writer   one thread, one sync for all that is queued
-//!                     ├─▶ inbox ─▶ driver ─▶ runs    a pool; a kernel is in one run at a time
+//!                     ├─▶ inbox ─▶ driver ─▶ runs    a thread for each kernel
 //!   peers ───▶ peer ──┘     ▲       ├─▶ archives     a pool; each kernel's orders in turn
 //!                           │       └─▶ peers' sockets, and clients' replies
 //!                           └── what the three on the right have done
@@ -26,10 +26,10 @@ mod inbox;
 mod json;
 mod listen;
 mod log_writer;
-mod mailbox;
 mod metrics;
 mod peer;
 mod pool;
+mod runs;
 mod server;
 mod settings;
 mod trial;

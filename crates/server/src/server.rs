@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Optimize, Sandbox};
-use crank_node::{Config, Event, ReplicaStatus, Run, Shards};
+use crank_node::{Config, Event, ReplicaStatus, Shards};
 use crank_storage::{Folder, Identity, OnDamage};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +23,7 @@ use crate::inbox::Inbox;
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
-use crate::pool::Pool;
+use crate::runs::Runs;
 use crate::{Settings, listen};
 
 /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
@@ -147,16 +147,7 @@ fn start(
     let (archives, histories) =
         Archives::start(&settings, &placement, folder, &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
-    let ran = inbox.clone();
-    let perform = move |run: Run, _: &_| {
-        let done = run.perform();
-        ran.report(done.kernel(), Event::Ran(done));
-    };
-    let threads = settings.threads.runs.min(hosted.len());
-    let pools: usize = std::env::var("POOLS").map_or(1, |v| v.parse().unwrap());
-    let runs = (0..pools)
-        .map(|_| Pool::start("run", (threads / pools).max(1), perform.clone()))
-        .collect::<Result<_, _>>()?;
+    let runs = Runs::start(&hosted, settings.threads.runs, &inbox)?;
     let desk = Arc::new(Desk::new(&settings, inbox.clone()));
     let peers =
         Peers::start(&settings, boot, peer_listener, inbox.clone(), desk, Arc::clone(&metrics));
@@ -174,7 +165,7 @@ fn start(
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
         let config = Config { me, boot, placement: placement.clone(), shard, timing, limits };
-        Driver::start(config, logs, &mail, Arc::clone(&hands), Arc::clone(&metrics))?;
+        Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
     }
 
     let door = Door {

@@ -85,12 +85,11 @@ impl Default for Threads {
     /// Follows the cores that this process may use, which a container or `taskset` may have cut.
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        // Even one core gets two threads for slow work, so that a compile or a merge for one kernel
-        // does not stop all the others.
+        // Even one core gets two threads for archives, so that one kernel's merge does not stop the others.
         Self {
             shards: (cores / 8).clamp(1, 8),
             io: (cores / 4).clamp(1, 4),
-            runs: cores.max(2),
+            runs: 128,
             archives: (cores / 4).clamp(2, 8),
         }
     }

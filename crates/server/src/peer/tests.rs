@@ -70,22 +70,17 @@ impl Member {
             limits: settings.limits,
         };
         let ((inbox, mail), (lose, lost)) = (Inbox::new(shard.shards), mpsc::channel());
-        let node = Node::new(
-            config,
-            BTreeMap::new(),
-            Now { steady: Default::default(), wall: Default::default() },
-        );
-        let reader = move |letters: Vec<Mail>| {
-            for letter in letters {
+        std::thread::spawn(move || {
+            let now = Now { steady: Default::default(), wall: Default::default() };
+            let node = Node::new(config, BTreeMap::new(), now);
+            for letter in &mail[0] {
                 match letter {
                     Mail::Inspect(look, _) => look(&node),
                     Mail::Event(Event::PeerLost(peer)) => drop(lose.send(peer)),
                     _ => {}
                 }
             }
-            Instant::now() + PATIENCE
-        };
-        mail[0].start("node", reader).unwrap();
+        });
 
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
