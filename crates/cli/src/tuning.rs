@@ -38,9 +38,6 @@ pub struct Tuning {
     /// The longest that a busy kernel lets inputs gather between two batches
     #[arg(long, env = "CRANK_GATHER_US", value_name = "US")]
     gather_us: Option<u64>,
-    /// Run a batch while it is being saved, and not only once it is committed
-    #[arg(long, env = "CRANK_RUN_AHEAD", value_name = "BOOL")]
-    run_ahead: Option<bool>,
     /// A batch takes no more inputs once it is this large
     #[arg(long, env = "CRANK_BATCH_BYTES", value_name = "BYTES")]
     batch_bytes: Option<NonZeroUsize>,
@@ -107,7 +104,6 @@ impl Tuning {
         set(&mut limits.queued_requests, self.queued_requests);
         set(&mut limits.batches_in_flight, self.batches_in_flight);
         set(&mut limits.gather, self.gather_us.map(Duration::from_micros));
-        set(&mut limits.run_ahead, self.run_ahead);
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.batch_fuel, self.batch_fuel);
         set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);

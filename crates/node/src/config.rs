@@ -52,8 +52,6 @@ pub struct Limits {
     pub batches_in_flight: u64,
     /// The longest that a busy kernel lets inputs gather between two batches.
     pub gather: Duration,
-    /// Whether a batch is run while it is being saved, or only once it is committed.
-    pub run_ahead: bool,
     /// A batch takes no more inputs once it is this large.
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
@@ -119,7 +117,6 @@ impl Default for Limits {
             operations: 100_000,
             queued_requests: 10_000,
             batches_in_flight: 4,
-            run_ahead: true,
             gather: Duration::from_millis(2),
             batch_bytes: 1 << 20,
             batch_fuel: crank_kernel::BATCH_FUEL,

@@ -64,13 +64,7 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(
-        me: NodeId,
-        group: &[NodeId],
-        memory: Memory,
-        entries: Vec<Entry>,
-        run_ahead: bool,
-    ) -> Self {
+    pub fn new(me: NodeId, group: &[NodeId], memory: Memory, entries: Vec<Entry>) -> Self {
         let hard = HardState {
             term: memory.term,
             vote: memory.vote.map_or(INVALID_ID, |node| node.0),
@@ -84,7 +78,7 @@ impl Consensus {
             // This is what makes a replica ignore candidates while it has a leader.
             check_quorum: true,
             // Followers run a batch before it is committed, so the news can wait for a ride.
-            skip_bcast_commit: run_ahead,
+            skip_bcast_commit: true,
             max_size_per_msg: APPEND_BYTES,
             max_inflight_msgs: APPENDS_IN_FLIGHT,
             ..Default::default()

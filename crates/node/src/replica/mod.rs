@@ -111,13 +111,7 @@ impl Replica {
             id,
             rejoin: Rejoin::new(me, &peers, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
-            consensus: Consensus::new(
-                me,
-                &group,
-                label.raft,
-                saved.entries,
-                cx.config.limits.run_ahead,
-            ),
+            consensus: Consensus::new(me, &group, label.raft, saved.entries),
             office: Office::new(cx, &group),
             peers,
             label,
@@ -323,11 +317,7 @@ impl Replica {
         // committed as it stands. Any other may end in entries that are about to be replaced.
         let last = self.consensus.last();
         let promising = last.term == self.consensus.term() && self.consensus.leader().is_some();
-        let through = if promising && cx.config.limits.run_ahead {
-            last.index
-        } else {
-            self.consensus.committed()
-        };
+        let through = if promising { last.index } else { self.consensus.committed() };
         let entries = self.consensus.entries(self.gate.ran(), through).take(most);
         let batches =
             entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());
