@@ -99,3 +99,8 @@ independent check of the promises; the simulator cannot find it, since it never 
 **`crank vouch` sat out its whole timeout while another kernel was shut too.** It waited for a kernel to serve that could not, before
 that other one was vouched for. It now returns, and names the kernels that are awaited. Found by running the independent check after
 reopening had changed.
+
+**A leader that could not write dropped acks that it had already heard.** With its disk full it emptied its queue, packets included.
+Its streams had noted the acks in them and so never asked again, and the kernel kept those messages as unacknowledged; with a full
+window it would have sent nothing more until the peer spoke. It took a narrow race, which holding back bare acks made wider. Packets
+now stay queued. Found by the demand that streams end fully acknowledged (seed 1799079443001099, one of 6,000).

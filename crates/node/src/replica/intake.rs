@@ -133,10 +133,10 @@ impl Intake {
         });
     }
 
-    /// Drops the inputs that are in no batch, and returns who sent them.
+    /// Drops the clients' inputs that are in no batch, and returns who sent them. Packets stay: their
+    /// acks have been heard, so nobody would ask for them again.
     pub fn drop_queued(&mut self) -> impl Iterator<Item = Origin> {
-        self.queued_bytes = 0;
-        self.packets.clear();
+        self.queued_bytes = self.packets.iter().map(size).sum();
         self.queue.drain(..).map(|(_, waiter)| waiter.origin)
     }
 

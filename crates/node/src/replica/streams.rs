@@ -115,7 +115,10 @@ impl Streams {
         let stream = self.streams.entry(packet.from).or_default();
         let asks = packet.probe || packet.resend || packet.is_tally();
         let bare = packet.count == 0 && !asks && packet.era == stream.era;
-        if bare && packet.ack >= stream.sent && stream.unlogged_bytes < TRICKLE_BYTES {
+        if bare
+            && packet.ack >= stream.sent.max(stream.acked)
+            && stream.unlogged_bytes < TRICKLE_BYTES
+        {
             self.idle_acks.insert(packet.from, packet);
             return None;
         }
