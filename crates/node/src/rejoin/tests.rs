@@ -228,16 +228,19 @@ fn a_new_group_waits_for_its_slowest_disk() {
 fn an_answer_from_before_a_commit_is_no_evidence_that_it_is_lost() {
     let mut group = Group::running(&[5, 5, 5]);
     group.restart(2, Disk::Whole, 5);
-    group.members[1].is_up = false;
-    group.tick(1);
-    // Node 1 has answered, and goes on to batch 7. Node 2 knows of that only by hearsay.
-    (group.members[0].is_up, group.members[0].log.last) = (false, at(7));
-    (group.members[1].is_up, group.members[1].log.committed) = (true, at(7));
-    group.tick(1);
-    let standing = group.members[2].rejoin.standing();
-    assert!(matches!(standing, Standing::Waiting { .. }), "{standing}");
-
-    group.members[0].is_up = true;
-    group.tick(2);
-    assert_eq!(group.members[2].rejoin.standing(), Standing::Behind { floor: at(7) });
+    let restarted = &mut group.members[2];
+    restarted.rejoin.tick(restarted.log);
+    let (mut flying, mut length) = (VecDeque::from(restarted.obey(2)), 5);
+    while let Some((from, to, hello)) = flying.pop_front() {
+        let member = &mut group.members[to];
+        member.rejoin.handle(node(from), &hello, member.log);
+        flying.extend(member.obey(to));
+        // For a while node 1 commits a batch after each answer, and node 2 knows it by hearsay.
+        if to == 0 && length < 15 {
+            length += 1;
+            (group.members[0].log.last, group.members[1].log.committed) = (at(length), at(length));
+        }
+        assert!(!group.standing(2).starts_with("shut"), "{}", group.standing(2));
+    }
+    assert!(group.members[2].rejoin.has_joined());
 }
