@@ -49,6 +49,19 @@ hook aborted first. Nothing was at risk. Found by `a_failed_sync_stops_the_node_
 **A follower that was told to skip ahead panicked in raft-rs.** We called a snapshot applied before it was synced, which the
 library does not allow. Every catch-up from a checkpoint died. Found by seed 1, and by 88 of the first 400.
 
+**A damaged log made raft-engine panic.** Meeting damage in an older file, it skips the rest of that file, reads on in the next, and
+panics at the gap in the indexes. The node caught that and rebuilt its log, so nothing was lost, but the operator got a backtrace and
+no file's name. The dry run now stops at damage in any file that was
+finished, and names it; of the test's 445 kinds of damage, the same 351 are still harmless. A file that is cut exactly between two
+writes still gets as far as the caught panic. Found by chaos, in its first runs of over two minutes.
+
+## False alarms
+
+**A restarting replica announced that a committed batch was lost**, with every disk good. It compared one peer's news of a commit
+with logs as they had been in *earlier* answers. The next round of answers put it right, but by then an operator had been told of
+lost data. It now asks afresh, and believes in a loss only if answers given after the news still lack the batch. No check failed:
+it was found by reading the errors in a chaos run's logs, twice in eight minutes on groups of five.
+
 ## Stalls
 
 **A replica that replayed from an old checkpoint stopped for good.** It runs no further while three checkpoints wait to be sealed,

@@ -1,0 +1,90 @@
+# Judging a real cluster from outside
+
+## The problem
+
+The simulator judges from inside, and stands in for sockets, threads and disks. `tidewater load` runs on real processes, but sees
+each request only after its retries, and a retry heals the very lies that we want to catch: a refusal that took effect, a 202 that
+was lost. We wanted a judge of single attempts that is exact, and still fast on a million of them.
+
+## How a read names its requests
+
+Only the last option was built. The others were reasoned about.
+
+- **Balances of ordinary trades.** Whether a balance is the sum of some of the trades in doubt is subset sum, and a lost trade and
+  a doubled one can cancel.
+- **An app made for testing**, a register or a list. Exact, but it is not settlement across kernels that gets tested.
+- **Reading the export.** Exact too, but then the system is its own witness.
+- **Trades of 2ⁿ shares, a symbol for each contract.** Any read of unchanged Tidewater is then a set of requests. The price is 32
+  trades a contract, hence short rounds on fresh actors. Those also keep Porcupine's histories to about 20 operations each. Hot,
+  long-lived actors are left to the `tidewater load` that runs alongside.
+
+Porcupine was taken over stateright's tester from their interfaces alone: it takes timed operations, and remembers states. It
+brings in `criterion` as an ordinary dependency, which costs build time. A trade with no answer would be open for ever and double
+the search, so it is closed at the first read that shows it. Two records of 470,000 attempts each are judged in under 20 s.
+
+Short histories leave a gap: a stale leader is seldom stale about the actor that is read. So batch numbers are also checked against
+real time across a whole kernel, which makes every answer a witness against every other.
+
+Receipts were at first to be sampled. But a diverged leader would be wrong for a few batches only, and later hashes would all be
+right. So every receipt is put to a replica, at the price of one more request each.
+
+## Can it fail?
+
+Each check fails on a doctored record, in the judge's tests. Five of the simulator's planted bugs were also built into `crank`
+(7ec5777), and each got one shortest run: 80 s, groups of three, seed 1.
+
+| Planted | Result |
+|---|---|
+| No stream deduplication | Caught: conservation, notices, and `tidewater load` |
+| A gate that ignores hashes | Caught, though indirectly: healthy replicas halted, and the kernel stalled |
+| A checkpoint that omits keys | The run could not close, and was stopped after seven minutes with no verdict |
+| A deposed leader's read | **Missed.** Probably because a read also waits at the gate behind its batch, and under load a deposed leader always has one that cannot pass |
+| An answer before commit | **Missed.** That patch answers once a majority has run a batch but not saved it, which `kill -9` has almost no chance to show |
+
+The simulator catches all five. Quiet spells in the load would probably catch the fourth, and are not built.
+
+## Runs on one machine
+
+Six kernels, on 5 nodes for groups of three and 7 for groups of five. *Attempts* are recorded and judged one by one. *Alongside* is
+what `tidewater load` settled and checked. Every run that was made by hand on unplanted code is here.
+
+| Commit | Group, seed | Length | Faults | Attempts | Linearized | Alongside | Result |
+|---|---|---|---|---|---|---|---|
+| just before 2b93ae6 | 3, 1 | 75 s | 28 | 41,087 | 36,947 | 67,181 | passed |
+| just before 2b93ae6 | 5, 1 | 80 s | 29 | 44,183 | 39,730 | 71,177 | passed |
+| 2b93ae6 | 3, 23 | 400 s | 123 | 112,790 | 105,295 | | **failed**: a panic in two nodes' logs |
+| 2b93ae6 | 5, 25 | 400 s | 126 | 112,288 | 103,909 | | **failed**: the same in one |
+| 2b93ae6 | 3, 103 | 850 s of 1,800 | 280 | 468,700 | 436,880 | | **failed**: the same, so it was stopped |
+| 2b93ae6 | 5, 105 | 850 s of 1,800 | 263 | 488,821 | 456,433 | | stopped with it, since the two had five such panics between them |
+@@SOAK@@
+| fc44ed3 | 5, 7 | 75 s | 30 | 45,445 | 42,852 | 69,404 | passed |
+
+The panic was raft-engine's, on a damaged log, and the node caught it and recovered. No other check failed in those runs, but their
+final books were not judged. We could have taught the check to overlook a panic that is caught. We fixed the node instead, so that
+"no panic in any log" stays a rule without exceptions: see [bugs.md](bugs.md), which also has a false alarm that the logs showed.
+
+@@DETAIL@@
+
+## Runs on separate machines
+
+Twelve machines of one core held 12 kernels of 5 replicas, so each led a kernel, and a thirteenth ran `chaos record` for 600 s at
+about 1,700 requests a second. Power loss dropped unsynced writes. Both runs had the same schedule:
+
+| Fault | Times |
+|---|---|
+| Power loss | 14: five of one machine, one of two, five of a whole group, three of all twelve |
+| Partitions | 5, one of them one-way; the other four were given to the judge |
+| A machine destroyed and replaced by an empty one | 2, each followed at once by a power loss in its group |
+| A leader's clock 3 hours ahead, or 5 behind | 2, each with a power loss of its whole group meanwhile |
+| A full disk | 2: one machine, which also lost power while full; and a whole group |
+| Pauses | 2: one machine, and a whole group |
+| Loss, duplication and reordering; disks held to 100 operations a second | 1 each, with a power loss meanwhile |
+
+| Commit | Attempts | Linearized | Trades confirmed, in doubt, only refused | Batches' hashes | Alongside | Result |
+|---|---|---|---|---|---|---|
+| 2b93ae6 | 432,306 | 440,886 | 102,051; 253; 982 | 137,213 | 534,672 | passed |
+| daf1d44: running ahead, two shards a node | 432,790 | 454,550 | 105,193; 260; 886 | 149,471 | 534,652 | passed |
+
+All 12 kernels replayed from their first batch to every replica's hash. No node ended by itself, and none halted. No divergence
+was injected here. The full disks stopped the archive and made nodes refuse input, but no node logged a failed write of its *log*,
+which reuses its files and has a reserve. So these runs say nothing of that path; the storage tests do.
