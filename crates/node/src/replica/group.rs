@@ -11,7 +11,7 @@ use crate::{NodeId, Remark, Write, WriteId};
 /// the longest, nobody else can be elected, so it leads just long enough to pass that log on.
 const CARETAKER_PATIENCE: u32 = 5;
 
-/// How far the disk has got with the mark that `rejoin` last asked for.
+/// How far the disk has got with a change to the label that something waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mark {
     Settled,
@@ -22,6 +22,9 @@ pub enum Mark {
 impl Replica {
     pub fn written(&mut self, cx: &mut Context, write: WriteId) {
         self.consensus.written(write);
+        if self.halt_mark == Mark::Written(write) {
+            self.halt_mark = Mark::Settled;
+        }
         if self.mark == Mark::Written(write) {
             self.mark = Mark::Settled;
             self.rejoin.marked(self.log_summary());
@@ -202,8 +205,10 @@ impl Replica {
             let changes = changes.unwrap_or_default();
             self.label.raft = self.consensus.memory();
             self.label_changed = false;
-            if self.mark == Mark::Due {
-                self.mark = Mark::Written(id);
+            for mark in [&mut self.mark, &mut self.halt_mark] {
+                if *mark == Mark::Due {
+                    *mark = Mark::Written(id);
+                }
             }
             let (kernel, label) = (self.id, self.label.encode());
             cx.write(Write {

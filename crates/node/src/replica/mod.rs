@@ -61,8 +61,11 @@ pub struct Replica {
     peers: Vec<NodeId>,
     label: Label,
     label_changed: bool,
+    /// A halt takes effect at once, but is called one only when it would outlast a restart.
+    halt_mark: Mark,
 
     rejoin: Rejoin,
+    /// The mark that `rejoin` last asked for.
     mark: Mark,
     consensus: Consensus,
     office: Office,
@@ -116,6 +119,7 @@ impl Replica {
             peers,
             label,
             label_changed: damaged,
+            halt_mark: Mark::Settled,
             clock: Clock::default(),
             executor: Executor::new(),
             loading: false,
@@ -229,6 +233,10 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         let (state, reason) = match &self.label.halt {
+            Some(halt) if self.halt_mark != Mark::Settled => {
+                let reason = format!("has stopped, and is saving its halt: {}", halt.reason);
+                (ReplicaState::CatchingUp, Some(reason))
+            }
             Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
             None if self.is_serving() => (ReplicaState::Serving, None),
             None => (ReplicaState::CatchingUp, Some(self.why_not_serving())),

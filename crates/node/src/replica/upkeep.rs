@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::gate::Gate;
+use super::group::Mark;
 use super::keeper::Agreement;
 use crate::archive::{Checkpoint, Order, Recorded, Report};
 use crate::context::Context;
@@ -148,6 +149,9 @@ impl Replica {
         diverged_at: Option<BatchIndex>,
     ) {
         cx.remark(self.id, Remark::Halted(reason.clone()));
+        if self.label.halt.is_none() {
+            self.halt_mark = Mark::Due;
+        }
         self.label.halt =
             Some(Halt { reason, diverged_at, released: self.released(), left_out: false });
         self.label_changed = true;

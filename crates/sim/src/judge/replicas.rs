@@ -16,7 +16,7 @@ type Replica = (NodeId, KernelId);
 pub(crate) struct Replicas {
     /// Those that were ever made to diverge. Any other that halts has found a bug.
     drilled: BTreeSet<Replica>,
-    /// Those that have halted and had time to write that down, with the boot in which they did.
+    /// Those that have said that they are halted, with the boot in which they did.
     halted: BTreeMap<Replica, u64>,
     reached: BTreeMap<Replica, (BatchIndex, Hash)>,
 }
@@ -44,7 +44,8 @@ impl Replicas {
                 self.drilled.contains(&replica),
                 "promise 2: kernel {kernel} halts on n{node}, which nobody made diverge: {reason}"
             );
-            if machine.is_settled() {
+            // An order to repair may be waiting in its inbox.
+            if machine.is_idle() {
                 let boot = *self.halted.entry(replica).or_insert(machine.boots);
                 probes.reach_if(boot < machine.boots, Probe::HaltedAcrossRestart);
             }

@@ -119,9 +119,13 @@ impl Machine {
         self.process.as_ref().map(|process| process.node.status()).unwrap_or_default()
     }
 
+    /// Whether the node has handled every event.
+    pub fn is_idle(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.inbox.is_empty())
+    }
+
     /// Whether the node has handled every event, and all that it asked to write is synced.
     pub fn is_settled(&self) -> bool {
-        let idle = self.process.as_ref().is_some_and(|process| process.inbox.is_empty());
-        idle && self.log.unsynced.is_empty()
+        self.is_idle() && self.log.unsynced.is_empty()
     }
 }
