@@ -37,6 +37,11 @@ the 200 was untrue. A deploy now ends by asking every kernel. Found by reading, 
 **Clusters had a default name.** Two of one shape that were both left with it would take each other's disks, whose logs have the same
 terms and indexes with other batches in them. The name must now be given. Found by reading, and not reproduced.
 
+**A replica was reported as halted before its halt was saved.** Killed in those few milliseconds, it came back with no memory of it,
+rebuilt itself from an agreed checkpoint and served. Its state was right, but an operator who had seen `halted` found it running
+unrepaired, with no trace in its log. It still stops at once, but is now `halted` only when that is synced. Found by chaos, in the
+27th minute of a run on groups of five. The simulator's judge had excused exactly this window, and no longer does.
+
 ## Crashes
 
 **One flipped bit in a log file's header could keep a node from ever starting.** The header has no checksum and holds an alignment.

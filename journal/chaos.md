@@ -56,14 +56,16 @@ what `tidewater load` settled and checked. Every run that was made by hand on un
 | 2b93ae6 | 5, 25 | 400 s | 126 | 112,288 | 103,909 | | **failed**: the same in one |
 | 2b93ae6 | 3, 103 | 850 s of 1,800 | 280 | 468,700 | 436,880 | | **failed**: the same, so it was stopped |
 | 2b93ae6 | 5, 105 | 850 s of 1,800 | 263 | 488,821 | 456,433 | | stopped with it, since the two had five such panics between them |
-@@SOAK@@
+| 7ec5777 | 3, 103 | **30 minutes** | 581 | 1,086,934 | 1,067,833 | 2,415,301 | passed |
+| 7ec5777 | 5, 105 | 1,595 s of 1,800 | 446 | 940,154 | 911,095 | | **failed**: a reported halt did not outlast a kill |
 | fc44ed3 | 5, 7 | 75 s | 30 | 45,445 | 42,852 | 69,404 | passed |
 
 The panic was raft-engine's, on a damaged log, and the node caught it and recovered. No other check failed in those runs, but their
 final books were not judged. We could have taught the check to overlook a panic that is caught. We fixed the node instead, so that
 "no panic in any log" stays a rule without exceptions: see [bugs.md](bugs.md), which also has a false alarm that the logs showed.
 
-@@DETAIL@@
+The forgotten halt needed a kill within a few milliseconds of the report, and came once, after some 100 others had halted as they should in that pair of runs. It too
+was fixed in the node, and the runs were made again with the same seeds and load.
 
 ## Runs on separate machines
 

@@ -28,7 +28,7 @@ fixed marker, a client could put a forged stamp in a request and have every repl
 
 The first design checked only that entries were contiguous. That misses a lost write which *replaced* entries: the old leader's
 are still there, at the right indexes. Hence the digest. With it the engine can run in its most tolerant mode, over a file system
-that only pretends to write, and damage to dead entries costs no rebuild. Of 445 flips, cuts and deletions over the files of one
+that only pretends to write, and damage inside dead entries costs no rebuild (damage to the framing of an older file does). Of 445 flips, cuts and deletions over the files of one
 small log, 351 changed nothing that was live and 94 were refused. None gave a wrong log.
 
 ## Numbers
