@@ -11,20 +11,13 @@
 use std::mem;
 use std::ops::{Deref, DerefMut};
 
-use crate::checkpoint::{Delta, Field, Listing, Section};
+use crate::checkpoint::{Change, Delta, Field, Listing, Section};
 
 /// The list of changes grows by this many at a time. Doubling it would stop the kernel for long.
 const CHUNK: usize = 1024;
 
 /// The era of a value that no checkpoint holds and no list knows of.
 const YOUNG: u32 = u32::MAX;
-
-/// One record, at the last checkpoint and now.
-pub(crate) struct Change<K, V> {
-    pub key: K,
-    pub before: Option<V>,
-    pub after: Option<V>,
-}
 
 /// A value whose changes are recorded.
 ///

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::changes::Change;
 use crate::encoding::{append, decode_own, encode};
 use crate::{BatchIndex, Fault, RootSum};
 
@@ -63,6 +62,13 @@ pub(crate) trait Part {
 
     /// Lists all that it holds, without consulting its record of changes.
     fn list(&self, listing: &mut Listing);
+}
+
+/// One record, at the last checkpoint and now.
+pub(crate) struct Change<K, V> {
+    pub key: K,
+    pub before: Option<V>,
+    pub after: Option<V>,
 }
 
 /// What has changed since the last checkpoint. Cheap to take on the crank loop; the work is in

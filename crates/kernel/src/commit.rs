@@ -11,12 +11,13 @@ use crate::apps::Program;
 use crate::chain::Link;
 use crate::crank::Crank;
 use crate::door::overloaded;
-use crate::effects::{Effects, Writer};
+use crate::effects::Effects;
 use crate::encoding::decode_own;
 use crate::message::{Manner, Verdict};
 use crate::reader::{run_guest, write_entry};
 use crate::stored::Stored;
 use crate::task::{Due, OpenCall, Phase, Task, Wait};
+use crate::writer::Writer;
 use crate::{Fault, Hash, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.

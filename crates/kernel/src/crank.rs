@@ -12,11 +12,12 @@ use crank_abi::{
 use crate::actors::{ActorName, Place};
 use crate::apps::{Program, unknown_type};
 use crate::chain::Link;
+use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::reader::{Reader, write_entry};
 use crate::state::State;
-use crate::task::{Phase, Task, TaskId, Wait, open_start};
+use crate::task::{Phase, Task, Wait, open_start};
 use crate::trace::Content;
 use crate::work::Work;
 use crate::{

@@ -1,17 +1,9 @@
-//! The asks that change something. All of it is provisional until the crank is committed.
+//! What a crank leaves behind, held back until it is committed.
 
-use bytes::Bytes;
-use crank_abi::{Address, Ask, CallId, Caller, Envelope, TimerId};
-
-use crate::actors::{ActorName, Place, RowName};
-use crate::crank::Crank;
-use crate::encoding::{append, decode_own, encode};
-use crate::message::{Body, Handle, Manner, Message, Start, Waiter};
-use crate::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
-use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
+use crate::Event;
+use crate::message::Message;
 use crate::stored::Stored;
-use crate::task::{Due, OpenCall, Task, Wait};
-use crate::{ActorId, Event, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+use crate::task::{Due, OpenCall};
 
 /// What the crank under way has asked for, apart from its writes, which `Actors` journals.
 #[derive(Default)]
@@ -29,7 +21,8 @@ pub(crate) struct Effects {
     pub answer: Vec<u8>,
     /// How many of `messages` were sent before the answer.
     pub sent_before_answer: usize,
-    draws: u64,
+    /// How many random numbers were drawn.
+    pub draws: u64,
 }
 
 impl Effects {
@@ -44,179 +37,4 @@ impl Effects {
         (self.clear_undo, self.sent_one_way) = (false, false);
         (self.sent_before_answer, self.draws) = (0, 0);
     }
-}
-
-/// A method's side of its crank.
-pub(crate) struct Writer<'a, 'k> {
-    pub crank: &'a mut Crank<'k>,
-    pub effects: &'a mut Effects,
-    pub task: &'a Task,
-    pub actor: Address<'a>,
-    pub name: &'a ActorName,
-}
-
-impl Answers for Writer<'_, '_> {
-    fn answer(&mut self, ask: Ask<'_>, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt> {
-        match ask {
-            Ask::Get { .. } | Ask::Range { .. } | Ask::Log { .. } | Ask::Fail(_) => {
-                let state = Some((&self.crank.state.actors, self.name));
-                let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                return Reader { state, logs }.read(ask, answer);
-            }
-            Ask::SetRoot(value) => self.write(Place::Root, Some(value))?,
-            Ask::Put { map, key, value } => {
-                check_row(map, key)?;
-                self.write(Place::Row(RowName::new(map, key)), value)?;
-            }
-            Ask::Destroy => return self.destroy(),
-            Ask::Send(envelope) => {
-                self.effects.sent_one_way = true;
-                self.send(envelope, Manner::OneWay)?;
-            }
-            Ask::Call { message, timeout_ms } => {
-                let call = self.open_call(Wait::Reply, timeout_ms)?;
-                let waiter = Waiter::Task(self.task.id, call);
-                self.send(message, Manner::Call(Handle { vat: self.crank.vat, waiter }))?;
-                append(answer, &call);
-            }
-            Ask::Sleep { duration_ms } => {
-                append(answer, &self.open_call(Wait::Sleep, Some(duration_ms))?);
-            }
-            Ask::Undo(envelope) => self.register_undo(envelope)?,
-            Ask::ClearUndo => {
-                self.effects.undos.clear();
-                self.effects.clear_undo = true;
-            }
-            Ask::SetTimer { at_ms, method, argument } => {
-                let envelope = Envelope { to: self.actor, method, argument };
-                append(answer, &self.set_timer(Time(at_ms), envelope)?);
-            }
-            Ask::CancelTimer(timer) => {
-                append(answer, &self.cancel_timer(timer)?);
-            }
-            Ask::Random => {
-                self.effects.draws += 1;
-                let draw = (self.crank.work.seed, self.crank.id, self.effects.draws);
-                let draw = blake3::hash(encode(&mut self.crank.work.scratch, &draw));
-                answer.extend_from_slice(draw.as_bytes());
-            }
-            Ask::Emit { topic, data } => {
-                check_size("an event's topic", topic, NAME_BYTES_MAX)?;
-                check_size("an event", data, VALUE_BYTES_MAX)?;
-                let actor = ActorId::new(self.actor.actor_type, self.actor.id);
-                let (topic, data) = (topic.into(), Bytes::copy_from_slice(data));
-                self.effects.events.push(Event { actor, topic, data });
-            }
-            Ask::Return(result) => {
-                check_size("a result", result, VALUE_BYTES_MAX)?;
-                self.spend_handle(question)?;
-            }
-            Ask::Forward(envelope) => {
-                check_envelope(envelope)?;
-                self.spend_handle(question)?;
-            }
-        }
-        Ok(EFFECT_FUEL)
-    }
-}
-
-impl Writer<'_, '_> {
-    fn write(&mut self, place: Place, value: Option<&[u8]>) -> Result<(), Halt> {
-        check_size("a stored value", value.unwrap_or_default(), VALUE_BYTES_MAX)?;
-        self.crank.state.actors.write(self.name, place, value);
-        Ok(())
-    }
-
-    fn destroy(&mut self) -> Result<u64, Halt> {
-        let places = self.crank.state.actors.places(self.name);
-        let places: Vec<_> = places.take(DESTROY_ROWS_MAX + 1).collect();
-        let count = places.len();
-        if count > DESTROY_ROWS_MAX {
-            self.crank.fuel += EFFECT_FUEL * count as u64;
-            return Err(Halt::violation(format!(
-                "an actor with over {DESTROY_ROWS_MAX} rows and timers cannot be destroyed in one \
-                 crank; remove some first"
-            )));
-        }
-        self.write(Place::Root, None)?;
-        for place in places {
-            match place {
-                Place::Timer(timer) => _ = self.cancel_timer(timer)?,
-                row => self.write(row, None)?,
-            }
-        }
-        Ok(EFFECT_FUEL * (1 + count as u64))
-    }
-
-    fn send(&mut self, envelope: Envelope<'_>, manner: Manner) -> Result<(), Halt> {
-        check_envelope(envelope)?;
-        self.effects.messages.push(self.crank.address(self.actor, envelope, manner, false));
-        Ok(())
-    }
-
-    fn open_call(&mut self, wait: Wait, wake_after_ms: Option<u64>) -> Result<CallId, Halt> {
-        let made = self.effects.calls.len();
-        // Ids are kept back for the undo calls.
-        let ids_left = self.task.next_call < u32::MAX - 3 * TASK_CALLS_MAX as u32;
-        if self.task.calls.len() + made >= TASK_CALLS_MAX || !ids_left {
-            let message = format!("a task may have at most {TASK_CALLS_MAX} calls and sleeps open");
-            return Err(Halt::violation(message));
-        }
-        let id = CallId(self.task.next_call + made as u32);
-        let alarm = wake_after_ms.map(|after_ms| {
-            let head = &mut self.crank.state.head;
-            let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
-            self.effects.alarms.push((due, Some(self.crank.alarm(Body::Wake(self.task.id, id)))));
-            due
-        });
-        self.effects.calls.push(OpenCall { id, wait, alarm, covered: false });
-        Ok(id)
-    }
-
-    fn register_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {
-        check_envelope(envelope)?;
-        let kept = if self.effects.clear_undo { 0 } else { self.task.undos.len() };
-        if kept + self.effects.undos.len() >= TASK_CALLS_MAX {
-            let message = format!("a task may register at most {TASK_CALLS_MAX} undo calls");
-            return Err(Halt::violation(message));
-        }
-        self.effects.undos.push(Stored::new(encode(&mut self.crank.work.scratch, &envelope)));
-        Ok(())
-    }
-
-    fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Halt> {
-        check_envelope(envelope)?;
-        let due = (at, self.crank.state.head.next_number());
-        let (timer, caller) = (TimerId(due.1), Caller::Actor(self.actor));
-        let start = Start { caller, envelope, manner: Manner::Timer(timer), after_effects: false };
-        self.effects.alarms.push((due, Some(self.crank.alarm(Body::Start(start)))));
-        let due = encode(&mut self.crank.work.scratch, &due);
-        self.crank.state.actors.write(self.name, Place::Timer(timer), Some(due));
-        Ok(timer)
-    }
-
-    /// A timer that is already in its lane is dropped when its turn comes, for want of this entry.
-    fn cancel_timer(&mut self, timer: TimerId) -> Result<bool, Fault> {
-        let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
-            return Ok(false);
-        };
-        self.effects.alarms.push((decode_own(due.read()?)?, None));
-        Ok(true)
-    }
-
-    fn spend_handle(&mut self, question: &[u8]) -> Result<(), Halt> {
-        if self.task.answered || !self.effects.answer.is_empty() {
-            return Err(answered_twice());
-        }
-        self.effects.answer.extend_from_slice(question);
-        self.effects.sent_before_answer = self.effects.messages.len();
-        Ok(())
-    }
-}
-
-fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) -> Result<(), Halt> {
-    check_size("an actor's type", to.actor_type, NAME_BYTES_MAX)?;
-    check_size("an actor's id", to.id, NAME_BYTES_MAX)?;
-    check_size("a method's name", method, NAME_BYTES_MAX)?;
-    check_size("an argument", argument, VALUE_BYTES_MAX)
 }

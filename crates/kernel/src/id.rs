@@ -59,6 +59,10 @@ pub struct RequestId {
     pub key: KeyDigest,
 }
 
+/// Names a task among those of its kernel. It is never used again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TaskId(pub u64);
+
 /// Text that does not spell the id that it was parsed as.
 #[derive(Debug, thiserror::Error)]
 #[error("expected {0}")]

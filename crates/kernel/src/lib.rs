@@ -15,6 +15,7 @@ mod crank;
 mod door;
 mod effects;
 mod encoding;
+mod era;
 mod fifo;
 mod id;
 mod incident;
@@ -26,6 +27,7 @@ mod message;
 mod name;
 mod output;
 mod packet;
+mod parcel;
 mod problem;
 mod query;
 mod queue;
@@ -34,6 +36,7 @@ mod recovery;
 mod root;
 mod rotation;
 mod rules;
+mod run;
 #[cfg(test)]
 mod shadow;
 mod slots;
@@ -46,10 +49,12 @@ mod trace;
 mod unwind;
 mod work;
 mod write_off;
+mod writer;
 
 pub use batch::{Batch, Command, Input, Key, Quotas, Request, Settings};
 pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};
+pub use era::{Era, Gap, Recovery};
 pub use id::{ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, RequestId, Time};
 pub use incident::{Incident, Invocation};
 pub use kernel::{Fault, Kernel};
@@ -57,7 +62,6 @@ pub use output::{Event, Finished, Notice, Outcome, Outputs, Pressure};
 pub use packet::{Packet, StreamPosition};
 pub use problem::{Code, Problem};
 pub use query::{Answer, App, ParkedVat, Query, RequestState};
-pub use recovery::{Era, Gap, Recovery};
 pub use root::RootSum;
 pub use rules::{
     BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, LOST_REPLY_PATIENCE_MS, MODULE_BYTES_MAX,

@@ -19,9 +19,10 @@ use crank_abi::VatId;
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::congestion::{Congestion, Load};
 use crate::message::{Message, Sender};
+use crate::parcel::Frame;
 use crate::queue::Queue;
 use crate::slots::Slots;
-use crate::stream::{Frame, Streams};
+use crate::stream::Streams;
 use crate::{Fault, KernelId, Packet, ParkedVat, Quotas, TURN_FUEL};
 
 /// In an outbox a turn is this many small messages, or as many KiB.

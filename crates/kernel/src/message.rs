@@ -7,9 +7,9 @@ use crank_abi::{CallId, Caller, Envelope, Failure, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_own, encode};
+use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::stored::Stored;
-use crate::task::TaskId;
 use crate::{Attempt, Fault, KeyDigest, Source};
 
 /// Names the FIFO from one sender to one vat.

@@ -9,14 +9,15 @@ use crate::actors::Actors;
 use crate::apps::Apps;
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::era::Eras;
+use crate::id::TaskId;
 use crate::incident::Incidents;
 use crate::keys::Keys;
 use crate::mail::Mail;
 use crate::message::Message;
-use crate::recovery::Eras;
 use crate::slots::Slots;
 use crate::table::{HashedTable, Table};
-use crate::task::{Due, Task, TaskId};
+use crate::task::{Due, Task};
 use crate::{BatchIndex, Fault, Hash, KernelId, RULES, Settings, Time};
 
 /// Where the kernel stands. It is a record like any other, so the state can never be saved apart

@@ -8,59 +8,21 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use crank_abi::{Caller, VatId};
+use crank_abi::Caller;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::congestion::Load;
-use crate::encoding::{append, encode};
-use crate::message::{Body, Manner, Message, Sender, Start};
-use crate::recovery::Tally;
+use crate::encoding::encode;
+use crate::era::Tally;
+use crate::message::{Body, Manner, Sender, Start};
+use crate::parcel::{Frame, Parcel};
 use crate::slots::Slots;
-use crate::stored::Stored;
 use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, RULES, StreamPosition};
-
-/// One numbered item of a stream.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Frame {
-    Message(Message),
-    /// News of one of the sender's vats.
-    Load(VatId, Load),
-    /// The sender has lost batches that some kernel had heard from.
-    Loss,
-}
-
-impl Frame {
-    fn len(&self) -> u64 {
-        match self {
-            Self::Message(message) => message.letter.len() as u64,
-            Self::Load(..) | Self::Loss => 0,
-        }
-    }
-
-    fn checksum(&self) -> Option<u64> {
-        match self {
-            Self::Message(message) => Some(message.letter.checksum()),
-            Self::Load(..) | Self::Loss => None,
-        }
-    }
-}
 
 /// The frames of a packet, which are mostly one or two.
 type Frames = SmallVec<[Frame; 2]>;
-
-/// Frames that left together. A receiver takes in a whole packet, so acks fall between parcels.
-#[derive(Clone, Serialize, Deserialize)]
-struct Parcel {
-    /// The number of the last of them.
-    last: u64,
-    count: u32,
-    /// What they take of the window.
-    letter_bytes: u64,
-    frames: Stored,
-}
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Position {
@@ -355,29 +317,6 @@ impl Streams {
                         ..
                     }))
             )
-    }
-}
-
-impl Parcel {
-    /// Takes frames, of which the first has the given number, until they fill a packet.
-    fn wrap(
-        first: u64,
-        frames: &mut &[(KernelId, Frame)],
-        scratch: &mut Vec<u8>,
-    ) -> Result<Self, Fault> {
-        let (mut count, mut letter_bytes) = (0, 0);
-        scratch.clear();
-        while scratch.len() < PACKET_BYTES_MAX
-            && let Some((_, frame)) = frames.split_off_first()
-        {
-            if let Frame::Message(message) = frame {
-                message.letter.check()?;
-            }
-            append(scratch, frame);
-            (count, letter_bytes) = (count + 1, letter_bytes + frame.len());
-        }
-        let last = first + u64::from(count) - 1;
-        Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[..]) })
     }
 }
 

@@ -8,13 +8,10 @@
 use crank_abi::{CallId, Failure};
 use serde::{Deserialize, Serialize};
 
+use crate::id::TaskId;
 use crate::message::{Body, Handle, Message, Start, Verdict};
 use crate::stored::Stored;
 use crate::{Fault, Hash, Time};
-
-/// Names a task among those of its kernel. It is never used again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct TaskId(pub u64);
 
 /// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
 pub(crate) type Due = (Time, u64);

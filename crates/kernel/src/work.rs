@@ -1,20 +1,10 @@
-//! One batch, from its inputs to its hash.
+//! What the cranks of one batch have in common.
 
 use crank_abi::VatId;
 
-use crate::chain::{Chain, Link};
-use crate::crank::Crank;
+use crate::chain::Chain;
 use crate::effects::Effects;
-use crate::message::Message;
-use crate::rules::{ALARMS_PER_BATCH_MAX, BASE_FUEL};
-use crate::state::State;
-use crate::{
-    Attempt, Batch, Command, Delivery, DeliveryId, Event, Fault, Input, Notice, Outputs, Packet,
-    Pressure, RULES,
-};
-
-/// Is told of every crank.
-pub(crate) type Observer<'a> = Option<&'a mut dyn FnMut(Delivery)>;
+use crate::{Event, Notice, Packet};
 
 /// What the batch under way has produced, and the buffers that its cranks share.
 pub(crate) struct Work {
@@ -27,169 +17,9 @@ pub(crate) struct Work {
     pub effects: Effects,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
-    deliveries: u64,
-    fuel_used: u64,
-    flood_fuel: u64,
+    pub deliveries: u64,
+    pub fuel_used: u64,
+    pub flood_fuel: u64,
     /// The last vat found to be in a flood. Its last few messages are still part of it.
-    flooded: Option<VatId>,
-}
-
-impl State {
-    pub fn run(&mut self, batch: &Batch, mut observer: Observer<'_>) -> Result<Outputs, Fault> {
-        let index = self.head.batch.next();
-        let mut work = Work {
-            seed: batch.seed,
-            chain: Chain::new(self.head.hash, self.id, index, batch),
-            notices: Vec::new(),
-            events: Vec::new(),
-            packets: Vec::new(),
-            effects: Effects::default(),
-            entry: Vec::with_capacity(512),
-            scratch: Vec::with_capacity(256),
-            deliveries: 0,
-            fuel_used: 0,
-            flood_fuel: 0,
-            flooded: None,
-        };
-        let time = self.head.time.max(batch.time);
-        (self.head.rules, self.head.batch, self.head.time) = (RULES, index, time);
-
-        for (position, input) in (0..).zip(&batch.inputs) {
-            self.take_input(Attempt { batch: index, position }, input, &mut work)?;
-        }
-        let fuel = if self.eras.is_reconciling() { 0 } else { batch.fuel };
-        if fuel > 0 {
-            self.ring_alarms();
-        }
-        while work.fuel_used < fuel
-            && let Some(message) = self.mail.next()
-        {
-            self.crank(&message, &mut work, &mut observer)?;
-        }
-        self.finish(batch, work)
-    }
-
-    pub fn pressure(&self) -> Pressure {
-        let time = self.head.time;
-        let reconciling = self.eras.is_reconciling();
-        let next_due = self.eras.ask_at.or(self.alarms.first().map(|(due, _)| *due));
-        Pressure {
-            time,
-            runnable: (self.mail.is_runnable() && !reconciling)
-                || next_due.is_some_and(|due| due <= time),
-            next_due,
-            era: self.eras.own,
-            reconciling,
-            queued_requests: self.mail.queued_requests(),
-            unacknowledged: self.mail.streams.unacknowledged(),
-        }
-    }
-
-    fn take_input(
-        &mut self,
-        attempt: Attempt,
-        input: &Input,
-        work: &mut Work,
-    ) -> Result<(), Fault> {
-        let done = match input {
-            Input::Request(request) => return self.take_request(attempt, request, work),
-            Input::Packet(packet) => return self.take_packet(packet, attempt, work),
-            Input::Command(Command::Reopen { era }) => Ok(self.reopen(*era, attempt, work)?),
-            Input::Command(Command::Install { module }) => self.apps.install(module)?,
-            Input::Command(Command::Activate { module }) => self.apps.activate(*module),
-            Input::Command(Command::Unpark { vat }) => {
-                self.mail.unpark(*vat);
-                Ok(())
-            }
-        };
-        work.notices.push(match done {
-            Ok(()) => Notice::Done(attempt),
-            Err(problem) => Notice::Refused(attempt, problem),
-        });
-        Ok(())
-    }
-
-    /// Moves the timers, sleeps and timeouts that are due into their lanes.
-    fn ring_alarms(&mut self) {
-        for _ in 0..ALARMS_PER_BATCH_MAX {
-            let Some(&due) = self.alarms.first().filter(|due| due.0 <= self.head.time) else {
-                break;
-            };
-            self.mail.post(self.alarms.remove(&due).expect("just found"));
-        }
-    }
-
-    fn crank(
-        &mut self,
-        message: &Message,
-        work: &mut Work,
-        observer: &mut Observer<'_>,
-    ) -> Result<(), Fault> {
-        let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: work.deliveries };
-        let mut trace = match observer {
-            Some(_) => Some(Box::new(Delivery::begin(id, message)?)),
-            None => None,
-        };
-        let vat = message.lane.to;
-        let mut crank =
-            Crank { state: self, work, id, vat, fuel: BASE_FUEL, trace: trace.as_deref_mut() };
-        crank.deliver(message)?;
-        let fuel = crank.fuel;
-        if self.mail.delivered(fuel) || work.flooded == Some(vat) {
-            work.flooded = Some(vat);
-            work.flood_fuel += fuel;
-        }
-        work.chain.add(Link::Crank, &(vat, message.letter.checksum().to_le_bytes(), fuel));
-        work.deliveries += 1;
-        work.fuel_used += fuel;
-        if let (Some(observer), Some(trace)) = (observer, trace) {
-            observer(Delivery { fuel, ..*trace });
-        }
-        Ok(())
-    }
-
-    fn finish(&mut self, batch: &Batch, work: Work) -> Result<Outputs, Fault> {
-        let Work {
-            mut chain,
-            mut notices,
-            events,
-            mut packets,
-            deliveries,
-            fuel_used,
-            flood_fuel,
-            ..
-        } = work;
-        packets.extend(match self.eras.is_reconciling() {
-            true => self.ask_for_tallies(),
-            false => self.mail.flush()?,
-        });
-        let packets = self.stamp(packets);
-        chain.add(Link::Outputs, &(&notices, &packets, &events));
-        let (index, hash) = (self.head.batch, chain.finish());
-        self.head.hash = hash;
-        self.head.deliveries += deliveries;
-        for notice in &mut notices {
-            if let Notice::Finished(finished) = notice
-                && finished.batch == index
-            {
-                finished.hash = hash;
-            }
-        }
-        // Without fuel or input no request can have ended.
-        if batch.fuel > 0 || !batch.inputs.is_empty() {
-            self.keys.finish_batch(self.head.time, hash)?;
-        }
-        let pressure = self.pressure();
-        Ok(Outputs {
-            batch: index,
-            hash,
-            notices,
-            packets,
-            events,
-            deliveries,
-            fuel_used,
-            flood_fuel,
-            pressure,
-        })
-    }
+    pub flooded: Option<VatId>,
 }

@@ -3,9 +3,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::id::TaskId;
 use crate::message::{Body, Lane, Letter, Verdict, Waiter};
 use crate::shadow::Shadow;
-use crate::task::TaskId;
 use crate::{Attempt, BatchIndex, Source};
 
 const QUOTAS: Quotas = Quotas {

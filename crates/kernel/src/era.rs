@@ -1,0 +1,92 @@
+//! What a kernel remembers of reopenings, its own and its peers'. [`recovery`](crate::recovery) is
+//! how it finds out.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchIndex, Code, KernelId, Problem, Time};
+
+/// The stretch of a kernel's life between two reopenings. The first is 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u32);
+
+/// What one reopening found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The first batch that is not of the old history.
+    pub batch: BatchIndex,
+    /// That batch's time.
+    pub time: Time,
+    /// The peers that have not yet given their tally. While there are any, the kernel runs nothing.
+    pub awaited: Vec<KernelId>,
+    /// The peers that saw something of the lost batches.
+    pub gaps: Vec<Gap>,
+    /// How many waiting messages and tasks were given up, lest they be carried out a second time.
+    pub written_off: u64,
+}
+
+/// How the two streams between a reopened kernel and a peer disagreed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The other kernel.
+    pub peer: KernelId,
+    /// Its messages that only lost batches took in. They will never be delivered.
+    pub lost: u64,
+    /// Messages that it took in from lost batches. They stand, though their cause is gone.
+    pub orphaned: u64,
+    /// Its messages that were not acknowledged. They are delivered, but lost batches may have acted
+    /// on them already.
+    pub in_doubt: u64,
+}
+
+/// A peer's account of its two streams with a reopened kernel.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub sent: u64,
+    pub acked: u64,
+    pub received: u64,
+    /// The checksum of the last message received.
+    pub last_received: u64,
+}
+
+/// What a kernel knows of its own reopenings and of its peers'.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Eras {
+    pub own: Era,
+    pub peers: BTreeMap<KernelId, Era>,
+    pub recoveries: Vec<Recovery>,
+    /// When to ask for the missing tallies. There is a time exactly while some are missing.
+    pub ask_at: Option<Time>,
+    /// A key from before this may have been used in a lost batch, with effects on other kernels.
+    pub keys_lost_until: Time,
+}
+
+impl Tally {
+    pub fn is_possible(&self) -> bool {
+        /// No stream gets near this, and nothing below it overflows.
+        const NUMBER_MAX: u64 = 1 << 48;
+        self.acked <= self.sent && self.sent.max(self.received) < NUMBER_MAX
+    }
+}
+
+impl Eras {
+    pub fn is_reconciling(&self) -> bool {
+        self.ask_at.is_some()
+    }
+
+    /// Why no request can be taken, if none can.
+    pub fn obstacle(&self) -> Option<Problem> {
+        let awaited = &self.recoveries.last().filter(|_| self.is_reconciling())?.awaited;
+        let awaited: Vec<_> = awaited.iter().map(KernelId::to_string).collect();
+        let detail = format!(
+            "this kernel was reopened, and must first hear from kernels {}; retry later",
+            awaited.join(", ")
+        );
+        Some(Problem::new(Code::Unavailable, detail))
+    }
+
+    pub fn recovery(&mut self) -> &mut Recovery {
+        self.recoveries.last_mut().expect("it is reconciling")
+    }
+}

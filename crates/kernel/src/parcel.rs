@@ -1,0 +1,70 @@
+//! What a [stream](crate::stream) carries: frames, wrapped once into parcels.
+
+use crank_abi::VatId;
+use serde::{Deserialize, Serialize};
+
+use crate::congestion::Load;
+use crate::encoding::append;
+use crate::message::Message;
+use crate::stored::Stored;
+use crate::{Fault, KernelId, PACKET_BYTES_MAX};
+
+/// One numbered item of a stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Message(Message),
+    /// News of one of the sender's vats.
+    Load(VatId, Load),
+    /// The sender has lost batches that some kernel had heard from.
+    Loss,
+}
+
+impl Frame {
+    pub fn len(&self) -> u64 {
+        match self {
+            Self::Message(message) => message.letter.len() as u64,
+            Self::Load(..) | Self::Loss => 0,
+        }
+    }
+
+    pub fn checksum(&self) -> Option<u64> {
+        match self {
+            Self::Message(message) => Some(message.letter.checksum()),
+            Self::Load(..) | Self::Loss => None,
+        }
+    }
+}
+
+/// Frames that left together. A receiver takes in a whole packet, so acks fall between parcels.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    /// The number of the last of them.
+    pub last: u64,
+    pub count: u32,
+    /// What they take of the window.
+    pub letter_bytes: u64,
+    pub frames: Stored,
+}
+
+impl Parcel {
+    /// Takes frames, of which the first has the given number, until they fill a packet.
+    pub fn wrap(
+        first: u64,
+        frames: &mut &[(KernelId, Frame)],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Self, Fault> {
+        let (mut count, mut letter_bytes) = (0, 0);
+        scratch.clear();
+        while scratch.len() < PACKET_BYTES_MAX
+            && let Some((_, frame)) = frames.split_off_first()
+        {
+            if let Frame::Message(message) = frame {
+                message.letter.check()?;
+            }
+            append(scratch, frame);
+            (count, letter_bytes) = (count + 1, letter_bytes + frame.len());
+        }
+        let last = first + u64::from(count) - 1;
+        Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[..]) })
+    }
+}
