@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use crate::cargo::cargo;
 use crate::error::{At, Error};
 use crate::process::{lock_folder, run};
-use crate::{TARGET, Toolchain, toolchain};
+use crate::{TARGET, Toolchain};
 
 /// The profile is ours, not the crate's, so that every app is built alike.
 const PROFILE: [&str; 8] = [
@@ -55,7 +56,7 @@ impl Build<'_> {
         let scratch = self.target.join("wasm");
         let _turn = lock_folder(&scratch)?;
 
-        let mut cargo = toolchain::cargo(toolchain.rustc(), &LAYOUT, &[(self.workspace, "/app")]);
+        let mut cargo = cargo(toolchain.rustc(), &LAYOUT, &[(self.workspace, "/app")]);
         cargo.args(["rustc", "--lib", "--crate-type", "cdylib", "--package", self.package]);
         cargo.args(["--target", TARGET, "--profile", "actor", "--target-dir"]).arg(&scratch);
         cargo.args(PROFILE.map(|setting| format!("--config=profile.actor.{setting}")));

@@ -8,9 +8,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use crate::TARGET;
+use crate::cargo::cargo;
 use crate::error::{At, Error};
 use crate::process::run;
-use crate::{TARGET, toolchain};
 
 /// The packages whose names carry no version. The last three are what LLVM links against.
 const PACKAGES: [&str; 6] =
@@ -104,7 +105,7 @@ fn build_standard_library(folder: &Path, rustc: &Path) -> Result<(), Error> {
     fs::create_dir_all(&seed).at(&seed)?;
     fs::write(seed.join("Cargo.toml"), MANIFEST).at(&seed)?;
     fs::write(seed.join("seed.rs"), "").at(&seed)?;
-    run(toolchain::cargo(rustc, &["-Cembed-bitcode=yes"], &[(folder, "/toolchain")])
+    run(cargo(rustc, &["-Cembed-bitcode=yes"], &[(folder, "/toolchain")])
         .args(["build", "--release", "--target", TARGET, "--target-dir", "target"])
         .arg("-Zbuild-std=std,panic_abort")
         .env("RUSTC_BOOTSTRAP", "1")

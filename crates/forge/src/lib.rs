@@ -11,6 +11,7 @@
 //! ```
 
 mod build;
+mod cargo;
 mod debian;
 mod error;
 mod process;

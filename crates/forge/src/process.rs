@@ -1,7 +1,8 @@
 //! Running other programs, and taking turns with other copies of this one.
 
+use std::env;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use crate::error::{At, Error};
@@ -29,4 +30,9 @@ pub fn lock_folder(folder: &Path) -> Result<File, Error> {
     let file = File::create(&path).at(&path)?;
     file.lock().at(&path)?;
     Ok(file)
+}
+
+/// The user's own folder, or a stand-in if there is none.
+pub fn home() -> PathBuf {
+    env::home_dir().unwrap_or_else(env::temp_dir)
 }

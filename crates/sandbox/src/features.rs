@@ -5,7 +5,7 @@
 
 use wasmparser::{Validator, WasmFeatures};
 
-use crate::inspect::Refusal;
+use crate::refusal::Refusal;
 
 const ALLOWED: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::SIGN_EXTENSION)

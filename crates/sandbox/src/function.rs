@@ -2,7 +2,7 @@
 
 use wasmparser::{FuncType, FunctionBody, Operator, ValType};
 
-use crate::inspect::{Refusal, at_most};
+use crate::refusal::{Refusal, at_most};
 use crate::rules::{MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, MAX_LOOP_NESTING, complexity};
 
 /// One function that the module defines.

@@ -6,9 +6,9 @@ use crank_abi::{FailureKind, IMPORT_ASK, IMPORT_MODULE, IMPORT_TAKE};
 use wasmparser::{FuncType, ValType::I32};
 use wasmtime::{Caller, Engine, InstancePre, Linker};
 
-use crate::inspect::Refusal;
 use crate::ledger::Ledger;
 use crate::memories::Memories;
+use crate::refusal::Refusal;
 use crate::rules::{CROSSING_FUEL, bytes_fuel};
 use crate::{End, Fault, Host, Stop};
 

@@ -5,13 +5,13 @@
 
 use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasmparser::{
-    BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType,
-    KnownCustom, Name, Operator, Parser, Payload, SectionLimited, TypeRef, ValType,
+    ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType, KnownCustom, Name,
+    Operator, Parser, Payload, SectionLimited, TypeRef, ValType,
 };
 
 use crate::function::Function;
 use crate::image::LINE_BYTES;
-use crate::module::Pristine;
+use crate::refusal::{Refusal, at_most};
 use crate::rules::{
     MAX_CODE_BYTES, MAX_ITEMS, MAX_MEMORY_BYTES, MAX_MODULE_BYTES, MAX_MODULE_COMPLEXITY,
     MAX_MUTABLE_GLOBALS, PAGE_BYTES,
@@ -20,21 +20,6 @@ use crate::{features, imports};
 
 /// What linkers call the global that points into the guest's own stack.
 const STACK_POINTER: &str = "__stack_pointer";
-
-/// Why a module may not be loaded. The words are ours, never a library's, as they may be hashed.
-pub struct Refusal(pub String);
-
-impl Refusal {
-    pub fn malformed() -> Self {
-        Self("the module is not valid WebAssembly; `wasm-tools validate` can say where".into())
-    }
-}
-
-impl From<BinaryReaderError> for Refusal {
-    fn from(_: BinaryReaderError) -> Self {
-        Self::malformed()
-    }
-}
 
 /// The facts about an acceptable module.
 #[derive(Default)]
@@ -62,6 +47,19 @@ pub struct MutableGlobal {
     pub index: u32,
     pub value_type: ValType,
     initial_bits: u64,
+}
+
+/// The state in which every delivery finds the guest.
+pub(crate) struct Pristine {
+    /// As long as memory can ever grow, so that grown pages too have something to differ from.
+    /// The zeros cost address space only.
+    pub memory: Vec<u8>,
+    /// How much of `memory` the guest starts with.
+    pub memory_bytes: usize,
+    /// The mutable globals, one word each, and zeros to the end of a line.
+    pub globals: Vec<u8>,
+    /// Which of those is the pointer of a stack that grows down to address zero, if any.
+    pub stack_pointer: Option<usize>,
 }
 
 /// Checks a module against every rule.
@@ -255,13 +253,6 @@ fn named_stack_pointer(section: &wasmparser::CustomSectionReader<'_>) -> Option<
 
 fn few<'a, T>(what: &str, items: SectionLimited<'a, T>) -> Result<SectionLimited<'a, T>, Refusal> {
     at_most(what, items.count().into(), MAX_ITEMS.into()).map(|()| items)
-}
-
-pub fn at_most(what: &str, count: u64, limit: u64) -> Result<(), Refusal> {
-    if count <= limit {
-        return Ok(());
-    }
-    Err(Refusal(format!("the module is too large: it has {count} {what}, and may have {limit}")))
 }
 
 fn missing_export(what: &str) -> Refusal {

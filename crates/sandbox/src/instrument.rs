@@ -16,9 +16,10 @@ use wasmparser::Operator;
 use crate::Optimize;
 use crate::function::{Function, nan_type};
 use crate::image::WORD_BYTES;
-use crate::inspect::{Outline, Refusal};
+use crate::inspect::Outline;
 use crate::ledger::{self, CARD_BYTES, Verdict};
 use crate::marked::Marked;
+use crate::refusal::Refusal;
 use crate::rules::{BULK_FUEL, BYTES_PER_FUEL, PAGE_BYTES, bytes_fuel, call_fuel, frame_weight};
 
 const CARD_SHIFT: i32 = CARD_BYTES.ilog2() as i32;

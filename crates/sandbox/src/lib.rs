@@ -28,6 +28,7 @@ mod ledger;
 mod marked;
 mod memories;
 mod module;
+mod refusal;
 mod rewrite;
 pub mod rules;
 mod run;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use wasmtime::{Engine, InstancePre};
 
 use crate::imports::{self, Link};
-use crate::inspect::{Refusal, inspect};
+use crate::inspect::{Pristine, inspect};
+use crate::refusal::Refusal;
 use crate::rewrite::rewrite;
 use crate::{Fault, Host, Image, Optimize, Run, warm};
 
@@ -19,19 +20,6 @@ pub(crate) struct Compiled {
     pub hash: [u8; 32],
     pub linked: InstancePre<Link>,
     pub pristine: Arc<Pristine>,
-}
-
-/// The state in which every delivery finds the guest.
-pub(crate) struct Pristine {
-    /// As long as memory can ever grow, so that grown pages too have something to differ from.
-    /// The zeros cost address space only.
-    pub memory: Vec<u8>,
-    /// How much of `memory` the guest starts with.
-    pub memory_bytes: usize,
-    /// The mutable globals, one word each, and zeros to the end of a line.
-    pub globals: Vec<u8>,
-    /// Which of those is the pointer of a stack that grows down to address zero, if any.
-    pub stack_pointer: Option<usize>,
 }
 
 /// Why a module cannot be loaded.

@@ -8,8 +8,9 @@ use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasm_encoder::{CodeSection, ExportKind, ExportSection, MemorySection, MemoryType, RawSection};
 use wasmparser::{Parser, Payload};
 
-use crate::inspect::{Outline, Refusal, at_most};
+use crate::inspect::Outline;
 use crate::instrument::instrument;
+use crate::refusal::{Refusal, at_most};
 use crate::{Optimize, ledger};
 
 /// Safely under the 7.6 MB at which engines refuse a function.

@@ -12,10 +12,10 @@ use crank_node::{Event, Placement};
 use crank_storage::{Archive, ArchiveConfig, Folder, Reader, Store, Tuning};
 use parking_lot::Mutex;
 
+use crate::crash::fail;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::pool::Pool;
-use crate::server::fail;
 use crate::{Settings, StartError};
 
 /// With this many orders waiting, those that may be lost are dropped. The replica sends the others

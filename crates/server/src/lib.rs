@@ -19,6 +19,7 @@
 
 mod archives;
 mod catalog;
+mod crash;
 mod desk;
 mod driver;
 mod http;

@@ -12,9 +12,9 @@ use crank_node::{Event, Write};
 use crank_storage::{Log, LogError, Space};
 use tokio::sync::oneshot;
 
+use crate::crash::fail;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::server::fail;
 
 /// Between looks at the free space, and between tries at a write that found none.
 const SPACE_PAUSE: Duration = Duration::from_millis(250);

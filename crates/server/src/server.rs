@@ -1,6 +1,5 @@
 //! A server's life: starting its parts in order, and stopping in a way that costs clients least.
 
-use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -16,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::archives::Archives;
 use crate::catalog::Catalog;
+use crate::crash::abort_on_panic;
 use crate::desk::Desk;
 use crate::driver::{Driver, Hands};
 use crate::http::{self, Door, Phase};
@@ -73,22 +73,6 @@ pub fn serve(settings: Settings) -> Result<(), StartError> {
     let served = runtime.block_on(live(settings));
     runtime.shutdown_background();
     served
-}
-
-/// Ends the process, because something that the node relies on has failed.
-pub(crate) fn fail(what: impl Display) -> ! {
-    tracing::error!("stopping: {what}");
-    std::process::exit(1)
-}
-
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        if !crank_storage::catches_panics() {
-            report(panic);
-            std::process::abort();
-        }
-    }));
 }
 
 async fn live(mut settings: Settings) -> Result<(), StartError> {

@@ -12,7 +12,7 @@ use crank_client::Client;
 use crank_client::api::Outcome;
 
 use crate::actors::{self, Balance};
-use crate::load::PATIENCE;
+use crate::crew::PATIENCE;
 use crate::market::{Asset, Market, symbol_name};
 
 /// How long a copy waits for the slowest of the others to open or to finish trading.

@@ -1,10 +1,17 @@
 //! The threads that do the sending. Each has a runtime and connections of its own, so a request
 //! never crosses threads and wakes nobody else.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use crank_client::{Client, Config};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
+
+/// How long a request of the opening or the close is tried. Neither is timed, and both must finish.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+/// How many of those requests are in flight, and by default how many when saturating.
+pub(crate) const BULK_IN_FLIGHT: usize = 4_096;
 
 pub(crate) struct Crew {
     workers: Vec<(Client, Runtime)>,

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors;
 use crate::copies::{Fingerprint, Share};
-use crate::crew::Crew;
+use crate::crew::{BULK_IN_FLIGHT, Crew, PATIENCE};
 use crate::market::Market;
 use crate::progress::Progress;
 use crate::report::Report;
@@ -22,10 +22,6 @@ use crate::tally::Tally;
 use crate::trading::{Ending, Fate, Floor};
 use crate::traffic::{Order, Traffic};
 
-/// How long a request of the opening or the close is tried. Neither is timed, and both must finish.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
-/// How many of those requests are in flight, and by default how many when saturating.
-pub(crate) const BULK_IN_FLIGHT: usize = 4_096;
 /// By default a set rate may leave this many in flight: about two seconds of Tidewater's peak.
 const PACED_IN_FLIGHT: usize = 300_000;
 /// The rate that one thread is given by default, about a third of what it can send.

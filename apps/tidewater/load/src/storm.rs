@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{self, Summary, Trade};
-use crate::crew::Crew;
-use crate::load::{BULK_IN_FLIGHT, PATIENCE};
+use crate::crew::{BULK_IN_FLIGHT, Crew, PATIENCE};
 
 const THREADS: usize = 2;
 

@@ -10,7 +10,7 @@ use futures_util::{TryStreamExt, stream};
 use serde::Deserialize;
 
 use super::Wire;
-use super::survey::until;
+use super::waiting::until;
 use crate::record::Entry;
 
 /// How many of a kernel's receipts, spread over the run, are put to every one of its replicas.

@@ -4,6 +4,7 @@ mod audit;
 mod closing;
 mod desk;
 mod survey;
+mod waiting;
 mod wire;
 
 use std::path::Path;

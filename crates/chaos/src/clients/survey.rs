@@ -7,8 +7,9 @@ use anyhow::{Context, Result, ensure};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
 use crank_harness::PATIENCE;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
+use super::waiting::{all_serve, replicas, until};
 use super::wire::{Wire, ask};
 use crate::record::{Entry, Standing};
 
@@ -86,26 +87,4 @@ impl Wire {
         });
         mended.await.with_context(|| format!("still lagging, by kernel: {lagging:?}"))
     }
-}
-
-/// Whether every kernel has a leader, and every replica serves.
-pub fn all_serve(cluster: &Cluster) -> bool {
-    let serves = |replica: &Replica| replica.state == ReplicaState::Serving;
-    replicas(cluster).all(|(kernel, replica)| kernel.leader.is_some() && serves(replica))
-}
-
-/// Asks until there is an answer, or [`PATIENCE`] runs out.
-pub async fn until<T>(what: &str, mut ask: impl AsyncFnMut() -> Option<T>) -> Result<T> {
-    let start = Instant::now();
-    loop {
-        if let Some(answer) = ask().await {
-            return Ok(answer);
-        }
-        ensure!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} for {what}");
-        sleep(Duration::from_millis(100)).await;
-    }
-}
-
-fn replicas(cluster: &Cluster) -> impl Iterator<Item = (&Kernel, &Replica)> {
-    cluster.kernels.iter().flat_map(|kernel| kernel.replicas.iter().map(move |it| (kernel, it)))
 }

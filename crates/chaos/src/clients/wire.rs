@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::survey;
+use super::waiting::{all_serve, until};
 use crate::market::Action;
 use crate::record::{Attempt, Entry, Receipt, Recorder, Reply, Request};
 
@@ -40,8 +40,8 @@ impl Wire {
     /// Learns the cluster's shape, once all of it serves.
     pub async fn connect(urls: &str, record: Recorder) -> Result<Self> {
         let given = Config::new(urls)?.nodes;
-        let cluster = survey::until("the cluster to serve", async || {
-            ask(fastrand::choice(&given)?, "/v1/cluster").await.filter(survey::all_serve)
+        let cluster = until("the cluster to serve", async || {
+            ask(fastrand::choice(&given)?, "/v1/cluster").await.filter(all_serve)
         });
         let cluster = cluster.await?;
         let mut nodes = BTreeMap::new();

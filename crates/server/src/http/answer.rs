@@ -15,6 +15,7 @@ use crank_kernel::{
 use crank_node::Reply;
 
 use super::error::ApiError;
+use super::receipt::Receipt;
 use crate::json::{write_integer, write_json};
 
 /// A call or read that went well, or is going well so far.
@@ -23,15 +24,6 @@ pub struct Success {
     /// As CBOR. None while the request runs.
     result: Option<Bytes>,
     receipt: Receipt,
-}
-
-/// Where in the history an answer comes from.
-#[derive(Debug)]
-pub struct Receipt {
-    request: Option<RequestId>,
-    kernel: KernelId,
-    batch: BatchIndex,
-    hash: Option<Hash>,
 }
 
 /// What to tell the client of a call or a view.
@@ -128,22 +120,6 @@ impl Success {
             out.push(b',');
         }
         self.receipt.write_members(out);
-    }
-}
-
-impl Receipt {
-    /// Appends its members of a JSON object.
-    pub fn write_members(&self, out: &mut Vec<u8>) {
-        if let Some(request) = self.request {
-            let _ = write!(out, "\"request\":\"{request}\",");
-        }
-        out.extend_from_slice(b"\"kernel\":");
-        write_integer(out, self.kernel.0);
-        out.extend_from_slice(b",\"batch\":");
-        write_integer(out, self.batch.0);
-        if let Some(hash) = self.hash {
-            let _ = write!(out, ",\"hash\":\"{hash}\"");
-        }
     }
 }
 

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{Code, Problem};
 
-use super::answer::Receipt;
+use super::receipt::Receipt;
 use crate::json::{write_integer, write_string};
 
 /// The least that `Retry-After` can say. Elections and bursts are over sooner.

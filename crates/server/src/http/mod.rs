@@ -11,6 +11,7 @@ mod incidents;
 mod lines;
 mod openapi;
 mod probes;
+mod receipt;
 mod stream;
 
 use std::collections::BTreeMap;
