@@ -121,11 +121,9 @@ fn split(path: &str) -> (ActorId, String) {
 }
 
 fn cbor(value: &Value) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    ciborium::into_writer(value, &mut bytes).unwrap();
-    bytes
+    serde_cbor_2::to_vec(value).unwrap()
 }
 
 fn value(cbor: &[u8]) -> Value {
-    ciborium::from_reader(cbor).unwrap()
+    serde_cbor_2::from_slice(cbor).unwrap()
 }
