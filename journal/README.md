@@ -1,0 +1,56 @@
+# Journal
+
+Why things are as they are: each problem, the options with their numbers, and the guesses that were wrong. An entry is true of
+the day that it was written. [The docs](../docs/architecture.md) say what is true now.
+
+## Actors and the sandbox
+
+- [Settlement](settlement.md): a trade in nine deliveries, with no actor locked.
+- [Diffs or journals](tasks-as-diffs-or-journals.md): how a handler that waits is kept.
+- [The guest's allocator](guest-allocator.md): what it costs each crank, and leaves in each task.
+- [Encoding](encoding.md): why values are CBOR, and why the SDK has its own codec.
+- [The sandbox's accounts](sandbox-accounts.md): where fuel, depth and the marks of writes are kept.
+- [The depth limit](depth-limit.md): tripping before the native stack does, for any module.
+- [Compile bombs](compile-bombs.md): modules that are cheap to send and dear to compile.
+
+## The kernel
+
+- [Turns and floods](turns-and-floods.md): keeping one actor's backlog from everyone else.
+- [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
+- [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
+- [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
+- [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
+
+## Replicas
+
+- [Raft without ticks](raft-without-ticks.md): how much of raft-rs to use.
+- [Batch time](batch-time.md): whose clock a batch follows.
+- [The door](the-door.md): when a node may say `refused`.
+- [Running ahead](running-ahead.md): whether to run a batch before it is committed.
+- [Rejoining](rejoin.md): why every start is taken for a loss of memory.
+- [Reopening](reopening.md): going on after committed batches were given up.
+
+## Disks
+
+- [Log recovery](log-recovery.md): telling a torn tail from a damaged log.
+- [Checkpoint layers](checkpoint-layers.md): small pieces, written only once agreed.
+- [Exports](export.md): what one holds, and what replay checks.
+
+## The server
+
+- [The shell](the-shell.md): its threads, its allocator and its panics.
+- [Threads and wake-ups](threads-and-wake-ups.md): what a batch costs outside the kernel.
+- [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
+- [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
+
+## Evidence
+
+- [Bugs](bugs.md): each one, and what found it.
+- [The simulator](simulator.md): knowing what is true without asking the nodes.
+- [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
+- [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
+- [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
+- [Fuzzing](fuzzing.md): reaching what is behind a checksum.
+- [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes.
+- [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
+- [The first version](first-version.md): the figures that later work is measured against.
