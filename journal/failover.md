@@ -59,9 +59,13 @@ quarters. Traffic that did not need the kernel was never refused. 135,000 settle
 
 ## Idle
 
-64 idle kernels write nothing. They took 1.4% of a core a node while a node had one thread, and 3.5% once it was split into shards, which misses
-the 2% mark. Side by side on the crowded machine, `--node-threads 1` gave 1.67% and 4 gave 3.83%. Every group still exchanges heartbeats ten times a second,
-and each shard now wakes and sends by itself. Next would be to let a group with nothing in flight rest on one heartbeat between its nodes.
+64 idle kernels write nothing. They took 1.4% of a core a node while a node had one thread, and 3.5% once it was split into shards, which missed
+the 2% mark. Side by side on the crowded machine, `--node-threads 1` gave 1.67% and 4 gave 3.83%.
+
+By thread, 3.3% was 1.7 for the shards, 0.8 for sockets, 0.6 for kernels and 0.1 for archives. So it was not the archive's scrub, which was the first
+suspect, but ten heartbeats a second for each group, and a wake-up a second for each kernel's own scrub. A group at rest now keeps every third
+heartbeat, which leaves every timeout as it was, and an idle kernel saves up eight seconds of checks. That gave 1.1%, on the crowded machine. Letting groups
+rest on one heartbeat between their nodes would cost less still, but needs a second way to detect failure; it was only reasoned about.
 
 ## Steady load
 

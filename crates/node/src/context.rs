@@ -81,6 +81,15 @@ impl Context {
         self.now.steady + Duration::from_nanos((beat - now % beat) as u64)
     }
 
+    /// Whether groups that have nothing to do keep this beat. They keep just enough of them for their leaders
+    /// to count as live, which takes a word every half an election timeout.
+    pub fn is_resting_beat(&self) -> bool {
+        let (timing, now) = (self.config.timing, self.now.steady.0.as_nanos());
+        let beat = timing.heartbeat.as_nanos();
+        let every = (timing.election.as_nanos() * 3 / 8 / beat).max(1);
+        (now / beat).is_multiple_of(every)
+    }
+
     pub fn since(&self, earlier: Instant) -> Duration {
         self.now.steady - earlier
     }

@@ -11,6 +11,8 @@ use crate::{Ran, Run};
 /// well under a percent of a core.
 const SCRUB_EACH_RUN: usize = 4;
 const SCRUB_EACH_SECOND: usize = 256;
+/// Waking an idle kernel's thread costs more than a second's checks, so they are saved up.
+const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 
 /// Who wants a query's answer.
 pub enum Asker {
@@ -107,7 +109,7 @@ impl Executor {
     }
 
     pub fn scrub_some(&mut self) {
-        self.scrub = SCRUB_EACH_SECOND;
+        self.scrub = (self.scrub + SCRUB_EACH_SECOND).min(SCRUB_WORTH_A_RUN);
     }
 
     /// A drill is for the kernel that is here. It does not lie in wait for the one that a repair brings.
@@ -122,7 +124,7 @@ impl Executor {
         let reached = BatchIndex(kernel.batch().0 + batches.len() as u64);
         let ready = self.queries.extract_if(.., |(at_least, ..)| *at_least <= reached);
         let (queries, askers): (Vec<_>, _) = ready.map(|(_, query, asker)| (query, asker)).unzip();
-        if batches.is_empty() && queries.is_empty() && self.scrub == 0 {
+        if batches.is_empty() && queries.is_empty() && self.scrub < SCRUB_WORTH_A_RUN {
             return None;
         }
         let Seat::Idle(kernel) = std::mem::replace(&mut self.seat, Seat::Lent(askers)) else {

@@ -47,6 +47,8 @@ pub struct Lead {
     pub next_beat: Instant,
     /// When the gate last released a batch, or had none to release.
     progressed: Instant,
+    /// When it last cut a batch, or served a read that needs heartbeats.
+    stirred: Instant,
     /// The last batch that was told to take a checkpoint.
     checkpoint: BatchIndex,
     /// When the kernel's next timer falls due.
@@ -97,6 +99,7 @@ impl Replica {
             succession: Default::default(),
             next_beat: now,
             progressed: now,
+            stirred: now,
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
@@ -263,6 +266,7 @@ impl Replica {
             let (fuel, seed) = (lead.pace.fuel(&limits, cx.now.steady), cx.random.next_u64());
             let batch = Batch { time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
+            lead.stirred = cx.now.steady;
             lead.pace.proposed(last.next(), cx.now.steady);
             for (query, origin) in lead.reads.ride() {
                 self.executor.ask(last.next(), query, Asker::Client(origin));
@@ -283,23 +287,29 @@ impl Replica {
             && self.consensus.committed() >= lead.first
             && let Some(round) = lead.reads.start_round()
         {
+            lead.stirred = cx.now.steady;
             self.consensus.confirm_leadership(round);
         }
     }
 
-    /// Does what is periodic, if it is time. Returns whether it was.
+    /// Does what is periodic, if it is time. Returns whether to call the roll.
     pub(super) fn beat(&mut self, cx: &mut Context) -> bool {
         let (now, timing, majority) = (cx.now.steady, cx.config.timing, self.majority());
-        let Some(lead) = self.lead.as_mut().filter(|lead| lead.next_beat <= now) else {
+        if self.lead.as_ref().is_none_or(|lead| now < lead.next_beat) {
             return false;
-        };
+        }
+        let is_resting = self.is_resting(cx);
+        let lead = self.lead.as_mut().expect("it leads");
         if lead.count(cx, |_| true) + 1 < majority {
             cx.remark(self.id, Remark::LostMajority);
             self.resign(cx);
             return false;
         }
         lead.next_beat = cx.next_tick();
-        self.consensus.beat();
+        let calls = !is_resting || cx.is_resting_beat();
+        if calls {
+            self.consensus.beat();
+        }
         lead.streams.tick(cx);
         lead.take_idle_acks();
         lead.intake
@@ -315,7 +325,23 @@ impl Replica {
             }
         }
         self.agree_on_archive(cx);
-        true
+        calls
+    }
+
+    /// Whether heartbeats are all that this group has to do: every follower has been level with us for a
+    /// while, and nobody else is meant to lead.
+    fn is_resting(&self, cx: &Context) -> bool {
+        let (Some(lead), released) = (&self.lead, self.gate.released()) else { return false };
+        // A beat that was missed, on a crowded machine, is made up for at once.
+        let is_recent = |heard| cx.since(heard) < cx.config.timing.election * 7 / 16;
+        let is_level = |juror: &Juror| {
+            juror.said.fit && juror.said.released == released && juror.heard.is_some_and(is_recent)
+        };
+        cx.since(lead.stirred) > cx.config.timing.election
+            && released == self.consensus.last().index
+            && lead.count(cx, is_level) == self.peers.len()
+            && cx.config.placement.group(self.id)[0] == cx.config.me
+            && cx.is_fit()
     }
 
     /// Finds which checkpoints and how much history a majority stands behind.
