@@ -65,3 +65,9 @@ All by reading, but for the first. No change weakened a check on an answer, a ha
 left alone*: the batch is the same, and `Resume` follows only a vouch, after which no promise holds. But it is *thinly tested*. The
 simulator always leaves a survivor with a log and never aims at it, and the model check has no checkpoints. Only `lost_disks.rs`
 reaches it on purpose, and no test crashes a node in the middle of it.
+
+## The fuzzers
+
+**The `peers` target** deployed its app with time standing still. Once leaders let inputs gather, the second command waited for a moment
+that never came, and the target's own check that there is something to bend failed. The set-up now lets `Limits::gather` pass after each
+command. That check, the inputs and the rest of the target are as they were. *Not yet checked by anyone but its author.*

@@ -52,6 +52,9 @@ pub fn talk(choices: &mut Unstructured<'_>) -> Result<()> {
     for (kernel, command) in (0..KERNELS).flat_map(|kernel| deploy().map(|it| (kernel, it))) {
         world.ask(NODES[0], KernelId(kernel), Operation::Command(command));
         world.deliver(DELIVERIES_MAX);
+        // A leader that has just cut a batch lets this long go by, at most, before the next.
+        world.pass(Limits::default().gather);
+        world.deliver(DELIVERIES_MAX);
     }
     let statuses = world.machines.values().flat_map(|machine| machine.node.status());
     statuses.for_each(|replica| assert!(replica.committed.0 >= 2, "nothing to bend: {replica:?}"));
