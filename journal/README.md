@@ -27,6 +27,9 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Batch time](batch-time.md): whose clock a batch follows.
 - [The door](the-door.md): when a node may say `refused`.
 - [Running ahead](running-ahead.md): whether to run a batch before it is committed.
+- [Overload](overload.md): refusing before the log, and finishing before starting.
+- [A flood's neighbours](floods-and-neighbours.md): why fair turns were not enough.
+- [Failover](failover.md): failed nodes, restarts and idleness, as measured.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Reopening](reopening.md): going on after committed batches were given up.
 
