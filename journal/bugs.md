@@ -40,7 +40,8 @@ terms and indexes with other batches in them. The name must now be given. Found 
 **A replica was reported as halted before its halt was saved.** Killed in those few milliseconds, it came back with no memory of it,
 rebuilt itself from an agreed checkpoint and served. Its state was right, but an operator who had seen `halted` found it running
 unrepaired, with no trace in its log. It still stops at once, but is now `halted` only when that is synced. Found by chaos, in the
-27th minute of a run on groups of five. The simulator's judge had excused exactly this window, and no longer does.
+27th minute of a run on groups of five. The simulator's judge had excused exactly this window. It no longer does, but even so 2,000
+seeds did not find the old bug, so the story `unsaved_halt` guards it.
 
 ## Crashes
 

@@ -41,6 +41,8 @@ enum Command {
     BackUp(Node),
     Restore(Node),
     Clock(Node, #[arg(key = "hours")] i64),
+    /// Makes each of a node's syncs take about so long.
+    SlowDisk(Node, #[arg(key = "ms")] u64),
     Diverge(Node),
     Repair(Node),
     Vouch(Vec<Node>),
@@ -90,6 +92,9 @@ impl goldenscript::Runner for Stage {
             Command::BackUp(node) => drop(self.backups.insert(node.0, world.copy_disk(node.0))),
             Command::Restore(node) => world.swap_disk(node.0, self.backups[&node.0].clone()),
             Command::Clock(node, hours) => world.set_clock(node.0, hours * 3_600_000),
+            Command::SlowDisk(node, sync_ms) => {
+                world.machine(node.0).pace.sync = ms(*sync_ms);
+            }
             Command::Diverge(node) => world.intervene(node.0, KernelId(0), Intervention::Diverge),
             Command::Repair(node) => world.intervene(node.0, KernelId(0), Intervention::Repair),
             Command::Vouch(nodes) => {
