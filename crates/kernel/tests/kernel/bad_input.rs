@@ -7,7 +7,8 @@ use probe_actors::Step::*;
 use rand::RngExt;
 use serde_json::json;
 
-use crate::cluster::{Cluster, Fate, actor, encode};
+use crate::cluster::{Cluster, actor, encode};
+use crate::fate::Fate;
 use crate::mimic::{Move, manifest, mimic, module, moves, postcard, say};
 use crate::network::Weather::Calm;
 use crate::puppets::stage;

@@ -7,17 +7,18 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use crank_abi::{Failure, VatId, Vats};
+use crank_abi::{VatId, Vats};
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, Code, Command, Event, Finished, Hash, Input, Kernel, KernelId,
-    Key, Notice, Optimize, Outcome, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox,
-    Settings, StreamPosition, Time,
+    ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
+    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox, Settings,
+    StreamPosition, Time,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::fate::Fate;
 use crate::network::{Network, Weather};
 
 pub const START: Time = Time(1_800_000_000_000);
@@ -55,16 +56,6 @@ pub fn actor(name: &str) -> ActorId {
 /// Stands for one input, by which to ask what became of it.
 #[derive(Debug, Clone, Copy)]
 pub struct Ticket(usize);
-
-/// What a client has heard of one input.
-#[derive(Debug, Clone, PartialEq)]
-pub enum Fate {
-    Unheard,
-    Saved(RequestId),
-    Refused(Problem),
-    Done,
-    Finished(Finished),
-}
 
 pub struct Member {
     pub kernel: Kernel,
@@ -407,52 +398,5 @@ impl Cluster {
             self.waiting.entry(request).or_default().push(ticket);
         }
         self.fates[ticket.0] = fate;
-    }
-}
-
-impl Fate {
-    pub fn is_overloaded(&self) -> bool {
-        matches!(self, Self::Refused(problem) if problem.code == Code::Overloaded)
-    }
-
-    pub fn is_open(&self) -> bool {
-        matches!(self, Self::Unheard | Self::Saved(_))
-    }
-
-    #[track_caller]
-    pub fn bytes(&self) -> &Bytes {
-        match self {
-            Self::Finished(Finished { outcome: Outcome::Returned(result), .. }) => result,
-            other => panic!("expected a result, got {other:?}"),
-        }
-    }
-
-    #[track_caller]
-    pub fn result<T: DeserializeOwned>(&self) -> T {
-        decode(self.bytes())
-    }
-
-    #[track_caller]
-    pub fn failure(&self) -> &Failure {
-        match self {
-            Self::Finished(Finished { outcome: Outcome::Failed(failure), .. }) => failure,
-            other => panic!("expected `failed`, got {other:?}"),
-        }
-    }
-
-    #[track_caller]
-    pub fn stall(&self) -> &Failure {
-        match self {
-            Self::Finished(Finished { outcome: Outcome::Stalled(failure), .. }) => failure,
-            other => panic!("expected `stalled`, got {other:?}"),
-        }
-    }
-
-    #[track_caller]
-    pub fn refusal(&self) -> &Problem {
-        match self {
-            Self::Refused(problem) => problem,
-            other => panic!("expected a refusal, got {other:?}"),
-        }
     }
 }

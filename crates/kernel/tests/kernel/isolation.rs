@@ -5,7 +5,8 @@ use crank_abi::{Address, Ask, Envelope, TimerId};
 use crank_kernel::{Answer, Code};
 use probe_actors::Step::*;
 
-use crate::cluster::{Cluster, Fate, encode};
+use crate::cluster::{Cluster, encode};
+use crate::fate::Fate;
 use crate::mimic::{Move, manifest, mimic, module, moves, postcard, say};
 use crate::network::Weather::Calm;
 use crate::puppets::stage;

@@ -3,6 +3,7 @@
 mod bad_input;
 mod cluster;
 mod fairness;
+mod fate;
 mod features;
 mod isolation;
 mod keys;

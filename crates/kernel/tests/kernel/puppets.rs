@@ -2,7 +2,8 @@
 
 use probe_actors::Step;
 
-use crate::cluster::{Cluster, Fate, Ticket};
+use crate::cluster::{Cluster, Ticket};
+use crate::fate::Fate;
 use crate::network::Weather;
 
 /// Three kernels, and the id of a puppet on each.

@@ -5,7 +5,7 @@ use crank_kernel::KernelId;
 use probe_actors::Script;
 use probe_actors::Step::{self, *};
 
-use crate::cluster::Fate;
+use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
 use crate::puppets::stage;
 
