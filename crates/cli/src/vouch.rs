@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
 use crank_kernel::{Gap, LOST_REPLY_PATIENCE_MS, Recovery};
@@ -60,6 +60,8 @@ impl Options {
         }
 
         self.wait_until_settled().await?;
+        let obstacles: String = self.describe().await?.iter().map(what_it_waits_for).collect();
+        ensure!(obstacles.is_empty(), "{obstacles}");
         let (mut found, mut words) = (Vec::new(), format!("{risk}\n"));
         for &Kernel { id, .. } in &kernels {
             let path = format!("/v1/kernels/{id}/recoveries");
@@ -131,7 +133,21 @@ fn what_is_left(kernel: &Kernel) -> String {
         };
         words += &format!("  node {}: {standing}\n", replica.node);
     }
-    words
+    words + &what_it_waits_for(kernel)
+}
+
+/// Nothing, unless the kernel has no leader and a replica lacks the state that its log goes on from.
+fn what_it_waits_for(kernel: &Kernel) -> String {
+    let is_loading = |it: &&Replica| kernel.leader.is_none() && says(it, "loading a checkpoint");
+    let warning = |replica: &Replica| {
+        format!(
+            "kernel {} cannot reopen until node {} has loaded the checkpoint that its log goes on \
+             from. If that lasts, no reachable disk has it: bring back one that does, or stop that \
+             node and vouch again, which gives up all that only it holds.\n",
+            kernel.id, replica.node
+        )
+    };
+    kernel.replicas.iter().filter(is_loading).map(warning).collect()
 }
 
 fn what_was_found(id: u32, recovery: &Recovery) -> String {

@@ -233,3 +233,30 @@ fn a_checkpoint_beyond_the_surviving_log_is_what_it_goes_on_from() {
     settles_between(&cluster, 0, 0);
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
+
+#[test]
+fn a_surviving_log_without_its_checkpoint_is_named_and_can_be_left_out() {
+    let mut cluster = start(3, 1);
+    let trading = Trading::begin(&mut cluster);
+    // By then the log no longer begins at the first batch.
+    (0..3).for_each(|_| trading.goes_on(&mut cluster));
+    trading.finish();
+    let given_up = replica(&cluster, 0, 3).unwrap().checkpoint;
+    cluster.kill(&cluster.all()).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    std::fs::remove_dir_all(cluster.node(3).data_dir.join("kernels")).unwrap();
+    cluster.restart(&cluster.all()).unwrap();
+    wait_until_shut(&mut cluster, 3);
+
+    let line = ["vouch", "--timeout-ms", "5000", "--kernel", "0"];
+    for consent in [None, Some("--accept-loss")] {
+        let asked = cluster.crank().args(line).args(consent).output().unwrap();
+        let said = String::from_utf8_lossy(&asked.stderr);
+        assert!(said.contains("cannot reopen until node 3 has loaded the checkpoint"), "{said}");
+        assert_eq!(asked.status.code(), Some(1));
+    }
+
+    cluster.kill(&[3]).unwrap();
+    let reopened_at = vouch(&mut cluster, "0")[0]["batch"].as_u64().unwrap();
+    assert!(reopened_at < given_up.unwrap(), "{reopened_at} is no new start");
+}

@@ -259,10 +259,16 @@ impl Replica {
     }
 
     fn why_not_serving(&self) -> String {
-        if !self.rejoin.is_caught_up() {
+        if !self.executor.has_kernel() {
+            let loading =
+                format!("loading a checkpoint of batch {} or later", self.consensus.base());
+            match self.rejoin.is_caught_up() {
+                true => loading,
+                // Vouching waits for that checkpoint, so the operator must hear of both.
+                false => format!("{}; also {loading}", self.rejoin.standing()),
+            }
+        } else if !self.rejoin.is_caught_up() {
             self.rejoin.standing().to_string()
-        } else if !self.executor.has_kernel() {
-            format!("loading a checkpoint of batch {} or later", self.consensus.base())
         } else if self.executor.pressure().reconciling {
             "was reopened, and waits to compare its streams with every other kernel's".to_owned()
         } else if self.leader().is_none() {
