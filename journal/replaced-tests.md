@@ -22,7 +22,9 @@ applied. It failed in all three of those runs (9,075, 8,102 and 8,192 notices fo
 *The test was wrong, and the change too loose.* Copies may rightly differ, in whether they hold a root. But the peer's copy was read
 after the fault and compared with nothing, so a system that spread the spoilt file to a peer, or fetched a copy with other batches,
 would have passed. A peer's copy now counts only if it is the earlier bytes with or without a root. One thing is still given up, and
-[documented](../docs/storage.md): a segment may come back without the root that it had. That tightening has had no independent check.
+[documented](../docs/storage.md): a segment may come back without the root that it had. A second check found that
+tightening *still too loose* (read): it skipped a file's first 32 bytes, which hold its kernel, its span and the start of its batches. Now
+the two must be equal but for the root, its flag and the checksum. Neither root nor checksum can be worked out from outside.
 
 **A halted replica's neighbour** (`divergence.rs`) was demanded to be serving at one instant, soon after its node's restart, and was
 not in 4 runs of 30 on a busy machine. *The test was wrong* (run): in 25 more, whenever it was not yet serving it was "running the
@@ -43,23 +45,41 @@ the donor's very files, each written once. It passes.
 purge, which frees files, so a retry may rightly succeed. Every write that succeeded must still be there after a restart, and none
 that failed. Where a test may not mount a tmpfs, it says so and passes.
 
-**A halted replica's neighbour** had to be `serving` at one instant, two seconds after its node was restarted under load, and once was
-still catching up. It must now reach a batch that was committed after the trading, and serve there. *Not yet checked by anyone but its author.*
+## Rejoining
+
+**Resuming from a checkpoint** (`rejoin/tests.rs`) pinned the resumed position to a new term, and with eras to the term of the furthest log.
+*The change is right, and lost one assertion* (read). No log that was heard reaches that index in that term, so none can be mistaken for
+it. But the old test also showed that a new term begins, and the new one did not. It now demands that of whoever resumes.
+
+**A false loss** (`an_answer_from_before_a_commit_is_no_evidence_that_it_is_lost`) was rewritten because it passed without its fix.
+*Stricter* (read): it looks at the replica after every message, not once.
+
+## Chaos
+
+All by reading. A node that died by itself is now an entry in the record, and no longer ends the run: that entry fails the run, and the books are
+judged too, so it is *stricter*. Nodes now have two shards on any machine: that changes no check, though a large machine's default is no longer tried
+there. The benchmarks' shorter patience, and their wait for a killed node's ports, belong to no fault test.
 
 ## The simulator
 
-All by reading, but for the first. No change weakened a check on an answer, a hash or a saved batch while a promise held.
+All by reading, unless a run is named. No change weakened a check on an answer, a hash or a saved batch while a promise held.
 
 | Change | Verdict |
 |---|---|
 | A healed cluster's 60 s count from the last new message on any stream | *Too loose*: a stream that moved once a minute passed. Now 60 s from the demand, or 15 s from that message. 15,000 seeds pass, so nothing was hiding there |
 | Logs of a group not yet founded were spared | *It hid a real bug*, since fixed ([bugs.md](bugs.md)). The exemption is gone |
 | A drained node is restarted, and the storm always ends, before anything is demanded | Sound: both were faults that had not been healed |
-| No siege while a replica is about to diverge | Sound: that would be more than a minority |
+| No siege while a replica is about to diverge | *Sound, but too broad*: it also spared groups of five, and the diverging replica's own node. The siege now takes whoever leaves each group a majority. 8,000 seeds pass, so nothing was hiding there |
+| Clients give up on a node a second after their patience, as they must on a paused one | Sound: the judge keeps the attempt open, checks a late answer, and fails a node that is polled half a second past the patience without answering. A door planted to wait for ever fails the first seed |
 | A saved request may be absent; set-up has no storm | Sound: only in seeds whose keys expire |
 | A group of one may keep a rotten file | Sound: such groups had no rot before, and have no peer to mend it |
 | No siege cuts only the link between two kernels' leaders | *A real limit*, stated in the simulator's guide: nothing relays a stream, so it waits for as long as that link is down |
-| After a vouch the judge adjourns, and no reopening is demanded of a survivor that was still fetching its checkpoint | Added coverage, but the second part *steps round a known hole*: there a vouch does nothing |
+| After a vouch the judge adjourns, and no reopening is demanded of a survivor that was still fetching its checkpoint | Added coverage, but the second part *stepped round a hole, and hid a false account of it*. See below |
+
+**A survivor without its checkpoint.** The documents said that its replicas stay at `loading a checkpoint`. They said only `shut`, which is the cue to vouch, and
+`crank vouch` promised to go on from that log, waited out its timeout and said "not reopened yet". Now the reason says both, and the command names the node
+and the choices, before and after `--accept-loss`; a test on real processes follows that advice. The simulator now always vouches, and excuses a kernel
+only if no replica has that checkpoint and the survivor says so. None of 11,000 seeds needed the excuse. Such a kernel still cannot be reopened with its state.
 
 **`Directive::Resume`** gives a committed batch the term of the furthest log that is left, which the ledger would call a replaced batch. *The judge is right and is
 left alone*: the batch is the same, and `Resume` follows only a vouch, after which no promise holds. But it is *thinly tested*. The

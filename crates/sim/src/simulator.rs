@@ -168,11 +168,8 @@ impl Run {
     }
 
     /// The operator accepts the loss. No promise covers what follows, but the kernels must work again,
-    /// unless a survivor was still fetching the checkpoint that its log goes on from.
+    /// unless a survivor lacks the checkpoint that its log goes on from, and says so.
     fn reopen(&mut self) {
-        if !self.nemesis.shut.keys().all(|&kernel| self.world.logs_have_a_start(kernel)) {
-            return;
-        }
         self.world.judge.adjourned = true;
         self.clients = Clients::new(self.chance.fork(), Vec::new());
         for &kernel in self.nemesis.shut.keys() {
@@ -181,7 +178,13 @@ impl Run {
             }
         }
         self.clients.deploy(&self.world, 0);
-        self.demand("reopen", |run| run.clients.are_done() && run.world.agrees());
+        let has_reopened = |run: &Self| run.clients.are_done() && run.world.agrees();
+        if !self.pass(PATIENCE, has_reopened)
+            && self.nemesis.shut.keys().any(|&kernel| self.world.is_stranded(kernel))
+        {
+            return;
+        }
+        assert!(has_reopened(self), "the cluster does not reopen{}", self.world.describe());
         self.world.probes.reach(Probe::KernelReopened);
     }
 

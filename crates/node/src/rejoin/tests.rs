@@ -186,7 +186,9 @@ fn a_group_whose_logs_are_lost_resumes_from_its_furthest_checkpoint() {
     group.tick(2);
     let start = at(20);
     assert!(group.members.iter().any(|member| member.log.last == start));
-    for Member { rejoin, log, .. } in &group.members {
+    for Member { rejoin, log, directives, .. } in &group.members {
+        // The position keeps the old logs' term, but whoever takes it up must leave that term.
+        assert_eq!(directives.contains(&Directive::Join { term: 2 }), log.last == start);
         assert!(rejoin.may_vote_for(start));
         assert!(log.last == start || !rejoin.may_vote_for(at(19)));
     }

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use crank_kernel::KernelId;
+use crank_node::NodeId;
 
 use super::Nemesis;
 use crate::world::Room;
@@ -30,14 +31,19 @@ impl Nemesis {
         let lasting: Vec<Fault> =
             LASTING.into_iter().filter(|it| self.faults.contains(it)).collect();
         let minority = world.shape.replicas() - world.shape.majority();
-        // A replica that is yet to diverge would be one too many.
-        if lasting.is_empty() || minority == 0 || self.wounds.any_diverging() {
+        if lasting.is_empty() || minority == 0 {
             return false;
         }
         let leader = world.leader(KernelId(0)).filter(|_| !self.chance.one_in(3));
         let others = world.shape.node_ids().filter(|&node| Some(node) != leader);
-        let victims = leader.into_iter().chain(self.chance.shuffled(others));
-        for node in victims.take(1 + self.chance.index(minority)) {
+        let candidates = leader.into_iter().chain(self.chance.shuffled(others));
+        let (wanted, mut victims) = (1 + self.chance.index(minority), Vec::new());
+        for node in candidates {
+            if victims.len() < wanted && self.can_spare(world, &victims, node) {
+                victims.push(node);
+            }
+        }
+        for &node in &victims {
             let fault = self.chance.pick(&lasting);
             world.tell(format_args!("n{node} is besieged: {fault}"));
             self.restarting.insert(node);
@@ -54,6 +60,18 @@ impl Nemesis {
                 _ => world.cut(&self.links(world, fault, BTreeSet::from([node]))),
             }
         }
-        true
+        !victims.is_empty()
+    }
+
+    /// Whether each of a node's groups keeps a majority without it, the other victims, and the
+    /// replicas that are yet to diverge.
+    fn can_spare(&self, world: &World, victims: &[NodeId], node: NodeId) -> bool {
+        world.kernels_of(node).into_iter().all(|kernel| {
+            let is_left = |&&peer: &&NodeId| {
+                peer != node && !victims.contains(&peer) && !self.wounds.is_diverging(kernel, peer)
+            };
+            let left = world.shape.placement.group(kernel).iter().filter(is_left);
+            left.count() >= world.shape.majority()
+        })
     }
 }

@@ -33,8 +33,8 @@ impl Wounds {
         self.0.contains_key(&(kernel, node))
     }
 
-    pub fn any_diverging(&self) -> bool {
-        self.0.values().any(|wound| wound.diverging.is_some())
+    pub fn is_diverging(&self, kernel: KernelId, node: NodeId) -> bool {
+        self.0.get(&(kernel, node)).is_some_and(|wound| wound.diverging.is_some())
     }
 
     pub fn wound(&mut self, world: &World, kernel: KernelId, node: NodeId) {

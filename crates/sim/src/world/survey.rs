@@ -39,12 +39,14 @@ impl World {
         })
     }
 
-    /// Whether each replica's log goes on from a checkpoint that it has.
-    pub(crate) fn logs_have_a_start(&self, kernel: KernelId) -> bool {
-        self.statuses(kernel).iter().all(|(node, status)| {
+    /// Whether a replica's log goes on from a checkpoint that none of its group has, and it says so.
+    pub(crate) fn is_stranded(&self, kernel: KernelId) -> bool {
+        let statuses = self.statuses(kernel);
+        statuses.iter().any(|(node, status)| {
             let log = self.machines[node].log.synced.get(&kernel);
-            let first = log.and_then(|log| log.entries.first());
-            first.is_none_or(|first| first.position.index <= status.checkpoint.next())
+            let first = log.and_then(|log| log.entries.first()).map(|first| first.position.index);
+            statuses.iter().all(|(_, peer)| first > Some(peer.checkpoint.next()))
+                && status.reason.as_ref().is_some_and(|it| it.contains("loading a checkpoint"))
         })
     }
 
