@@ -84,6 +84,10 @@ class Client:
             time.sleep(0.1)
         return seen
 
+    def ask(self, method, path, body=None, headers=None):
+        """A lasting answer from any node, which is not recorded as an attempt."""
+        return self.insist(lambda node: self.exchange(node, method, path, body, headers))
+
     def finish(self, operation, passing=PASSING):
         return self.insist(lambda node: self.send(node, operation), passing)
 

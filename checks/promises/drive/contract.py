@@ -32,7 +32,7 @@ class _Prober:
         self.client, self.record, self.promise = stage.client, stage.record, promise
 
     def ask(self, what, expected, method, path, body=None, headers=None):
-        seen = self.client.insist(lambda node: self.client.exchange(node, method, path, body, headers))
+        seen = self.client.ask(method, path, body, headers)
         self.record.observe(self.promise, what, expected, seen)
         return seen
 
@@ -91,6 +91,11 @@ def keys(stage):
     probe.post("a bad argument", _refused(400, "bad_argument"), "firm/unkeyed/open", {"cash": "much"}, "unspent")
     probe.post("refusals leave the key unspent and the firm unopened", {"status": 200}, "firm/unkeyed/open", opening, "unspent")
     probe.get("a request's outcome", {"body": first["body"]}, f"/v1/requests/{first['body'].get('request')}")
+    for method, argument in [("relay", {"path": []}), ("nap", {"ms": 3_600_000})]:
+        receipt = probe.post("an async call", {"status": 202}, f"drill/keyed/{method}", argument, f"async {method}", Prefer="respond-async")
+        for _ in stage.nodes:
+            probe.post("a later batch", {"status": 200}, "drill/keyed/relay", {"path": []})
+            probe.post("a repeated 202 is the first", {"status": 202, "body": receipt["body"]}, f"drill/keyed/{method}", argument, f"async {method}", Prefer="respond-async")
 
 
 def http(stage):

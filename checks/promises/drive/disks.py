@@ -1,9 +1,12 @@
 """Disks that come back empty, old or damaged, or that fail."""
 
 import contextlib
+import json
+import os
 import shutil
 
-from . import closing
+from . import closing, incidents
+from .market import fresh_key
 from .record import Stuck
 
 
@@ -98,8 +101,9 @@ def _spoil(chance, file, how):
 def _is_twin(copy, whole):
     """The same segment, but for the 32 bytes of root that only one of the two holds: see docs/storage.md."""
     short, long = sorted([copy, whole], key=len)
-    # A file ends with 16 bytes of checksum, and what comes before the root takes at most 32.
-    return len(long) - len(short) == 32 and long[:-16].endswith(short[32:-16]) and long[:6] == short[:6]
+    # They first differ at the byte that says whether a root follows. Each ends with 16 bytes of checksum.
+    flag = len(os.path.commonprefix([short, long]))
+    return long[flag:flag + 1] == b"\1" and short[:-16] == long[:flag] + b"\0" + long[flag + 33:-16]
 
 
 def _is_restored(stage, node, file, whole):
@@ -170,7 +174,58 @@ def lose_most_disks(stage):
     for kernel in stage.groups:
         stage.record.observe("lost-disks", "vouch --accept-loss", {"exit": 0}, stage.cluster.crank("vouch", "--kernel", kernel, "--accept-loss"))
     stage.recovered("lost-disks")
+    for kernel in stage.groups:
+        found = stage.client.ask("GET", f"/v1/kernels/{kernel}/recoveries")
+        stage.record.observe("lost-disks", "one reopening, which found no gap", {"recoveries": [{"gaps": [], "written_off": 0}]}, found["body"])
     for node in stage.nodes * 4:
         stage.traffic.trade(node)
     stage.traffic.stop()
     closing.close_books(stage)
+    incidents.look_for_incidents(stage)
+
+
+def leave_a_disk_out(stage):
+    """A kernel is reopened without the only disk that has its last batches, and then that disk returns.
+
+    Batch numbers are now used twice, so this comes last, and only its observations are recorded.
+    """
+    cluster, client, observe = stage.cluster, stage.client, stage.record.observe
+    left_out, *others = stage.cast()[1]
+    wiped, laggards = others[:stage.minority], others[stage.minority:]
+
+    def replica(node):
+        replicas = [each for kernel in (client.get(node, "/v1/cluster") or {}).get("kernels", []) if kernel["id"] == 0 for each in kernel["replicas"]]
+        return next((each for each in replicas if each["node"] == node), {})
+
+    def open_firm():
+        firm = stage.traffic.market.name_on("firm", 0)
+        opening = json.dumps({"cash": 1, "holdings": {f"S{number}": 1 for number in range(200)}})
+        observe("lost-disks", "a firm opens", {"status": 200}, client.ask("POST", f"/v1/actors/{firm}/open", opening, {"Idempotency-Key": fresh_key()}))
+        return firm
+
+    cluster.kill(*laggards)
+    forgotten = open_firm()
+    since = client.ask("GET", f"/v1/actors/{forgotten}/balance")["body"]["batch"]
+    stage.wait("lost-disks", "a checkpoint that the laggards lack", lambda: open_firm() and (replica(left_out).get("checkpoint") or 0) > since)
+    cluster.kill(left_out, *wiped)
+    for node in wiped:
+        _replace(stage, node)
+    cluster.start(*others)
+    stage.wait("lost-disks", "the rest see each other", lambda: all(sum(each["up"] for each in (client.get(node, "/v1/cluster") or {}).get("nodes", [])) == len(others) for node in others))
+    observe("lost-disks", "vouch without one node", {"exit": 0}, cluster.crank("vouch", "--kernel", ",".join(map(str, stage.groups)), "--accept-loss"))
+    kept = open_firm()
+
+    def shows_the_new_past(when):
+        for firm, status in [(forgotten, 422), (kept, 200)]:
+            seen = client.insist(lambda _: client.exchange(left_out, "GET", f"/v1/actors/{firm}/balance"))
+            observe("lost-disks", f"{when}, its node shows only the new past", {"status": status}, seen)
+
+    cluster.start(left_out)
+    stage.wait("lost-disks", "the disk that was left out halts", lambda: replica(left_out).get("state") == "halted")
+    observe("lost-disks", "it cannot be repaired", {"exit": 1}, cluster.crank("repair", "--node", left_out, "--kernel", 0))
+    shows_the_new_past("while it is halted")
+    cluster.kill(left_out)
+    _replace(stage, left_out)
+    cluster.start(left_out)
+    stage.wait("lost-disks", "it serves again from an empty folder", lambda: replica(left_out).get("state") == "serving")
+    shows_the_new_past("when it is rebuilt")

@@ -1,6 +1,8 @@
 """Replicas that silently compute something else."""
 
 import re
+import shutil
+import signal
 
 
 def _diverge(stage, node, kernel):
@@ -57,6 +59,28 @@ def diverge_leader(stage):
 def diverge_followers(stage):
     kernel, group = stage.cast()
     _is_outvoted(stage, kernel, group[-stage.minority:])
+
+
+def forget_a_repair(stage):
+    """The log is put back to when it held a halt. The disk's later checkpoint shows that it is over."""
+    kernel, (leader, *_, node) = stage.cast()
+    log, copy = stage.cluster.disk(node) / "log", stage.cluster.folder / "halted-log"
+    _diverge(stage, node, kernel)
+    stage.wait("halts", f"kernel {kernel} halts on node {node}", lambda: _halted(stage, node, kernel))
+    stage.cluster.kill(node, how=signal.SIGTERM)
+    shutil.copytree(log, copy)
+    stage.cluster.start(node)
+    stage.wait("halts", "that log holds the halt", lambda: _halted(stage, node, kernel))
+    _repair(stage, node, kernel)
+    stage.recovered("repair")
+    end = stage.wait("repair", "a replica gives its batch", lambda: stage.replica(leader, kernel))["committed"]
+    stage.wait("repair", "a checkpoint beyond that log", lambda: (stage.replica(node, kernel).get("checkpoint") or 0) > end)
+    stage.cluster.kill(node)
+    stage.record.add("fault", what="old log", node=node)
+    shutil.rmtree(log)
+    copy.rename(log)
+    stage.cluster.start(node)
+    _serves_again(stage, node, kernel)
 
 
 def diverge_majority(stage):

@@ -7,7 +7,7 @@ import time
 import traceback
 from dataclasses import dataclass, replace
 
-from . import closing, contract, disks, divergence, outages
+from . import closing, contract, disks, divergence, incidents, outages
 from .client import Client
 from .cluster import Cluster
 from .record import Record
@@ -31,11 +31,11 @@ EVERY_FAULT = (
     outages.jump_a_clock, outages.storm,
     disks.wipe_minority, disks.roll_back_minority, disks.forget_by_wipe, disks.forget_by_old_disk,
     disks.damage_log, disks.damage_archive, disks.damage_everything, disks.fail_a_sync,
-    divergence.diverge_leader, divergence.diverge_followers, divergence.diverge_majority,
+    divergence.diverge_leader, divergence.diverge_followers, divergence.diverge_majority, divergence.forget_a_repair,
 )
 
-THREE = Story("three", 3, 3, 4, EVERY_FAULT, (disks.lose_most_disks,))
-FIVE = Story("five", 5, 5, 3, EVERY_FAULT, (disks.lose_most_disks,))
+THREE = Story("three", 3, 3, 4, EVERY_FAULT, (disks.lose_most_disks, disks.leave_a_disk_out))
+FIVE = Story("five", 5, 5, 3, EVERY_FAULT, (disks.lose_most_disks, disks.leave_a_disk_out))
 # Groups of three on five nodes: some kernels fail while others go on, and some nodes only forward.
 SPREAD = Story("spread", 5, 3, 5, EVERY_FAULT, (contract.everything,))
 
@@ -79,6 +79,7 @@ def tell(story, programs, folder, seed):
         cluster.move_behind_proxies()
         stage = Stage(traffic, chance)
         stage.recovered()
+        incidents.send_dead_letters(stage)
         traffic.start()
         for fault in chance.sample(story.faults, len(story.faults)):
             traffic.keep_load_running()
@@ -86,7 +87,7 @@ def tell(story, programs, folder, seed):
             play(fault)
             stage.recovered()
         traffic.stop()
-        for scene in (closing.close_books, closing.audit, *story.afterwards):
+        for scene in (closing.close_books, incidents.look_for_incidents, closing.audit, *story.afterwards):
             play(scene)
         for node in cluster.ids:
             cluster.note_whether_running(node)

@@ -20,6 +20,7 @@ RULES = {
     "own-hashes": ("2: every replica knows its past hashes", observed("own-hashes")),
     "notices": ("3: messages arrive once, in order", messages.once_in_order),
     "delayed": ("3, 5: messages to an unreachable kernel arrive later", messages.delayed),
+    "incidents": ("1, 3: dead letters stay listed, and faults add none and stall nothing", observed("incidents")),
     "committed-reads": ("4: a read shows only whole, committed trades", reads.committed),
     "fresh-reads": ("4: a plain read is linearizable", reads.fresh),
     "named-batch": ("4: a read reflects the batch that it names", reads.named_batch),
