@@ -71,6 +71,7 @@ All by reading, unless a run is named. No change weakened a check on an answer, 
 | A drained node is restarted, and the storm always ends, before anything is demanded | Sound: both were faults that had not been healed |
 | No siege while a replica is about to diverge | *Sound, but too broad*: it also spared groups of five, and the diverging replica's own node. The siege now takes whoever leaves each group a majority. 8,000 seeds pass, so nothing was hiding there |
 | Clients give up on a node a second after their patience, as they must on a paused one | Sound: the judge keeps the attempt open, checks a late answer, and fails a node that is polled half a second past the patience without answering. A door planted to wait for ever fails the first seed |
+| A halt counts from when it is reported, and no longer from when it is synced | *Stricter*, and the old excuse *hid a real bug*, which chaos found ([bugs.md](bugs.md)) |
 | A saved request may be absent; set-up has no storm | Sound: only in seeds whose keys expire |
 | A group of one may keep a rotten file | Sound: such groups had no rot before, and have no peer to mend it |
 | No siege cuts only the link between two kernels' leaders | *A real limit*, stated in the simulator's guide: nothing relays a stream, so it waits for as long as that link is down |
