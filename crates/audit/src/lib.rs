@@ -7,7 +7,7 @@
 //! kernels/7/pieces/HASH           and that checkpoint's records
 //! ```
 //!
-//! [`export`] gathers these from the replicas. An [`Export`] needs nothing else: the modules are in the
+//! [`export()`] gathers these from the replicas. An [`Export`] needs nothing else: the modules are in the
 //! batches that installed them. Nothing is signed yet, so a replay proves that the history is intact and
 //! follows from its inputs, not who made it.
 

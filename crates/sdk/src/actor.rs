@@ -8,7 +8,7 @@ use crate::call::Call;
 use crate::encoding::{Data, decode, encode};
 use crate::{Result, host};
 
-/// A type of actor. The type's value is the actor's state. Implement it with [`actor`](crate::actor).
+/// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not an actor",
     note = "put `#[crankworks::actor]` on the `impl` block that has its methods"

@@ -17,7 +17,7 @@ use crate::{Answer, Error, Result, crank, host};
 /// A message that is written but not yet sent, to a method that answers with a `T`.
 ///
 /// Await it for the answer, [`send`](Self::send) it one way, or [`forward`](Self::forward) it.
-/// Awaiting sends it when it is first polled; [`join`](crate::join) polls in the order written.
+/// Awaiting sends it when it is first polled; [`join`](crate::join()) polls in the order written.
 #[must_use = "a call does nothing until it is awaited, sent or forwarded"]
 pub struct Call<T> {
     stage: Stage,

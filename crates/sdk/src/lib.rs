@@ -30,7 +30,7 @@
 //! crankworks::app!("counter": Counter);
 //! ```
 //!
-//! Start from [`actor`] and [`Context`]. `docs/sdk.md` in the repository is the guide.
+//! Start from [`actor`](macro@actor) and [`Context`]. `docs/sdk.md` in the repository is the guide.
 
 mod actor;
 #[cfg(any(target_arch = "wasm32", test))]

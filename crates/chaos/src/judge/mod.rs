@@ -1,6 +1,6 @@
 //! Judges a record against the promises. It sees nothing else, and is a pure function.
 //!
-//! Most checks look at one round at a time, as a [`Story`]. Those about batch numbers, hashes, halts
+//! Most checks look at one round at a time, as a `Story`. Those about batch numbers, hashes, halts
 //! and majorities look at whole kernels. `tests.rs` doctors a good record to make each of them fail.
 
 mod answers;
