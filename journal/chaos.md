@@ -46,7 +46,8 @@ The simulator catches all five. Quiet spells in the load would probably catch th
 ## Runs on one machine
 
 Six kernels, on 5 nodes for groups of three and 7 for groups of five. *Attempts* are recorded and judged one by one. *Alongside* is
-what `tidewater load` settled and checked. Every run that was made by hand on unplanted code is here.
+what `tidewater load` settled and checked. The 1,800 s runs had an 8-core machine, 16 desks and `--rate 1500`; the
+first two shared it.
 
 | Commit | Group, seed | Length | Faults | Attempts | Linearized | Alongside | Result |
 |---|---|---|---|---|---|---|---|
@@ -70,7 +71,7 @@ was fixed in the node, and the runs were made again with the same seeds and load
 ## Runs on separate machines
 
 Twelve machines of one core held 12 kernels of 5 replicas, so each led a kernel, and a thirteenth ran `chaos record` for 600 s at
-about 1,700 requests a second. Power loss dropped unsynced writes. Both runs had the same schedule:
+about 1,700 requests a second. Power loss dropped unsynced writes. All runs had the same schedule:
 
 | Fault | Times |
 |---|---|
@@ -86,7 +87,8 @@ about 1,700 requests a second. Power loss dropped unsynced writes. Both runs had
 |---|---|---|---|---|---|---|
 | 2b93ae6 | 432,306 | 440,886 | 102,051; 253; 982 | 137,213 | 534,672 | passed |
 | daf1d44: running ahead, two shards a node | 432,790 | 454,550 | 105,193; 260; 886 | 149,471 | 534,652 | passed |
+| 7c1df7e: gathering, the halt's fix | 441,247 | 470,906 | 109,107; 276; 957 | 156,119 | 534,680 | passed |
 
 All 12 kernels replayed from their first batch to every replica's hash. No node ended by itself, and none halted. No divergence
-was injected here. The full disks stopped the archive and made nodes refuse input, but no node logged a failed write of its *log*,
-which reuses its files and has a reserve. So these runs say nothing of that path; the storage tests do.
+was injected here. The full disks stopped the archive and made nodes refuse input, but the *log* reuses its files and has a
+reserve, so its own writes may never have failed. These runs are no evidence for that path.
