@@ -129,8 +129,8 @@ def a_notice_to_an_unreachable_kernel_is_dropped(history):
 
 @forges("fresh-reads")
 def a_deposed_leader_reads(history):
-    last = history.reads[-1]
-    return None, history.reads[0] | {"start": last["start"], "end": last["end"]}
+    first, last = next(each for each in history.reads if "min_batch" not in each), history.reads[-1]
+    return None, first | {"start": last["start"], "end": last["end"]}
 
 
 @forges("named-batch")
