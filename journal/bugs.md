@@ -17,6 +17,13 @@ clocks far apart, it chose the lower. When the third was heard the time jumped f
 and expire the keys, so that a retry could apply twice. It needs a kernel that is new or long idle, since batch time never goes
 back. Now such a leader cuts no batch until it hears a third. Found by the check on batch time (seed 5824, one of 8,000).
 
+**A leader that had been suspended set its successor's time back.** Its steady clock had stood still for four seconds, its wall clock was
+wrong, and the third replica was down, so it woke with a time that was four seconds late and told its follower so. That follower then led, and
+kept the late time. Fresh keys were refused as dated ahead, in a seed whose window was four seconds; and the third's return would have jumped
+the time forward. A follower now ignores a word that sets the time back, if its own wall clock bears out what it had. Found by the simulator
+(seed 400001658, one of 20,000). *Half of it remains*, and is in [guarantees.md](../docs/guarantees.md): if the sleeper itself goes on leading,
+it cannot tell its own lost time from a jump of its only peer's clock. Followers would have to report the time that they have kept.
+
 **A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
 term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken
 after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one

@@ -23,13 +23,17 @@ applied. It failed in all three of those runs (9,075, 8,102 and 8,192 notices fo
 after the fault and compared with nothing, so a system that spread the spoilt file to a peer, or fetched a copy with other batches,
 would have passed. A peer's copy now counts only if it is the earlier bytes with or without a root. One thing is still given up, and
 [documented](../docs/storage.md): a segment may come back without the root that it had. A second check found that
-tightening *still too loose* (read): it skipped a file's first 32 bytes, which hold its kernel, its span and the start of its batches. Now
+tightening *still too loose* (run, with a bit flipped in each byte of a real pair): it skipped 26 bytes, which hold a file's kernel, its span and the start of its batches. Now
 the two must be equal but for the root, its flag and the checksum. Neither root nor checksum can be worked out from outside.
 
 **A halted replica's neighbour** (`divergence.rs`) was demanded to be serving at one instant, soon after its node's restart, and was
 not in 4 runs of 30 on a busy machine. *The test was wrong* (run): in 25 more, whenever it was not yet serving it was "running the
 batches that it missed", and then served. The replacement is *stricter*: it waits for that replica to serve and to reach
 a batch made after the restart, and still demands that the halt stands afterwards.
+
+**A forgery that was no lie** (`checks/promises/judge/doctor.py`). To show that `fresh-reads` can fail, a run's first read is repeated at its end.
+In one run that read had `min_batch` in all three clusters, so it was allowed to be stale, and the rule rightly let it pass. *The forgery was
+wrong* (run): it now takes the first plain read, and is caught in those same records. No rule changed. *Not yet checked by anyone but its author.*
 
 ## Storage
 
@@ -91,4 +95,5 @@ reaches it on purpose, and no test crashes a node in the middle of it.
 
 **The `peers` target** deployed its app with time standing still. Once leaders let inputs gather, the second command waited for a moment
 that never came, and the target's own check that there is something to bend failed. The set-up now lets `Limits::gather` pass after each
-command. That check, the inputs and the rest of the target are as they were. *Not yet checked by anyone but its author.*
+command. That check, the inputs and the rest of the target are as they were. *Sound* (read): the wait is the leader's own limit, so a
+command that waited longer would still fail the check.

@@ -15,6 +15,9 @@ use crate::{Instant, NodeId, Now};
 /// Clocks that are this close are taken to be right, when there is nothing else to go by.
 const AGREEMENT_MS: u64 = 10_000;
 
+/// A leader's word may trail our own reckoning by this much through delay and drift alone.
+const TRAIL_MS_MAX: u64 = 1_000;
+
 #[derive(Default)]
 pub struct Clock {
     /// What each peer's clock last said, and when.
@@ -29,15 +32,20 @@ impl Clock {
     }
 
     /// Takes the leader's word for the group's time, to go on from should this replica come to lead.
-    pub fn follow(&mut self, time: Time, now: Instant) {
-        self.known = Some((time, now));
+    ///
+    /// A leader that was suspended has lost that time, and may not know. So a word that sets the time
+    /// well back is ignored, if our wall clock bears out the time that we have kept.
+    pub fn follow(&mut self, word: Time, now: Now) {
+        let kept = self.known.map(|known| advance(known, now.steady));
+        let borne_out = kept.filter(|kept| kept.0.abs_diff(now.wall.0) <= AGREEMENT_MS);
+        let ours = borne_out.map(|kept| kept.min(now.wall));
+        let time = ours.filter(|ours| ours.0.saturating_sub(word.0) > TRAIL_MS_MAX).unwrap_or(word);
+        self.known = Some((time, now.steady));
     }
 
     /// The group's time, if a majority's clocks, ours among them, were read within `fresh`.
     pub fn read(&mut self, now: Now, majority: usize, fresh: Duration) -> Option<Time> {
-        let advanced = |(time, at): (Time, Instant)| {
-            Time(time.0.saturating_add((now.steady - at).as_millis() as u64))
-        };
+        let advanced = |reading| advance(reading, now.steady);
         let recent = self.readings.values().filter(|(_, at)| now.steady - *at <= fresh);
         let mut times: Vec<_> = recent.copied().map(advanced).chain([now.wall]).collect();
         times.sort();
@@ -58,6 +66,11 @@ impl Clock {
     }
 }
 
+/// What a clock that gave this reading says by now.
+fn advance((time, at): (Time, Instant), now: Instant) -> Time {
+    Time(time.0.saturating_add((now - at).as_millis() as u64))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -72,6 +85,10 @@ mod tests {
     fn read(clock: &mut Clock, ms: u64, wall: u64) -> Option<u64> {
         let now = Now { steady: at(ms), wall: Time(wall) };
         clock.read(now, 2, Duration::from_secs(1)).map(|time| time.0)
+    }
+
+    fn follow(clock: &mut Clock, ms: u64, wall: u64, word: u64) {
+        clock.follow(Time(word), Now { steady: at(ms), wall: Time(wall) });
     }
 
     #[test]
@@ -101,9 +118,27 @@ mod tests {
     fn with_one_replica_down_and_one_clock_wrong_time_keeps_its_pace() {
         for wrong in [NOON - HOUR, NOON + HOUR] {
             let mut clock = Clock::default();
-            clock.follow(Time(NOON), at(0));
+            follow(&mut clock, 0, NOON, NOON);
             clock.hear(NodeId(2), Time(wrong), at(5_000));
             assert_eq!(read(&mut clock, 5_000, NOON + 5_000), Some(NOON + 5_000));
         }
+    }
+
+    #[test]
+    fn a_leader_that_slept_does_not_set_its_successor_back() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        follow(&mut clock, HOUR, NOON + HOUR, NOON);
+        clock.hear(NodeId(2), Time(NOON), at(HOUR));
+        assert_eq!(read(&mut clock, HOUR, NOON + HOUR), Some(NOON + HOUR));
+    }
+
+    #[test]
+    fn a_follower_whose_own_clock_is_wrong_takes_the_leaders_word() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        follow(&mut clock, 9_000, NOON + HOUR, NOON + 5_000);
+        clock.hear(NodeId(2), Time(NOON + 5_000), at(9_000));
+        assert_eq!(read(&mut clock, 9_000, NOON + HOUR), Some(NOON + 5_000));
     }
 }

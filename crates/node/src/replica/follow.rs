@@ -24,7 +24,7 @@ impl Replica {
             self.archived = verdict.archived;
             self.leader_released = verdict.leading.map(|_| verdict.released);
             if let Some(time) = verdict.time {
-                self.clock.follow(time, cx.now.steady);
+                self.clock.follow(time, cx.now);
             }
         }
         if !self.executor.has_kernel() {
