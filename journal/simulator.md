@@ -38,29 +38,30 @@ kills and power losses, and no more clients than a small seed. The simulator doe
 
 ## Planted bugs
 
-`cargo xtask planted`, from seed 0, on the node that runs batches while they are saved. A search ends after 20 failures, so the rates
+`cargo xtask planted`, from seed 0, on 0387a6e. A search ends after 20 failures, so the rates
 are rough.
 
 | Bug | Seeds to the first failure | Failed / run | The first was caught by |
 |---|---|---|---|
-| Answering before commit | 1 | 24 / 48 | the ledger |
-| Acknowledging before sync | 1 | 24 / 49 | the ledger |
-| No stream deduplication | 7 | 27 / 313 | the market: a firm is left with a hold |
-| A stream ack before commit | 1 | 44 / 63 | a packet ahead of its sender's durable log |
-| A checkpoint omits keys | 1 | 47 / 64 | the twin |
-| A checkpoint omits lanes | 12 | 26 / 219 | the twin |
-| A deposed leader's read | 450 | 20 / 4,879 | a read older than what a client had seen |
-| A wiped replica votes | 61 | 20 / 3,401 | a leader's message that no correct one could send |
-| A gate that ignores hashes | 1 | 21 / 283 | the replay |
-| A refused forward is taken again | 56 | 20 / 2,528 | refused, yet admitted |
-| A leader trusts its own clock | 3 | 23 / 228 | batch time |
-| A restart ends a halt | 3 | 20 / 846 | the halt |
-| A log is cut before history holds it | 1 | 36 / 55 | the histories |
+| Answering before commit | 1 | 32 / 51 | the ledger |
+| Acknowledging before sync | 1 | 26 / 52 | the ledger |
+| No stream deduplication | 5 | 24 / 301 | the market: a firm is left with a hold |
+| A stream ack before commit | 1 | 42 / 73 | a packet ahead of its sender's durable log |
+| A checkpoint omits keys | 1 | 43 / 61 | the twin |
+| A checkpoint omits lanes | 12 | 25 / 237 | the twin |
+| A deposed leader's read | 677 | 8 / 5,000 | a read older than what a client had seen |
+| A wiped replica votes | 61 | 20 / 2,693 | a replica that halts with no cause |
+| A gate that ignores hashes | 1 | 20 / 294 | the replay |
+| A refused forward is taken again | 215 | 21 / 2,463 | refused, yet admitted |
+| A leader trusts its own clock | 3 | 22 / 220 | batch time |
+| A restart ends a halt | 3 | 21 / 934 | the halt |
+| A log is cut before history holds it | 1 | 35 / 55 | the histories |
+| A request without a leader waits for ever | 1 | 28 / 60 | the time limit on every attempt |
 
 None survived, but the deposed leader is weak. It needs a leader that does not know, a client that goes to it, and a poll before the
 news arrives. It began at 7 in 5,000. Sending clients to whoever still claims to lead, to look for what was just answered, made it 20
 in 3,880. Then reads began to ride on batches, which the planted bug does not touch, and it fell to 10 in 5,000, probably for that reason; letting clients reach
-a suspended machine before its peers do brought it to the figure above. CI's 300 seeds would miss it, so a story tells it as well.
+a suspended machine before its peers do brought it to 20 in 4,879. It has since fallen again, for a reason that was not sought. CI's 300 seeds would miss it, so a story tells it as well.
 
 ## What was wrong with the simulator
 
@@ -82,6 +83,13 @@ real log skipped retried writes by an id that shards had made ambiguous. A test 
 
 ## Where it stands
 
-Seeds 200,000,000 to 200,019,999, never run before, pass on 4b6435c, and reach every probe. The rarest are a caretaker leader (10
-seeds), a replica with no checkpoint to be had (28) and an abandoned transfer (55). The two sweeps of that size before it, on earlier
-builds, failed on five seeds of 30,000 and one of 25,000, so more seeds would probably find more.
+Seeds 410,000,000 to 410,019,999, never run before, pass on 299d05e, and reach every probe. The rarest are a caretaker leader (22
+seeds), a replica with no checkpoint to be had (37) and an abandoned transfer (71).
+
+| Earlier sweep | Failed |
+|---|---|
+| d95bf2a, 20,000 from 400,000,000 | **One**: 400001658, a suspended leader's late time. 299d05e is its fix, and [bugs.md](bugs.md) says what part of it remains |
+| 4b6435c, 20,000 from 200,000,000 | None |
+| Two on earlier builds | Five of 30,000, and one of 25,000 |
+
+Three sweeps of five found something, so more seeds would probably find more.
