@@ -60,6 +60,8 @@ first two shared it.
 | 7ec5777 | 3, 103 | **30 minutes** | 581 | 1,086,934 | 1,067,833 | 2,415,301 | passed |
 | 7ec5777 | 5, 105 | 1,595 s of 1,800 | 446 | 940,154 | 911,095 | | **failed**: a reported halt did not outlast a kill |
 | fc44ed3 | 5, 7 | 75 s | 30 | 45,445 | 42,852 | 69,404 | passed |
+| 7c1df7e | 3, 103 | **30 minutes** | 581 | 1,069,668 | 1,043,248 | 2,411,991 | passed |
+| 7c1df7e | 5, 105 | **30 minutes** | 490 | 1,118,093 | 1,111,024 | 2,415,085 | passed |
 
 The panic was raft-engine's, on a damaged log, and the node caught it and recovered. No other check failed in those runs, but their
 final books were not judged. We could have taught the check to overlook a panic that is caught. We fixed the node instead, so that
@@ -67,6 +69,13 @@ final books were not judged. We could have taught the check to overlook a panic 
 
 The forgotten halt needed a kill within a few milliseconds of the report, and came once, after some 100 others had halted as they should in that pair of runs. It too
 was fixed in the node, and the runs were made again with the same seeds and load.
+
+Those last two runs had these faults. No long run has been made on a later commit.
+
+| Group | Kills (of all nodes) | Pauses | Clean stops | Partitions (one-way) | Wipes | Old disks | Damage | Divergences |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 146 (36) | 72 | 40 | 212 (60) | 22 | 22 | 22 | 45 |
+| 5 | 126 (37) | 58 | 26 | 186 (52) | 19 | 19 | 19 | 37 |
 
 ## Runs on separate machines
 
