@@ -35,8 +35,10 @@ Two changes were kept without a measurement of their own:
 - **A bare ack does not get a batch** if it acknowledges only a trickle. It rides in the next, or in one at the next heartbeat. A lone settlement
   had been followed by batches that did nothing else. The simulator then found a lost ack that this made likelier ([bugs.md](bugs.md)).
 - **A node is split into shards**, one for each 8 cores, since its one thread took 17 µs a settlement with 64 kernels and could never have carried
-  135,000. No run has yet come near that limit. Shards also caused the only data-loss bug found so far: write ids became per shard, and the log
+  135,000. No run has yet come near that limit. Shards also caused a data-loss bug: write ids became per shard, and the log
   still took them for unique when it retried after a full disk.
+
+Longer runs of the result bear that doubt out: over 8 s at 12,000 a second, p99 is 90 to 104 ms, against 188 to 377 for the first version.
 
 ## Wrong guesses
 
