@@ -97,3 +97,9 @@ reaches it on purpose, and no test crashes a node in the middle of it.
 that never came, and the target's own check that there is something to bend failed. The set-up now lets `Limits::gather` pass after each
 command. That check, the inputs and the rest of the target are as they were. *Sound* (read): the wait is the leader's own limit, so a
 command that waited longer would still fail the check.
+
+## The checkers' own changes
+
+Read by someone who did not write them, and all *at least as strict*: the wider siege; the demand to reopen, which now excuses only a stranded
+survivor that says so; the restored assertion on the resumed term; and the forged stale read in `judge/doctor.py`, which had been made from a read
+that was allowed to be stale. So is the last tightening of `_is_twin`, which leaves only the root, its flag and the checksum free.
