@@ -20,3 +20,19 @@ Reasoned about, with the last one built and tested in `replica/clock.rs` and the
   right, and time that simply continues stays next to it. A new leader continues from what the old one last told it.
 
 What is left: a group that starts with a bare majority, one of them with a clock that is behind, starts behind.
+
+## Open: a leader that was suspended
+
+A suspended machine's steady clock stops, so on waking its readings of its peers still look fresh, and it cuts batches at the time at which it
+fell asleep. If all are up, another has been elected meanwhile and those batches are replaced. If the third replica is down, nobody could be, and they
+commit. When the time is put right it jumps, and the keys and timers of those batches lose as much as the leader slept. After a sleep longer than the key
+window, a retry with a key that is not a UUIDv7 would apply twice. The simulator showed the neighbouring case, which is fixed ([bugs.md](bugs.md));
+this one is known from reading `Clock::read`, and has no test yet. If the sleeper's wall clock is right, it lasts until the first message from a follower.
+If that is behind too, it lasts until the third replica returns.
+
+Reasoned about, and not built:
+
+- **A follower deposes a leader whose time is far behind.** Not enough: the sleeper has the longer log, wins again, and commits the same batches.
+- **A fresh clock reading before each batch.** Sound only if it answers a question asked since the input came, which is a round trip at every hop.
+- **Followers report the time that they have kept, and the kernel counts a key's window from a later batch.** A sleeper can cut only `batches_in_flight`
+  before it must hear a follower, so a batch beyond those has a true time. Keeping a key longer is always safe. This looks best; timers need the same.
