@@ -19,7 +19,7 @@ Reasoned about, with the last one built and tested in `replica/clock.rs` and the
 - **The median of fresh readings; between two middle values, carry on at the steady clock's pace.** One of the two is
   right, and time that simply continues stays next to it. A new leader continues from what the old one last told it.
 
-What is left: a group that starts with a bare majority, one of them with a clock that is behind, starts behind.
+A new leader that has never known the time, and hears only one clock far from its own, at first took the earlier. It now waits for a third.
 
 ## Open: a leader that was suspended
 
