@@ -12,6 +12,8 @@ QUIET_S = 4
 OUTAGE_S = 5
 #: Nine requests in ten are trades, and one trade in a hundred is rejected.
 SETTLED_SHARE = 0.89
+#: What a node may take at peak, and so under overload too.
+NODE_MIB_MAX = 4096
 
 
 def failover(rig, settings):
@@ -106,6 +108,9 @@ def overload(rig, settings):
     # Once the backlog has gone, only 70% is offered. So this is the surge, and the seconds that it spills into.
     pressed = Span(report, surge, surge + max(1, min(3, normal_after_s))).each("settled")
     share = min(pressed) / (peak * SETTLED_SHARE)
+    # Overload may be met with an answer or a 429, and never with silence or another error.
+    statuses = {int(status) for name in ("repeats", "polls") for status in stormed[name]}
+    clean = report["attempts_unknown"] == 0 and statuses <= {200, 429}
     return verdict(report, stormed) | {
         "least_share_of_peak": round(share, 2),
         "normal_after_s": normal_after_s,
@@ -116,7 +121,7 @@ def overload(rig, settings):
         "quiet_mib": quiet_mib,
         "peak_mib": peak_mib,
         "elections": elections,
-        "met": share >= 0.8 and normal_after_s <= 5,
+        "met": clean and peak_mib <= NODE_MIB_MAX and share >= 0.8 and normal_after_s <= 5,
         "p99_ms_by_second": Span(report).p99s_ms,
         "settled_by_second": Span(report).each("settled"),
     }

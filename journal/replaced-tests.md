@@ -98,6 +98,16 @@ that never came, and the target's own check that there is something to bend fail
 command. That check, the inputs and the rest of the target are as they were. *Sound* (read): the wait is the leader's own limit, so a
 command that waited longer would still fail the check.
 
+## The benchmarks
+
+**`overload`** first demanded that no attempt end unknown. Runs had 2,400 and 7,100, and the demand was dropped, because a retry that is sent just
+before its client gives up is unknown however fast the cluster is. *Too loose; the first mark is restored* (read). That excuse is real, but covers
+only a retry in the last few milliseconds of a client's 3 s, after four refusals or so. The same runs had admitted requests waiting up to 3 s, which is
+just what the aim of "clean 429s" forbids, and nothing else in the mark looked at how a request was turned away: a cluster that let the whole surge time
+out would have passed. The mark had two more holes from the start, now closed. The storm's repeats and polls could get any passing error, 503 and 504
+included, and must now get 200 or 429. Memory was reported but not judged, and must now stay within 4 GiB a node. The check errs on the strict side: if a
+run ever misses by a handful of attempts, the cure is for the generator to record each one's age, not to stop counting.
+
 ## The checkers' own changes
 
 Read by someone who did not write them, and all *at least as strict*: the wider siege; the demand to reopen, which now excuses only a stranded
