@@ -216,7 +216,7 @@ impl Exchange {
     fn run_batch(&mut self, kernel: usize) -> Result<Vec<Notice>> {
         self.now.0 += 1;
         let inputs = std::mem::take(&mut self.inboxes[kernel]);
-        let batch = Batch { time: self.now, fuel: BATCH_FUEL, seed: 1, checkpoint: false, inputs };
+        let batch = Batch { time: self.now, fuel: BATCH_FUEL, seed: 1, inputs, ..Batch::default() };
         if let Some(logs) = &mut self.logs {
             logs[kernel].extend_from_slice(&batch.encode());
         }

@@ -5,7 +5,7 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{append, decode_own};
-use crate::{ActorId, Era, Fault, Hash, KeyDigest, Packet, RULES, Time};
+use crate::{ActorId, Era, Fault, Hash, KeyDigest, Members, Packet, RULES, Time};
 
 /// One entry of a kernel's log.
 ///
@@ -13,6 +13,9 @@ use crate::{ActorId, Era, Fault, Hash, KeyDigest, Packet, RULES, Time};
 /// and no fuel, so it moves the index and the chain and nothing else.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
+    /// The group, from this batch on. It changes no result. A batch names it if it changes it, if it takes
+    /// a checkpoint, or if it is the first that a leader cuts. It comes first so as to be found cheaply.
+    pub members: Option<Members>,
     /// The time. Should it be earlier than the last batch's, the kernel keeps that one.
     pub time: Time,
     /// Cranks start until this much fuel is spent. Work left over goes on in the next batch.
@@ -148,6 +151,11 @@ impl Batch {
         let mut bytes = vec![RULES];
         append(&mut bytes, self);
         bytes.into()
+    }
+
+    /// The members that an encoded batch names, if it does.
+    pub fn members_in(bytes: &[u8]) -> Option<Members> {
+        postcard::take_from_bytes::<Option<Members>>(bytes.get(1..)?).ok()?.0
     }
 
     /// The reverse of [`encode`](Self::encode). No bytes at all are the default batch.

@@ -31,8 +31,8 @@ impl Chain {
     pub fn new(before: Hash, kernel: KernelId, index: BatchIndex, batch: &Batch) -> Self {
         let mut chain =
             Self { hasher: blake3::Hasher::new(), pending: Vec::with_capacity(16 << 10) };
-        let Batch { time, fuel, seed, inputs, checkpoint: _ } = batch;
-        chain.add(Link::Inputs, &(RULES, before, kernel, index, time, fuel, seed, inputs));
+        let Batch { members, time, fuel, seed, inputs, checkpoint: _ } = batch;
+        chain.add(Link::Inputs, &(RULES, before, kernel, index, members, time, fuel, seed, inputs));
         chain
     }
 

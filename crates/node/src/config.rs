@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::KernelId;
-use serde::{Deserialize, Serialize};
-
-use crate::{NodeId, Shard};
+use crate::{NodeId, Placement, Shard};
 
 /// Everything that a node needs besides its disk.
 #[derive(Debug, Clone)]
@@ -14,7 +11,7 @@ pub struct Config {
     pub me: NodeId,
     /// Drawn afresh at every start. It tells this run of the node from all others, and seeds it.
     pub boot: u64,
-    /// Where the replicas are.
+    /// Where the replicas are wanted, as far as is known. [`Event::Place`](crate::Event::Place) updates it.
     pub placement: Placement,
     /// Which of them this is to host.
     pub shard: Shard,
@@ -22,13 +19,6 @@ pub struct Config {
     pub timing: Timing,
     /// How large things may grow.
     pub limits: Limits,
-}
-
-/// Which nodes hold each kernel's replicas.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// By kernel. The first of each group leads whenever it can.
-    groups: Vec<Vec<NodeId>>,
 }
 
 /// Timeouts. None of them bears on safety.
@@ -60,42 +50,6 @@ pub struct Limits {
     pub checkpoint_bytes: u64,
     /// ...or have spent this much fuel, which bounds the time that a restart takes.
     pub checkpoint_fuel: u64,
-}
-
-impl Placement {
-    /// Deals out `replicas` replicas of each kernel, so that both replicas and leaders are as even
-    /// over the nodes as they can be.
-    ///
-    /// # Panics
-    /// If there are fewer nodes than replicas.
-    pub fn spread(nodes: &[NodeId], kernels: u32, replicas: usize) -> Self {
-        assert!((1..=nodes.len()).contains(&replicas), "each replica needs a node of its own");
-        let mut seats = nodes.iter().copied().cycle();
-        let mut leads = std::collections::BTreeMap::<NodeId, u32>::new();
-        let groups = (0..kernels).map(|_| {
-            let mut group: Vec<NodeId> = seats.by_ref().take(replicas).collect();
-            let idlest = (0..replicas).min_by_key(|&seat| leads.get(&group[seat]));
-            group.rotate_left(idlest.unwrap_or(0));
-            *leads.entry(group[0]).or_default() += 1;
-            group
-        });
-        Self { groups: groups.collect() }
-    }
-
-    /// Every kernel.
-    pub fn kernels(&self) -> impl ExactSizeIterator<Item = KernelId> + use<> {
-        (0..self.groups.len() as u32).map(KernelId)
-    }
-
-    /// The nodes that hold a kernel, its preferred leader first. None if there is no such kernel.
-    pub fn group(&self, kernel: KernelId) -> &[NodeId] {
-        self.groups.get(kernel.0 as usize).map_or(&[], Vec::as_slice)
-    }
-
-    /// The kernels of which a node holds a replica.
-    pub fn hosted_by(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
-        self.kernels().filter(move |&kernel| self.group(kernel).contains(&node))
-    }
 }
 
 impl Limits {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, NodeId, Operation, Ran, Ticket, WriteId, archive};
+use crate::{Message, NodeId, Operation, Ran, Ticket, Wanted, WriteId, archive};
 
 /// One thing for [`Node::handle`](crate::Node::handle).
 #[derive(Debug)]
@@ -35,6 +35,8 @@ pub enum Event {
     Archive(KernelId, archive::Report),
     /// An operator acts on this node's replica of a kernel.
     Intervene(KernelId, Intervention),
+    /// A kernel's replicas are wanted somewhere else, or under another leader. Every shard is to hear it.
+    Place(KernelId, Wanted),
     /// The node is about to stop: hand over every leadership, and take none.
     Drain,
 }

@@ -1,15 +1,10 @@
-//! Names for nodes, places in a log, and moments.
+//! Names for places in a log, and for moments.
 
-use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Era, Time};
 use serde::{Deserialize, Serialize};
-
-/// A node's number, from 1. Its replicas go by the same number in their groups.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u64);
 
 /// An entry's place in a log. The order is Raft's: of two logs, the one that ends later is ahead.
 #[derive(
@@ -33,12 +28,6 @@ pub struct Now {
     pub steady: Instant,
     /// May jump either way. It only ever votes on the batch time.
     pub wall: Time,
-}
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
-    }
 }
 
 impl Add<Duration> for Instant {

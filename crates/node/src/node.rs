@@ -90,6 +90,7 @@ impl Node {
             Event::Intervene(kernel, what) => {
                 self.with(kernel, |replica, cx| replica.intervene(cx, what))
             }
+            Event::Place(kernel, wanted) => _ = self.cx.config.placement.place(kernel, wanted),
             Event::Drain => {
                 self.cx.draining = true;
                 self.with_each(|_, _| {});

@@ -1,6 +1,6 @@
 //! How a replica is doing, for operators.
 
-use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_kernel::{BatchIndex, Hash, KernelId, Members};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -18,6 +18,8 @@ pub struct ReplicaStatus {
     pub diverged_at: Option<BatchIndex>,
     /// It halted because its kernel was reopened without it, and no repair helps.
     pub left_out: bool,
+    /// Its group, as of the last batch that it knows to be committed.
+    pub members: Members,
     /// The leader that it knows of.
     pub leader: Option<NodeId>,
     /// Its Raft term.

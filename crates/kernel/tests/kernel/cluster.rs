@@ -328,7 +328,7 @@ impl Cluster {
         inputs.extend(packets.into_iter().map(Input::Packet));
 
         let (fuel, seed) = (self.fuel.unwrap_or(fuel), self.random.random());
-        let batch = Batch { time: self.time, fuel, seed, checkpoint: false, inputs };
+        let batch = Batch { time: self.time, fuel, seed, inputs, ..Batch::default() };
         let outputs = member.kernel.run(&batch).unwrap();
         assert_eq!((outputs.batch, outputs.hash), (member.kernel.batch(), member.kernel.hash()));
         member.log.push((batch, outputs.clone()));

@@ -264,7 +264,7 @@ impl Replica {
                 lead.gather_until = cx.now.steady + limits.gather * share / BUSY_INPUTS;
             }
             let (fuel, seed) = (lead.pace.fuel(&limits, cx.now.steady), cx.random.next_u64());
-            let batch = Batch { time, fuel, seed, checkpoint, inputs };
+            let batch = Batch { members: None, time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             lead.stirred = cx.now.steady;
             lead.pace.proposed(last.next(), cx.now.steady);

@@ -247,6 +247,7 @@ impl Replica {
             state,
             reason,
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
+            members: crank_kernel::Members::founders(self.office.group()),
             left_out: self.is_left_out(),
             leader: self.leader().map(|(node, _)| node),
             term: self.consensus.term(),

@@ -29,6 +29,10 @@ impl Office {
         Self { me, group, last_leader: None, heard: now, campaign_at: now, campaigns: 0 }
     }
 
+    pub fn group(&self) -> &[NodeId] {
+        &self.group
+    }
+
     pub fn campaign_at(&self) -> Instant {
         self.campaign_at
     }

@@ -46,6 +46,9 @@ impl Sharded {
             },
             Event::PeerLost(peer) => return to_all(&|| Event::PeerLost(*peer)),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
+            Event::Place(kernel, wanted) => {
+                return to_all(&|| Event::Place(*kernel, wanted.clone()));
+            }
             Event::Drain => return to_all(&|| Event::Drain),
             Event::Written(synced) => {
                 let done =

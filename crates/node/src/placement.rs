@@ -1,0 +1,81 @@
+//! Where each kernel's replicas are wanted.
+//!
+//! This is intent, and a hint of where to ask. Who a group's members *are* is in its log, so a placement
+//! that is out of date stops nothing.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::KernelId;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// Where one kernel's replicas are wanted.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Rises with every change. At 0, and only then, the members found the group if their disks are all
+    /// blank. So it must stay at 0 until the group has run, and should leave 0 as soon as it has.
+    pub epoch: u64,
+    /// In order of preference as leader, each once. None if the kernel's place is not known.
+    pub members: Vec<NodeId>,
+}
+
+/// What is wanted for every kernel.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// By kernel.
+    groups: Vec<Wanted>,
+}
+
+impl Placement {
+    /// One for each kernel, in order.
+    pub fn new(groups: Vec<Wanted>) -> Self {
+        Self { groups }
+    }
+
+    /// A new cluster's: deals out `replicas` replicas of each kernel, so that both replicas and leaders
+    /// are as even over the nodes as they can be.
+    ///
+    /// # Panics
+    /// If there are fewer nodes than replicas.
+    pub fn spread(nodes: &[NodeId], kernels: u32, replicas: usize) -> Self {
+        assert!((1..=nodes.len()).contains(&replicas), "each replica needs a node of its own");
+        let mut seats = nodes.iter().copied().cycle();
+        let mut leads = BTreeMap::<NodeId, u32>::new();
+        let groups = (0..kernels).map(|_| {
+            let mut members: Vec<NodeId> = seats.by_ref().take(replicas).collect();
+            let idlest = (0..replicas).min_by_key(|&seat| leads.get(&members[seat]));
+            members.rotate_left(idlest.unwrap_or(0));
+            *leads.entry(members[0]).or_default() += 1;
+            Wanted { epoch: 0, members }
+        });
+        Self { groups: groups.collect() }
+    }
+
+    /// Every kernel.
+    pub fn kernels(&self) -> impl ExactSizeIterator<Item = KernelId> + use<> {
+        (0..self.groups.len() as u32).map(KernelId)
+    }
+
+    /// What is wanted for a kernel, if there is such a kernel.
+    pub fn wanted(&self, kernel: KernelId) -> Option<&Wanted> {
+        self.groups.get(kernel.0 as usize)
+    }
+
+    /// The nodes that are to hold a kernel, its preferred leader first.
+    pub fn group(&self, kernel: KernelId) -> &[NodeId] {
+        self.wanted(kernel).map_or(&[], |wanted| &wanted.members)
+    }
+
+    /// The kernels of which a node is to hold a replica.
+    pub fn hosted_by(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
+        self.kernels().filter(move |&kernel| self.group(kernel).contains(&node))
+    }
+
+    /// Takes in what is wanted for a kernel, and says whether that was news.
+    pub fn place(&mut self, kernel: KernelId, wanted: Wanted) -> bool {
+        let is_older = |known: &&mut Wanted| known.epoch < wanted.epoch || known.members.is_empty();
+        let known = self.groups.get_mut(kernel.0 as usize).filter(is_older);
+        known.filter(|_| !wanted.members.is_empty()).map(|known| *known = wanted).is_some()
+    }
+}
