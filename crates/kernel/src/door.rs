@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::apps::Target;
-use crate::keys::{Claim, Known};
+use crate::keys::{Claim, Known, Owner};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::{Reader, write_entry};
 use crate::state::State;
@@ -165,8 +165,13 @@ impl State {
         Ok(Answer::View(result.map(Bytes::from)))
     }
 
-    pub fn request_state(&self, request: RequestId) -> Result<RequestState, Fault> {
+    pub fn request_state(
+        &self,
+        request: RequestId,
+        principal: &str,
+    ) -> Result<RequestState, Fault> {
         let known = self.keys.find(request.key, self.head.time)?;
+        let known = known.filter(|known| known.owner == Owner::of(principal));
         Ok(match known.filter(|known| self.request_id(request.key, known.admitted) == request) {
             Some(known) => {
                 finished(request, known).map_or(RequestState::Running, RequestState::Finished)

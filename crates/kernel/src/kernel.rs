@@ -65,7 +65,9 @@ impl Kernel {
             Query::View { principal, actor, view, argument } => {
                 state.view(principal, Envelope { to: actor.address(), method: view, argument })?
             }
-            Query::Request(request) => Answer::Request(state.request_state(*request)?),
+            Query::Request(request, principal) => {
+                Answer::Request(state.request_state(*request, principal)?)
+            }
             Query::Apps => Answer::Apps(state.apps.active()),
             Query::Streams => Answer::Streams(state.mail.streams.positions()),
             Query::Resend { to, after } => {

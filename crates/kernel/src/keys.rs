@@ -31,6 +31,23 @@ pub(crate) struct Claim {
     pub fingerprint: u64,
     /// When a UUIDv7 says that it was made.
     pub made: Option<Time>,
+    pub owner: Owner,
+}
+
+/// A hash of the principal whose key it is. The digest cannot stand in: anyone who guesses the key
+/// can compute that, and so the request's id.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Owner(u64);
+
+impl Owner {
+    pub fn of(principal: &str) -> Self {
+        if principal.is_empty() {
+            return Self::default();
+        }
+        let Hash(hash) = Hash::of(principal.as_bytes());
+        // 63 bits take nine bytes as a varint, and 64 would take ten.
+        Self(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")) >> 1)
+    }
 }
 
 impl Claim {
@@ -42,7 +59,7 @@ impl Claim {
             Key::Uuid(_) | Key::Text(_) => None,
         };
         let fingerprint = xxh3_64_with_seed(&request.argument, xxh3_64(request.method.as_bytes()));
-        Self { digest: request.digest(), fingerprint, made }
+        Self { digest: request.digest(), fingerprint, made, owner: Owner::of(&request.principal) }
     }
 }
 
@@ -50,6 +67,7 @@ impl Claim {
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Known {
     pub fingerprint: u64,
+    pub owner: Owner,
     pub admitted: BatchIndex,
     /// The last crank's batch, that batch's hash, and the outcome. The hash of the batch under way
     /// is not known yet, and is given as zero.
@@ -59,6 +77,7 @@ pub(crate) struct Known {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Running {
     fingerprint: u64,
+    owner: Owner,
     admitted: BatchIndex,
     made: Option<Time>,
 }
@@ -70,11 +89,12 @@ struct Page {
     items: Stored,
 }
 
-/// A page is a run of these. A batch or an outcome holds for the keys after it, until the next.
+/// A page is a run of these. A batch, an outcome or an owner holds for the keys after it, until the next.
 #[derive(Serialize, Deserialize)]
 enum Item {
     Batch(BatchIndex, Time, Hash),
     Outcome(Outcome),
+    Owner(Owner),
     Key {
         digest: KeyDigest,
         #[serde(with = "postcard::fixint::le")]
@@ -94,6 +114,7 @@ struct OpenPage {
     pieces: Vec<Stored>,
     bytes: usize,
     last_outcome: Option<Outcome>,
+    last_owner: Owner,
 }
 
 pub(crate) struct Keys {
@@ -136,8 +157,8 @@ impl Keys {
     }
 
     pub fn find(&self, digest: KeyDigest, now: Time) -> Result<Option<Known>, Fault> {
-        let known = |&Running { fingerprint, admitted, .. }, ended| {
-            Ok(Some(Known { fingerprint, admitted, ended }))
+        let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
+            Ok(Some(Known { fingerprint, owner, admitted, ended }))
         };
         if let Some(running) = self.running.get(&digest) {
             return known(running, None);
@@ -167,8 +188,8 @@ impl Keys {
     }
 
     pub fn admit(&mut self, claim: Claim, admitted: BatchIndex) {
-        let Claim { digest, fingerprint, made } = claim;
-        let earlier = self.running.insert(&digest, Running { fingerprint, admitted, made });
+        let Claim { digest, fingerprint, made, owner } = claim;
+        let earlier = self.running.insert(&digest, Running { fingerprint, owner, admitted, made });
         assert!(earlier.is_none(), "a key is admitted only if it is not known");
     }
 
@@ -195,6 +216,9 @@ impl Keys {
                 if open.last_outcome.as_ref() != Some(&outcome) {
                     append(&mut piece, &Item::Outcome(outcome.clone()));
                     open.last_outcome = Some(outcome);
+                }
+                if mem::replace(&mut open.last_owner, running.owner) != running.owner {
+                    append(&mut piece, &Item::Owner(running.owner));
                 }
                 let from = running.made.map_or(now, |made| made.max(now));
                 let (batches_run, ahead_ms) = (batch.0 - running.admitted.0, from.0 - now.0);
@@ -280,16 +304,17 @@ impl Items<'_> {
         wanted: KeyDigest,
         is_kept: impl Fn(Time) -> bool,
     ) -> Result<Option<Known>, Fault> {
-        let (mut batch, mut time, mut hash) = Default::default();
+        let (mut batch, mut time, mut hash, mut owner) = Default::default();
         let (mut outcome, mut found) = (None, None);
         self.each_item(|item| match item {
             Item::Batch(index, at, of) => (batch, time, hash) = (index, at.0, of),
             Item::Outcome(next) => outcome = Some(next),
+            Item::Owner(next) => owner = next,
             Item::Key { digest, fingerprint, batches_run, ahead_ms } => {
                 if digest == wanted && is_kept(Time(time + ahead_ms)) {
                     let ended = outcome.clone().map(|outcome| (batch, hash, outcome));
                     let admitted = BatchIndex(batch.0 - batches_run);
-                    found = Some(Known { fingerprint, admitted, ended });
+                    found = Some(Known { fingerprint, owner, admitted, ended });
                 }
             }
         })?;

@@ -23,8 +23,8 @@ pub enum Query {
         /// Its argument, as CBOR.
         argument: Bytes,
     },
-    /// What has become of a request?
-    Request(RequestId),
+    /// What has become of a request? Only the principal that sent it is told.
+    Request(RequestId, String),
     /// Which apps are active?
     Apps,
     /// Where does each stream that was ever used stand?
@@ -80,7 +80,7 @@ pub enum Answer {
 /// What has become of a request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestState {
-    /// It was never admitted, or its window has passed.
+    /// It was never admitted, or its window has passed, or it is another principal's.
     Absent,
     /// It runs.
     Running,

@@ -18,7 +18,7 @@ use crate::catalog::Catalog;
 use crate::crash::abort_on_panic;
 use crate::desk::Desk;
 use crate::driver::{Driver, Hands};
-use crate::http::{self, Door, Phase};
+use crate::http::{self, Door, Guard, Phase};
 use crate::inbox::Inbox;
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
@@ -153,6 +153,7 @@ fn start(
     }
 
     let door = Door {
+        guard: Guard::default(),
         catalog: Catalog::new(&settings, &placement, inbox.clone()),
         urls: settings.urls.clone().into(),
         phase: watch::Sender::new(Phase::Open),

@@ -126,7 +126,10 @@ impl Clients {
                 _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
             },
             Some(Reply::Saved(request, ..)) => {
-                let operation = Operation::Read(Query::Request(request), Freshness::Linearizable);
+                let operation = Operation::Read(
+                    Query::Request(request, String::new()),
+                    Freshness::Linearizable,
+                );
                 self.send(world, Job { operation, attempts: 0, ..job });
             }
             Some(Reply::Read(Answer::Request(RequestState::Running), _)) => {
@@ -139,8 +142,10 @@ impl Clients {
             }
             Some(Reply::Finished(finished)) if self.chance.one_in(4) => {
                 // The surest way to meet a stale read is to look at once for what has just happened.
-                let operation =
-                    Operation::Read(Query::Request(finished.request), Freshness::Linearizable);
+                let operation = Operation::Read(
+                    Query::Request(finished.request, String::new()),
+                    Freshness::Linearizable,
+                );
                 self.send(world, Job { persistent: false, ..Job::new(job.kernel, operation) });
             }
             Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}

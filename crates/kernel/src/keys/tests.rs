@@ -17,14 +17,19 @@ fn digest(number: u64) -> KeyDigest {
 fn known(number: u64, batch: u64) -> Known {
     let outcome = Outcome::Returned(Bytes::from(vec![(number / 7) as u8; 16]));
     let ended = Some((BatchIndex(batch), Hash::of(&batch.to_le_bytes()), outcome));
-    Known { fingerprint: number, admitted: BatchIndex(batch - 1), ended }
+    Known {
+        fingerprint: number,
+        owner: Owner(number / 3 % 2),
+        admitted: BatchIndex(batch - 1),
+        ended,
+    }
 }
 
 /// Runs the given keys to their end in one batch, whose time is its index.
 fn run(keys: &mut Keys, batch: u64, numbers: impl Iterator<Item = u64>, made: Option<Time>) {
     for number in numbers {
-        let Known { fingerprint, admitted, ended } = known(number, batch);
-        keys.admit(Claim { digest: digest(number), fingerprint, made }, admitted);
+        let Known { fingerprint, owner, admitted, ended } = known(number, batch);
+        keys.admit(Claim { digest: digest(number), fingerprint, made, owner }, admitted);
         assert_eq!(keys.end(digest(number), BatchIndex(batch), ended.unwrap().2), Some(admitted));
     }
     keys.finish_batch(Time(batch), Hash::of(&batch.to_le_bytes())).unwrap();
@@ -63,7 +68,10 @@ fn a_key_from_the_future_is_kept_for_the_window_past_its_own_time() {
 #[test]
 fn a_running_key_never_expires() {
     let mut keys = keys();
-    keys.admit(Claim { digest: digest(0), fingerprint: 0, made: None }, BatchIndex(1));
+    keys.admit(
+        Claim { digest: digest(0), fingerprint: 0, made: None, owner: Owner(0) },
+        BatchIndex(1),
+    );
     run(&mut keys, 1_000_000, 0..0, None);
     assert_eq!(keys.find(digest(0), Time(1_000_000)).unwrap().unwrap().ended, None);
 }

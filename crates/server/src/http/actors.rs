@@ -6,7 +6,9 @@ use axum::extract::{self, Path, State};
 use axum::http::HeaderMap;
 use crank_kernel::{ActorId, BatchIndex, Key, Query, Request, RequestId};
 use crank_node::{Freshness, Operation, Until};
+use crank_trust::Need;
 use serde::Deserialize;
+use serde_json::json;
 use tokio::time::Instant;
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
@@ -14,9 +16,11 @@ use uuid::fmt::Hyphenated;
 use super::answer::{Success, interpret, interpret_state, unknown_request};
 use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
-use super::{Door, Shared};
+use super::route::{Route, number, shared};
+use super::{Door, Pass, Shared};
 use crate::json::Argument;
 
+pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 const KEY_BYTES_MAX: usize = 255;
 
 /// `{type}/{id}/{method or view}`.
@@ -40,9 +44,27 @@ pub struct ReadParameters {
     min_batch: Option<u64>,
 }
 
-/// `POST /v1/actors/{type}/{id}/{method}`
-pub async fn call(
+pub fn routes() -> Vec<Route> {
+    let ended = "The request has ended.";
+    let runs = "The request is saved, and runs.";
+    let key = json!({"type": "string", "maxLength": KEY_BYTES_MAX});
+    vec![
+Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method")
+ .parameter(json!({"name": "Idempotency-Key", "in": "header", "schema": key}))
+ .parameter(json!({"name": "Prefer", "in": "header", "schema": {"enum": ["respond-async"]}}))
+ .takes_as("application/json", json!({}))
+ .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
+Route::get(ANY_ACTOR, Need::Read, read).named("read", "Read a view")
+ .parameter(json!({"name": "args", "in": "query", "content": {"application/json": {"schema": {}}}}))
+ .query("min_batch", number()).answers("The view's result.", shared("Answer")),
+Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask what became of a request of one's own")
+ .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
+]
+}
+
+async fn call(
     State(door): Shared,
+    pass: Pass,
     target: Target,
     headers: HeaderMap,
     body: Body,
@@ -54,12 +76,12 @@ pub async fn call(
     let key = key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;
     let action = Action::Call { method, key: key_of(key)?, until_saved: prefers_async(&headers) };
     let argument = Argument::parse(&json).map_err(ApiError::bad_json)?;
-    grant(&door, Wish { actor: ActorId { actor_type, id }, argument, action }, came).await
+    grant(&door, &pass, Wish { actor: ActorId { actor_type, id }, argument, action }, came).await
 }
 
-/// `GET /v1/actors/{type}/{id}/{view}`
-pub async fn read(
+async fn read(
     State(door): Shared,
+    pass: Pass,
     target: Target,
     parameters: Result<extract::Query<ReadParameters>, QueryRejection>,
 ) -> Result<Success, ApiError> {
@@ -68,27 +90,37 @@ pub async fn read(
     let argument =
         Argument::parse(args.unwrap_or_default().as_bytes()).map_err(ApiError::bad_json)?;
     let action = Action::Read { view, min_batch };
-    grant(&door, Wish { actor: ActorId { actor_type, id }, argument, action }, Instant::now()).await
+    grant(
+        &door,
+        &pass,
+        Wish { actor: ActorId { actor_type, id }, argument, action },
+        Instant::now(),
+    )
+    .await
 }
 
-/// `GET /v1/requests/{request}`
-pub async fn request(
+async fn request(
     State(door): Shared,
+    pass: Pass,
     request: Result<Path<String>, PathRejection>,
 ) -> Result<Success, ApiError> {
     let request = request?.parse::<RequestId>().ok();
     let request = request.filter(|request| request.kernel.0 < door.settings.kernel.kernels);
     let request = request.ok_or_else(unknown_request)?;
-    let operation = Operation::Read(Query::Request(request), Freshness::Linearizable);
+    let operation = Operation::Read(
+        Query::Request(request, pass.principal().to_owned()),
+        Freshness::Linearizable,
+    );
     let reply = door.inbox.perform(request.kernel, operation, door.settings.request_timeout).await;
     interpret_state(request, reply)
 }
 
-async fn grant(door: &Door, wish: Wish, came: Instant) -> Result<Success, ApiError> {
+async fn grant(door: &Door, pass: &Pass, wish: Wish, came: Instant) -> Result<Success, ApiError> {
+    wish.check(pass)?;
     let vats = door.catalog.vats(&wish.actor.actor_type, came).await?;
     let kernel = door.kernel_of(&wish.actor, vats);
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
-    interpret(kernel, door.inbox.perform(kernel, wish.into(), patience).await)
+    interpret(kernel, door.inbox.perform(kernel, wish.into_operation(pass), patience).await)
 }
 
 /// The key that a client gave or, if it gave none, a fresh one.
@@ -110,16 +142,27 @@ fn prefers_async(headers: &HeaderMap) -> bool {
     preferences.any(|preference| preference.trim().eq_ignore_ascii_case("respond-async"))
 }
 
-impl From<Wish> for Operation {
-    fn from(wish: Wish) -> Self {
-        let Wish { actor, argument: Argument(argument), action } = wish;
-        let principal = String::new();
+impl Wish {
+    /// Whether its sender may wish it.
+    pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
+        let (need, name) = match &self.action {
+            Action::Call { method, .. } => (Need::Call, method),
+            Action::Read { view, .. } => (Need::Read, view),
+        };
+        pass.meets(need)?;
+        pass.reaches(&self.actor, name)
+    }
+
+    /// What the node is to do, in the sender's name.
+    pub fn into_operation(self, pass: &Pass) -> Operation {
+        let Self { actor, argument: Argument(argument), action } = self;
+        let principal = pass.principal().to_owned();
         match action {
-            Action::Call { method, key, until_saved } => Self::Call(
+            Action::Call { method, key, until_saved } => Operation::Call(
                 Request { principal, key, actor, method, argument },
                 if until_saved { Until::Saved } else { Until::Finished },
             ),
-            Action::Read { view, min_batch } => Self::Read(
+            Action::Read { view, min_batch } => Operation::Read(
                 Query::View { principal, actor, view, argument },
                 min_batch.map(BatchIndex).map_or(Freshness::Linearizable, Freshness::AtLeast),
             ),

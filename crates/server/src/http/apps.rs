@@ -13,12 +13,14 @@ use axum::extract::State;
 use bytes::Bytes;
 use crank_kernel::{Answer, Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem, Query};
 use crank_node::{Freshness, Operation, Reply};
+use crank_trust::Need;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::answer::turned_away;
 use super::error::ApiError;
+use super::route::{Route, list_of, number, object, text};
 use super::{Door, Shared, body};
 
 /// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
@@ -27,16 +29,28 @@ const BYTES_AT_ONCE: usize = 8 << 20;
 /// Each answer carries every app's manifest.
 const CONFIRMATIONS_AT_ONCE: usize = 32;
 
-/// `GET /v1/apps`
-pub async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
+pub fn routes() -> Vec<Route> {
+    let app = object(json!({"module": text(), "manifest": {"type": "object"}}));
+    let deployed = object(json!({"name": text(), "version": text(), "module": text()}));
+    vec![
+        Route::get("/v1/apps", Need::Token, list)
+            .named("apps", "List the deployed apps")
+            .answers("The apps.", object(json!({"kernels": number(), "apps": list_of(app)}))),
+        Route::post("/v1/apps", Need::Administer, deploy)
+            .named("deploy", "Install or upgrade an app")
+            .takes_as("application/wasm", json!({}))
+            .answers("It is active on every kernel.", deployed),
+    ]
+}
+
+async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
     let known = door.catalog.latest().await?;
     let apps = known.apps.iter();
     let apps = apps.map(|app| json!({"module": app.module.to_string(), "manifest": app.manifest}));
     Ok(Json(json!({"kernels": door.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
 }
 
-/// `POST /v1/apps`
-pub async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiError> {
+async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiError> {
     let deadline = Instant::now() + door.settings.request_timeout;
     let module = Bytes::from(body::read(body, MODULE_BYTES_MAX, deadline).await?);
     if !module.starts_with(b"\0asm") {

@@ -12,11 +12,13 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use crank_kernel::{ActorId, Code, KernelId, Problem};
 use crank_node::{Intervention, NodeId, ReplicaStatus};
+use crank_trust::Need;
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::error::ApiError;
+use super::route::{Route, list_of, number, object, shared, text};
 use super::{Door, Shared};
 use crate::desk::{NodeStatus, Question, Response};
 
@@ -26,8 +28,31 @@ const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
 /// The nodes that answered.
 struct Survey(BTreeMap<NodeId, NodeStatus>);
 
-/// `GET /v1/cluster`
-pub async fn describe(State(door): Shared) -> Json<Value> {
+pub fn routes() -> Vec<Route> {
+    let leader = json!({"type": ["integer", "null"]});
+    let url = json!({"type": ["string", "null"]});
+    let node = object(json!({"id": number(), "url": url, "up": {"type": "boolean"}}));
+    let replicas = list_of(shared("Replica"));
+    let kernel = object(json!({"id": number(), "leader": leader, "replicas": replicas}));
+    let cluster = object(json!({"nodes": list_of(node), "kernels": list_of(kernel)}));
+    let home = object(json!({"vat": text(), "kernel": number(), "leader": leader}));
+    let orders = json!({"enum": ["repair", "vouch", "diverge"]});
+    let replica = object(json!({"node": number(), "kernel": number()}));
+    vec![
+        Route::get("/v1/cluster", Need::Token, describe)
+            .named("cluster", "Describe nodes, kernels and replicas")
+            .answers("As this node sees them now.", cluster),
+        Route::get("/v1/route/{type}/{id}", Need::Token, route)
+            .named("route", "Find an actor")
+            .answers("Where it lives.", home),
+        Route::post("/v1/nodes/{node}/kernels/{kernel}/{order}", Need::Operate, intervene)
+            .named("intervene", "Act on one replica")
+            .parameter(json!({"name": "order", "in": "path", "required": true, "schema": orders}))
+            .answers("Its node has taken the order.", replica),
+    ]
+}
+
+async fn describe(State(door): Shared) -> Json<Value> {
     let survey = Survey::of(&door, door.settings.peers.keys()).await;
     let urls = door.urls.lock().clone();
     let node = |id| json!({"id": id, "url": urls.get(id), "up": survey.0.contains_key(id)});
@@ -45,8 +70,7 @@ pub async fn describe(State(door): Shared) -> Json<Value> {
     )
 }
 
-/// `GET /v1/route/{type}/{id}`
-pub async fn route(
+async fn route(
     State(door): Shared,
     actor: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
@@ -63,8 +87,7 @@ pub async fn route(
     Ok(Json(json!({"vat": vats.vat_name(actor.address()), "kernel": kernel, "leader": leader})))
 }
 
-/// `POST /v1/nodes/{node}/kernels/{kernel}/{intervention}`
-pub async fn intervene(
+async fn intervene(
     State(door): Shared,
     target: Result<Path<(u64, u32, String)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {

@@ -6,18 +6,34 @@ use axum::extract::{Path, State};
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 use crank_storage::Reader;
+use crank_trust::Need;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use super::cluster::no_replica;
 use super::error::ApiError;
+use super::route::{Route, number, object, text};
 use super::{Door, Shared};
 
 /// Reads of the disk that may be under way. Each holds a thread and a whole file.
 static READS: Semaphore = Semaphore::const_new(4);
 
-/// `GET /v1/node/kernels/{kernel}/batches/{batch}`
-pub async fn hash(
+pub fn routes() -> Vec<Route> {
+    let bytes = "application/octet-stream";
+    vec![
+        Route::get("/v1/node/kernels/{kernel}/batches/{batch}", Need::Watch, hash)
+            .named("batchHash", "This node's own hash of a batch")
+            .answers("The chain hash.", object(json!({"batch": number(), "hash": text()}))),
+        Route::get("/v1/node/kernels/{kernel}/history", Need::Audit, inventory)
+            .named("inventory", "List this node's history, for an export")
+            .answers_as(200, bytes, "The inventory.", json!({})),
+        Route::get("/v1/node/kernels/{kernel}/history/{*file}", Need::Audit, file)
+            .named("historyFile", "One file of this node's history")
+            .answers_as(200, bytes, "The file.", json!({})),
+    ]
+}
+
+async fn hash(
     State(door): Shared,
     target: Result<Path<(u32, u64)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
@@ -33,8 +49,7 @@ pub async fn hash(
     Ok(Json(json!({"batch": batch, "hash": hash.ok_or_else(absent)?.to_string()})))
 }
 
-/// `GET /v1/node/kernels/{kernel}/history`
-pub async fn inventory(
+async fn inventory(
     State(door): Shared,
     kernel: Result<Path<u32>, PathRejection>,
 ) -> Result<Bytes, ApiError> {
@@ -45,8 +60,7 @@ pub async fn inventory(
     on_disk(move || history.inventory(tail)).await
 }
 
-/// `GET /v1/node/kernels/{kernel}/history/{*file}`
-pub async fn file(
+async fn file(
     State(door): Shared,
     target: Result<Path<(u32, String)>, PathRejection>,
 ) -> Result<Bytes, ApiError> {

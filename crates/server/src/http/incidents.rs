@@ -6,11 +6,13 @@ use axum::extract::{self, Path, State};
 use crank_abi::VatId;
 use crank_kernel::{Answer, Command, Incident, Invocation, KernelId, ParkedVat, Query};
 use crank_node::{Freshness, Operation, Reply};
+use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::answer::turned_away;
 use super::error::{ApiError, failure_code};
+use super::route::{Route, number, object};
 use super::{Door, Shared};
 use crate::json::write_json;
 
@@ -25,28 +27,47 @@ pub struct Page {
     after: u64,
 }
 
-/// `GET /v1/kernels/{kernel}/dead-letters`
-pub async fn dead_letters(State(door): Shared, kernel: Kernel, page: Paging) -> Listed {
+pub fn routes() -> Vec<Route> {
+    let at_batch = || object(json!({"kernel": number(), "batch": number()}));
+    let page = "Up to 100 whose number is above `after`, oldest first.";
+    vec![
+        Route::get("/v1/kernels/{kernel}/dead-letters", Need::Watch, dead_letters)
+            .named("deadLetters", "Failures that had no caller to hear of them")
+            .query("after", number())
+            .answers(page, at_batch()),
+        Route::get("/v1/kernels/{kernel}/stalled", Need::Watch, stalled)
+            .named("stalled", "Tasks that failed midway")
+            .query("after", number())
+            .answers(page, at_batch()),
+        Route::get("/v1/kernels/{kernel}/parked", Need::Watch, parked)
+            .named("parked", "Vats that get no cranks, because they have sent far too much")
+            .answers("The vats.", at_batch()),
+        Route::post("/v1/kernels/{kernel}/parked/{vat}/unpark", Need::Operate, unpark)
+            .named("unpark", "Let a parked vat run again")
+            .answers("It is not parked, as of the batch that is named.", at_batch()),
+        Route::get("/v1/kernels/{kernel}/recoveries", Need::Watch, recoveries)
+            .named("recoveries", "What was found each time that an operator reopened a kernel")
+            .answers("The recoveries, oldest first.", at_batch()),
+    ]
+}
+
+async fn dead_letters(State(door): Shared, kernel: Kernel, page: Paging) -> Listed {
     list(&door, kernel?.0, Query::DeadLetters { after: page?.after }).await
 }
 
-/// `GET /v1/kernels/{kernel}/stalled`
-pub async fn stalled(State(door): Shared, kernel: Kernel, page: Paging) -> Listed {
+async fn stalled(State(door): Shared, kernel: Kernel, page: Paging) -> Listed {
     list(&door, kernel?.0, Query::Stalled { after: page?.after }).await
 }
 
-/// `GET /v1/kernels/{kernel}/parked`
-pub async fn parked(State(door): Shared, kernel: Kernel) -> Listed {
+async fn parked(State(door): Shared, kernel: Kernel) -> Listed {
     list(&door, kernel?.0, Query::Parked).await
 }
 
-/// `GET /v1/kernels/{kernel}/recoveries`
-pub async fn recoveries(State(door): Shared, kernel: Kernel) -> Listed {
+async fn recoveries(State(door): Shared, kernel: Kernel) -> Listed {
     list(&door, kernel?.0, Query::Recoveries).await
 }
 
-/// `POST /v1/kernels/{kernel}/parked/{vat}/unpark`
-pub async fn unpark(
+async fn unpark(
     State(door): Shared,
     target: Result<Path<(u32, String)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {

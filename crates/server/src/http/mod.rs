@@ -6,12 +6,14 @@ mod apps;
 mod body;
 mod cluster;
 mod error;
+mod guard;
 mod history;
 mod incidents;
 mod lines;
 mod openapi;
 mod probes;
 mod receipt;
+mod route;
 mod stream;
 
 use std::collections::BTreeMap;
@@ -20,7 +22,6 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
-use axum::routing::{get, post};
 use crank_abi::Vats;
 use crank_kernel::{ActorId, KernelId};
 use crank_node::{NodeId, Placement};
@@ -34,6 +35,9 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::error::ApiError;
+pub use self::guard::Guard;
+use self::guard::Pass;
+use self::route::Route;
 use crate::Settings;
 use crate::catalog::Catalog;
 use crate::inbox::Inbox;
@@ -47,6 +51,7 @@ const STREAMS_MAX: u32 = 4096;
 /// All that a request may touch.
 pub struct Door {
     pub settings: Settings,
+    pub guard: Guard,
     pub placement: Placement,
     pub inbox: Inbox,
     pub catalog: Catalog,
@@ -74,7 +79,7 @@ type Shared = axum::extract::State<Arc<Door>>;
 
 /// Serves clients until the door closes and the last of them has been answered.
 pub async fn serve(listener: TcpListener, door: Arc<Door>) {
-    let service = TowerToHyperService::new(routes(Arc::clone(&door)));
+    let service = TowerToHyperService::new(router(Arc::clone(&door)));
     let mut protocols = auto::Builder::new(TokioExecutor::new());
     // A client that has shut its side after sending still wants its answers.
     protocols.http1().half_close(true);
@@ -93,33 +98,29 @@ pub async fn serve(listener: TcpListener, door: Arc<Door>) {
     connections.shutdown().await;
 }
 
-fn routes(door: Arc<Door>) -> Router {
+/// Every route that there is.
+fn routes() -> impl Iterator<Item = Route> {
+    let parts = [
+        actors::routes,
+        apps::routes,
+        cluster::routes,
+        history::routes,
+        incidents::routes,
+        openapi::routes,
+        probes::routes,
+        stream::routes,
+    ];
+    parts.into_iter().flat_map(|routes| routes())
+}
+
+fn router(door: Arc<Door>) -> Router {
     let metrics = Arc::clone(&door.metrics);
     let count = move |response: Response| {
         metrics.answer(response.status());
         std::future::ready(response)
     };
-    Router::new()
-        .route("/v1/actors/{type}/{id}/{name}", get(actors::read).post(actors::call))
-        .route("/v1/requests/{request}", get(actors::request))
-        .route("/v1/batch", post(stream::open))
-        .route("/v1/apps", get(apps::list).post(apps::deploy))
-        .route("/v1/route/{type}/{id}", get(cluster::route))
-        .route("/v1/cluster", get(cluster::describe))
-        .route("/v1/kernels/{kernel}/recoveries", get(incidents::recoveries))
-        .route("/v1/kernels/{kernel}/dead-letters", get(incidents::dead_letters))
-        .route("/v1/kernels/{kernel}/stalled", get(incidents::stalled))
-        .route("/v1/kernels/{kernel}/parked", get(incidents::parked))
-        .route("/v1/kernels/{kernel}/parked/{vat}/unpark", post(incidents::unpark))
-        .route("/v1/nodes/{node}/kernels/{kernel}/{intervention}", post(cluster::intervene))
-        .route("/v1/node/kernels/{kernel}/batches/{batch}", get(history::hash))
-        .route("/v1/node/kernels/{kernel}/history", get(history::inventory))
-        .route("/v1/node/kernels/{kernel}/history/{*file}", get(history::file))
-        .route("/openapi.json", get(openapi::describe))
-        .route("/metrics", get(probes::metrics))
-        .route("/healthz", get(probes::health))
-        .route("/readyz", get(probes::readiness))
-        .route("/", get(probes::front_page))
+    routes()
+        .fold(Router::new(), |router, route| router.route(route.path, route.handler))
         .fallback(no_route)
         .method_not_allowed_fallback(wrong_method)
         .layer(axum::middleware::map_response(count))

@@ -1,18 +1,27 @@
-//! `/openapi.json`: the fixed routes from `openapi.json` beside this file, and a path for each public
-//! method and view of the deployed apps.
+//! `/openapi.json`: what every [`Route`] says of itself, and a path for each public method and view of
+//! the deployed apps. `openapi.json` beside this file has the parts that routes share.
 
 use axum::Json;
 use axum::extract::State;
 use crank_abi::{Access, ActorType, Method, MethodKind};
+use crank_trust::Need;
 use serde_json::{Value, json};
 
 use super::Shared;
+use super::actors::ANY_ACTOR;
+use super::route::Route;
 
 const FIXED: &str = include_str!("openapi.json");
-const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 
-/// `GET /openapi.json`
-pub async fn describe(State(door): Shared) -> Json<Value> {
+pub fn routes() -> Vec<Route> {
+    vec![
+        Route::get("/openapi.json", Need::Token, describe)
+            .named("openapi", "Describe the API and the deployed apps")
+            .answers("This document.", json!({"type": "object"})),
+    ]
+}
+
+async fn describe(State(door): Shared) -> Json<Value> {
     // The fixed routes are worth having even while no kernel can list the apps.
     let known = door.catalog.latest().await.unwrap_or_default();
     Json(document(known.apps.iter().flat_map(|app| &app.manifest.types)))
@@ -21,6 +30,9 @@ pub async fn describe(State(door): Shared) -> Json<Value> {
 fn document<'a>(types: impl Iterator<Item = &'a ActorType>) -> Value {
     let mut document: Value = serde_json::from_str(FIXED).expect("a test has parsed it");
     document["info"]["version"] = env!("CARGO_PKG_VERSION").into();
+    for Route { method, path, description, .. } in super::routes() {
+        document["paths"][path.replace('*', "")][method.as_str().to_lowercase()] = description;
+    }
     for actor_type in types {
         for method in actor_type.methods.iter().filter(|method| method.access == Access::Public) {
             add(&mut document, &actor_type.name, method);
@@ -37,9 +49,11 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
 
     let verb = if method.kind == MethodKind::View { "get" } else { "post" };
     let mut operation = document["paths"][ANY_ACTOR][verb].clone();
+    let parameters = operation["parameters"].as_array_mut().expect("every route has them");
+    parameters.retain(|parameter| parameter["name"] != "type" && parameter["name"] != "name");
     match method.kind {
         MethodKind::View => {
-            operation["parameters"][0]["content"]["application/json"]["schema"] = argument
+            operation["parameters"][1]["content"]["application/json"]["schema"] = argument
         }
         MethodKind::Update => {
             operation["requestBody"]["content"]["application/json"]["schema"] = argument
@@ -52,7 +66,7 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
     operation["description"] = method.docs.as_str().into();
     operation["tags"] = json!([actor_type]);
     document["paths"][format!("/v1/actors/{actor_type}/{{id}}/{}", method.name)] =
-        json!({"parameters": [{"$ref": "#/components/parameters/id"}], verb: operation});
+        json!({verb: operation});
 }
 
 /// Files an app's schema under `name`, and returns a reference to it.
@@ -85,6 +99,16 @@ mod tests {
     use crank_abi::Vats;
 
     use super::*;
+
+    #[test]
+    fn every_route_has_a_name_of_its_own_and_says_what_it_answers() {
+        let mut names = std::collections::BTreeSet::new();
+        for Route { path, description, .. } in crate::http::routes() {
+            let name = description["operationId"].as_str().map(str::to_owned);
+            assert!(name.is_some_and(|name| names.insert(name)), "{path}");
+            assert!(description["responses"].as_object().unwrap().len() > 1, "{path}");
+        }
+    }
 
     #[test]
     fn public_methods_are_listed_and_every_reference_leads_somewhere() {

@@ -4,17 +4,36 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use crank_node::ReplicaState;
+use crank_trust::Need;
 
 use super::error::ApiError;
+use super::route::{Route, text};
 use super::{Phase, Shared};
 
-/// `GET /healthz`. It does not wait for the node's thread, so it tells a busy process from a dead one.
-pub async fn health() -> &'static str {
+pub fn routes() -> Vec<Route> {
+    vec![
+        Route::get("/healthz", Need::Nothing, health)
+            .named("health", "Whether the process runs")
+            .answers_as(200, "text/plain", "It does.", text()),
+        Route::get("/readyz", Need::Nothing, readiness)
+            .named("readiness", "Whether every replica here serves")
+            .answers_as(200, "text/plain", "All do.", text()),
+        Route::get("/metrics", Need::Watch, metrics)
+            .named("metrics", "Counters and gauges")
+            .answers_as(200, "text/plain", "In Prometheus's text format.", text()),
+        Route::get("/", Need::Nothing, front_page)
+            .named("frontPage", "Where to go from here")
+            .answers_as(200, "text/plain", "A few lines for people.", text()),
+    ]
+}
+
+/// It does not wait for the node's thread, so it tells a busy process from a dead one.
+async fn health() -> &'static str {
     "ok\n"
 }
 
-/// `GET /readyz`: every replica here serves, and knows its leader.
-pub async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
+/// Every replica here serves, and knows its leader.
+async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
     if *door.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
     }
@@ -32,22 +51,15 @@ pub async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
     Ok("ready\n")
 }
 
-/// `GET /metrics`
-pub async fn metrics(State(door): Shared) -> impl IntoResponse {
+async fn metrics(State(door): Shared) -> impl IntoResponse {
     let replicas = door.inbox.status().await;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
     (content_type, door.metrics.render(door.settings.me, &replicas))
 }
 
-/// `GET /`
-pub async fn front_page(State(door): Shared) -> String {
-    format!(
-        "Crankworks {}: node {} of {}\n\n\
-         /openapi.json  the API and the deployed apps\n\
-         /v1/cluster    nodes, kernels and replicas\n\
-         /metrics       for Prometheus\n",
-        env!("CARGO_PKG_VERSION"),
-        door.settings.me,
-        door.settings.shape(),
-    )
+async fn front_page() -> &'static str {
+    "Crankworks\n\n\
+     /openapi.json  the API and the deployed apps\n\
+     /v1/cluster    nodes, kernels and replicas\n\
+     /metrics       for Prometheus\n"
 }

@@ -15,8 +15,10 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use crank_kernel::ActorId;
+use crank_trust::Need;
 use http_body_util::BodyExt;
 use serde::Deserialize;
+use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -25,9 +27,12 @@ use super::answer::{Success, interpret, write_line};
 use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
 use super::lines::{Lines, TooLong};
-use super::{Door, Shared};
+use super::route::{Route, number, object, shared};
+use super::{Door, Pass, Shared};
 use crate::inbox::{Errand, LineReply, ReplyTo};
 use crate::json::Argument;
+
+const NDJSON: &str = "application/x-ndjson";
 
 /// Lines that may be unanswered. Those for a dead kernel linger, and must leave room for the others.
 const UNANSWERED_MAX: usize = 32 << 10;
@@ -62,6 +67,7 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct Stream {
     door: Arc<Door>,
+    pass: Pass,
     lines: Lines,
     /// When the last chunk was read.
     came: Instant,
@@ -71,16 +77,36 @@ struct Stream {
     unread: Vec<u8>,
 }
 
+pub fn routes() -> Vec<Route> {
+    let meaning =
+        "A line for each, in the order they end, with an Answer's or a Problem's members.";
+    let line = object(json!({"index": number(), "status": number()}));
+    vec![
+        Route::post("/v1/batch", Need::Read, open)
+            .named("batch", "Stream calls and reads")
+            .takes_as(NDJSON, shared("Line"))
+            .answers_as(200, NDJSON, meaning, line),
+    ]
+}
+
 /// Starts a stream.
-pub async fn open(State(door): Shared, body: Body) -> Response {
+async fn open(State(door): Shared, pass: Pass, body: Body) -> Response {
     let (reply_to, replies) = mpsc::unbounded_channel();
     let (chunks, mut written) = mpsc::channel(1);
     let (lines, came) = (Lines::new(JSON_BYTES_MAX), Instant::now());
-    let stream =
-        Stream { door, lines, came, next_index: 0, unanswered: 0, reply_to, unread: Vec::new() };
+    let stream = Stream {
+        door,
+        pass,
+        lines,
+        came,
+        next_index: 0,
+        unanswered: 0,
+        reply_to,
+        unread: Vec::new(),
+    };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
-    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(written)).into_response()
+    ([(header::CONTENT_TYPE, NDJSON)], Body::from_stream(written)).into_response()
 }
 
 impl Stream {
@@ -136,6 +162,7 @@ impl Stream {
             self.next_index += 1;
             let routed = async {
                 let wish: Wish = wish?;
+                wish.check(&self.pass)?;
                 let vats = match known.vats(&wish.actor.actor_type) {
                     Some(vats) => vats,
                     None => self.door.catalog.vats(&wish.actor.actor_type, self.came).await?,
@@ -145,7 +172,7 @@ impl Stream {
             match routed.await {
                 Ok((kernel, wish)) => errands.push(Errand {
                     kernel,
-                    operation: wish.into(),
+                    operation: wish.into_operation(&self.pass),
                     patience: self.door.settings.request_timeout,
                     reply_to: ReplyTo::Line(self.reply_to.clone(), index),
                 }),
