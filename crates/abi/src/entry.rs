@@ -18,6 +18,38 @@ pub enum Entry<'a> {
         #[serde(borrow)]
         cause: Cause<'a>,
     },
+    /// Return one stored value in the next shape, or the one before. It runs in pristine memory, and
+    /// may ask only `Return`, `Fail` and `Log`.
+    Migrate(#[serde(borrow)] Conversion<'a>),
+}
+
+/// One value, to be taken across one [`Migration`](crate::Migration).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conversion<'a> {
+    /// The type whose state it is.
+    pub actor_type: &'a str,
+    /// The migration's place among all of that type's, from 0.
+    pub migration: u32,
+    /// The value.
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
+    /// Which way.
+    #[serde(borrow)]
+    pub direction: Direction<'a>,
+}
+
+/// Which way a value crosses a migration.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction<'a> {
+    /// Into the new shape.
+    Up {
+        /// Where old code overwrites a value of the new shape, that value. What the old shape cannot
+        /// say must be carried over from it.
+        #[serde(borrow, with = "serde_bytes")]
+        replaced: Option<&'a [u8]>,
+    },
+    /// Into the old shape, for a task that began before the upgrade, or after a rollback.
+    Down,
 }
 
 /// What every crank is told, whatever it delivers.

@@ -38,6 +38,8 @@ pub enum FailureKind {
     Timeout,
     /// The callee failed midway, with effects that could not be undone.
     Stalled,
+    /// A stored value could not be brought into the shape that the code needs.
+    Migration,
 }
 
 impl Failure {

@@ -25,9 +25,9 @@ mod manifest;
 mod placement;
 
 pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
-pub use entry::{Address, Caller, Cause, Entry, Scene};
+pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use failure::{Failure, FailureKind};
-pub use manifest::{Access, ActorType, Manifest, Method, MethodKind};
+pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};
 pub use placement::{SLOTS, Slot, VatId, Vats};
 
 /// The only module that a guest may import from.

@@ -28,6 +28,35 @@ pub struct ActorType {
     pub state_schema: String,
     /// Its methods and views.
     pub methods: Vec<Method>,
+    /// Its maps.
+    pub maps: Vec<Map>,
+    /// Every change that the shape of its state has ever had, oldest first.
+    pub migrations: Vec<Migration>,
+    /// Methods and maps that earlier versions had, and that were removed on purpose.
+    pub retired: Vec<String>,
+}
+
+/// One of an actor's ordered maps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    /// The name under which its rows are stored.
+    pub name: String,
+    /// The JSON Schema of its keys, as JSON text. No upgrade can change it.
+    pub key_schema: String,
+    /// The JSON Schema of its values, as JSON text.
+    pub value_schema: String,
+}
+
+/// One change to the shape of the root value, or of one map's values.
+///
+/// Each of those has its own *shapes*, numbered from 0. The first migration that names it leads from
+/// shape 0 to shape 1, and so on, and the module's own code uses the last.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The map, or nothing for the root value.
+    pub map: Option<String>,
+    /// The JSON Schema of the shape that it leads from, as JSON text.
+    pub before_schema: String,
 }
 
 /// One method or view.
@@ -41,6 +70,8 @@ pub struct Method {
     pub kind: MethodKind,
     /// Who may call it.
     pub access: Access,
+    /// Other apps, by name, whose actors may call it too.
+    pub grants: Vec<String>,
     /// The JSON Schema of the argument, as JSON text.
     pub argument_schema: String,
     /// The JSON Schema of the result, as JSON text.

@@ -151,7 +151,9 @@ impl Apps {
             (Some(Caller::Actor(Address { actor_type: from, .. })), access) => {
                 let same_app = self.types.get(from).is_some_and(|other| other.app == entry.app);
                 let listed = !matches!(access, Access::Only(types) if !types.iter().any(|name| name == from));
-                (!same_app || !listed).then(|| format!("may not be called by a `{from}`"))
+                let granted = |other: &TypeEntry| method.grants.contains(&other.app);
+                (!(same_app && listed) && !self.types.get(from).is_some_and(granted))
+                    .then(|| format!("may not be called by a `{from}`"))
             }
         };
         match forbidden {

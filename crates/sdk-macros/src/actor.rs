@@ -5,9 +5,12 @@ use std::num::NonZeroU32;
 use heck::ToSnakeCase;
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote, quote_spanned};
+use syn::ext::IdentExt;
 use syn::meta::ParseNestedMeta;
+use syn::parse::Parse;
+use syn::punctuated::Punctuated;
 use syn::spanned::Spanned;
-use syn::{Error, ImplItem, ItemImpl, LitInt, LitStr, Result, Type};
+use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type};
 
 use crate::method::{self, Access, Method, State};
 
@@ -15,6 +18,8 @@ use crate::method::{self, Access, Method, State};
 pub struct Options {
     name: Option<String>,
     vats: Option<NonZeroU32>,
+    migrations: Vec<Type>,
+    retired: Vec<Ident>,
 }
 
 impl Options {
@@ -23,11 +28,23 @@ impl Options {
             self.name = Some(option.value()?.parse::<LitStr>()?.value());
         } else if option.path.is_ident("vats") {
             self.vats = Some(option.value()?.parse::<LitInt>()?.base10_parse()?);
+        } else if option.path.is_ident("migrations") {
+            self.migrations.extend(listed::<Type>(option)?);
+        } else if option.path.is_ident("retired") {
+            self.retired.extend(listed::<Ident>(option)?);
         } else {
-            return Err(option.error("the options are `name = \"..\"` and `vats = N`"));
+            return Err(option.error(
+                "the options are `name = \"..\"`, `vats = N`, `migrations(..)` and `retired(..)`",
+            ));
         }
         Ok(())
     }
+}
+
+fn listed<T: Parse>(option: &ParseNestedMeta<'_>) -> Result<Punctuated<T, Token![,]>> {
+    let list;
+    syn::parenthesized!(list in option.input);
+    Punctuated::parse_terminated(&list)
 }
 
 /// A faulty method is reported and left out, so that one mistake gives one error.
@@ -73,6 +90,8 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
     let handlers = methods.iter().map(handler);
     let descriptions = methods.iter().map(description);
     let stubs = methods.iter().map(stub);
+    let migrations = &options.migrations;
+    let retired = options.retired.iter().map(|name| name.unraw().to_string());
 
     Ok(quote! {
         #[doc = #reference_docs]
@@ -84,6 +103,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
 
             impl ::crankworks::Actor for #actor {
                 const NAME: &'static str = #name;
+                const MIGRATIONS: &'static [__sdk::Step] = &[#(__sdk::Step::of::<#migrations>()),*];
                 type Ref<'a> = #reference<'a>;
 
                 fn initial() -> Option<Self> {
@@ -104,6 +124,9 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                         vats: __sdk::abi::Vats::#vats,
                         state_schema: __sdk::schema::<Self>(),
                         methods: ::std::vec![#(#descriptions),*],
+                        maps: <Self as __sdk::State>::maps(),
+                        migrations: Self::MIGRATIONS.iter().map(__sdk::Step::describe).collect(),
+                        retired: ::std::vec![#(#retired.into()),*],
                     }
                 }
             }
@@ -160,7 +183,7 @@ fn handler(method: &Method) -> TokenStream {
 }
 
 fn description(method: &Method) -> TokenStream {
-    let Method { docs, result, .. } = method;
+    let Method { docs, result, grants, .. } = method;
     let name = method.name();
     let kind = if method.is_view { quote!(View) } else { quote!(Update) };
     let access = match &method.access {
@@ -177,6 +200,7 @@ fn description(method: &Method) -> TokenStream {
             docs: #docs.into(),
             kind: __sdk::abi::MethodKind::#kind,
             access: __sdk::abi::Access::#access,
+            grants: ::std::vec![#(#grants.into()),*],
             argument_schema: __sdk::schema::<#argument>(),
             result_schema: __sdk::schema::<#result>(),
         }

@@ -13,7 +13,7 @@ pub fn expand_data(item: &DeriveInput) -> TokenStream {
 
 /// Takes each map out of the root value, and gives it its field's name as a type.
 pub fn expand_state(mut item: ItemStruct) -> TokenStream {
-    let mut names = TokenStream::new();
+    let (mut names, mut maps) = (TokenStream::new(), Vec::new());
     for field in &mut item.fields {
         let (Some(ident), Type::Path(path)) = (&field.ident, &mut field.ty) else { continue };
         let Some(last) = path.path.segments.last_mut() else { continue };
@@ -25,6 +25,7 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         let marker = format_ident!("{}{}Map", item.ident, name.to_upper_camel_case());
         let visibility = &item.vis;
         generics.args.push(parse_quote!(#marker));
+        maps.push(field.ty.clone());
         field.attrs.push(parse_quote!(#[serde(skip)]));
         names.extend(quote! {
             #[doc(hidden)]
@@ -35,8 +36,16 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
             }
         });
     }
-    let derives = derives();
-    quote!(#derives #item #names)
+    let (derives, ident) = (derives(), &item.ident);
+    quote! {
+        #derives #item #names
+
+        impl ::crankworks::__private::State for #ident {
+            fn maps() -> ::std::vec::Vec<::crankworks::__private::abi::Map> {
+                ::std::vec![#(<#maps>::describe()),*]
+            }
+        }
+    }
 }
 
 /// Refers to the SDK's own copies of the libraries, so that an app depends on the SDK alone.

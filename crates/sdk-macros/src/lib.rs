@@ -14,6 +14,8 @@ use syn::parse_macro_input;
 /// |---|---|
 /// | `vats = 4096` | Hash the actors into a pool of this many vats. By default each is a vat |
 /// | `name = "firm"` | The `type` of `type/id`. By default the struct's name, in snake case |
+/// | `migrations(A, B)` | The `Migration`s that its state has had, oldest first |
+/// | `retired(a, b)` | Methods and maps that earlier versions had. An upgrade may drop no others |
 ///
 /// | On a function | Who may call it |
 /// |---|---|
@@ -21,6 +23,7 @@ use syn::parse_macro_input;
 /// | `#[internal]` | The app's actors |
 /// | `#[internal(Contract, Drill)]` | Actors of those types |
 /// | `#[view]` | Anyone, unless it is also `#[internal]`. It only reads |
+/// | `#[grant("billing")]` | The actors of that other app as well |
 /// | nothing | Nobody: it is an ordinary function |
 ///
 /// A method takes, in this order and each only if it wants it: `&self` or `&mut self`, a

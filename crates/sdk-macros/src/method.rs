@@ -3,8 +3,8 @@
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
 use syn::{
-    Attribute, Error, Expr, ExprLit, FnArg, GenericArgument, Ident, ImplItemFn, Lit, Meta, Pat,
-    PathArguments, ReceiverKind, Result, ReturnType, Signature, Token, Type, parse_quote,
+    Attribute, Error, Expr, ExprLit, FnArg, GenericArgument, Ident, ImplItemFn, Lit, LitStr, Meta,
+    Pat, PathArguments, ReceiverKind, Result, ReturnType, Signature, Token, Type, parse_quote,
 };
 
 /// A function that the kernel can deliver to.
@@ -12,6 +12,8 @@ pub struct Method {
     pub ident: Ident,
     pub docs: String,
     pub access: Access,
+    /// The other apps that may call it.
+    pub grants: Vec<LitStr>,
     pub is_view: bool,
     pub is_async: bool,
     pub state: State,
@@ -43,7 +45,8 @@ pub enum State {
 /// The attributes that make a function a method.
 pub fn take_markers(function: &mut ImplItemFn) -> Vec<Attribute> {
     let is_marker = |attribute: &mut Attribute| {
-        ["public", "internal", "view"].iter().any(|marker| attribute.path().is_ident(marker))
+        let markers = ["public", "internal", "view", "grant"];
+        markers.iter().any(|marker| attribute.path().is_ident(marker))
     };
     function.attrs.extract_if(.., is_marker).collect()
 }
@@ -86,6 +89,7 @@ impl Method {
             ident: signature.ident.clone(),
             docs: docs(&function.attrs),
             access: access(markers)?,
+            grants: grants(markers)?,
             is_view,
             is_async: signature.asyncness.is_some(),
             state,
@@ -146,8 +150,12 @@ impl Method {
 }
 
 fn access(markers: &[Attribute]) -> Result<Access> {
-    let mut markers = markers.iter().filter(|marker| !marker.path().is_ident("view"));
-    let Some(marker) = markers.next() else { return Ok(Access::Public) };
+    let is = |marker: &Attribute, name| marker.path().is_ident(name);
+    let is_view = markers.iter().any(|marker| is(marker, "view"));
+    let mut markers = markers.iter().filter(|marker| !is(marker, "view") && !is(marker, "grant"));
+    let Some(marker) = markers.next() else {
+        return Ok(if is_view { Access::Public } else { Access::Internal });
+    };
     if let Some(second) = markers.next() {
         return Err(Error::new_spanned(second, "a method is either `#[public]` or `#[internal]`"));
     }
@@ -159,6 +167,14 @@ fn access(markers: &[Attribute]) -> Result<Access> {
         let callers = marker.parse_args_with(Punctuated::<Type, Token![,]>::parse_terminated)?;
         Ok(Access::Only(callers.into_iter().collect()))
     }
+}
+
+fn grants(markers: &[Attribute]) -> Result<Vec<LitStr>> {
+    let mut apps = Vec::new();
+    for marker in markers.iter().filter(|marker| marker.path().is_ident("grant")) {
+        apps.extend(marker.parse_args_with(Punctuated::<LitStr, Token![,]>::parse_terminated)?);
+    }
+    Ok(apps)
 }
 
 /// The `T` of `Wrapper<T, ..>`. A macro sees only spelling, so an alias hides the wrapper.

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use crate::call::Call;
 use crate::encoding::{Data, decode, encode};
+use crate::migration::Step;
 use crate::{Result, host};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
@@ -16,6 +17,10 @@ use crate::{Result, host};
 pub trait Actor: Data + 'static {
     /// The `type` of `type/id`.
     const NAME: &'static str;
+
+    /// The changes that its state's shape has had, oldest first.
+    #[doc(hidden)]
+    const MIGRATIONS: &'static [Step];
 
     /// What others call it through: it has one method for each of the actor's.
     type Ref<'a>: From<Handle<'a>>;
@@ -31,6 +36,16 @@ pub trait Actor: Data + 'static {
     /// This type's part of the manifest.
     #[doc(hidden)]
     fn describe() -> ActorType;
+}
+
+/// What `#[state]` implements.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not an actor's state",
+    note = "put `#[crankworks::state]` on its definition"
+)]
+pub trait State {
+    /// Its maps' part of the manifest.
+    fn maps() -> Vec<crank_abi::Map>;
 }
 
 /// The result of a handler that may leave the answering to another: see [`Call::forward`].

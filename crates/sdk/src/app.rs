@@ -3,8 +3,9 @@
 use std::mem::ManuallyDrop;
 use std::panic::{self, PanicHookInfo};
 
-use crank_abi::{ActorType, Ask, Cause, DONE, Entry, FailureKind, Manifest, WAITING};
+use crank_abi::{ActorType, Ask, Cause, Conversion, DONE, Entry, FailureKind, Manifest, WAITING};
 
+use crate::migration::Step;
 use crate::{Actor, crank, host, task};
 
 /// Makes an app of some actor types: `crankworks::app!("tidewater": Firm, Contract);`.
@@ -28,12 +29,13 @@ pub struct Registered {
     name: &'static str,
     start: fn(&str, &[u8]),
     describe: fn() -> ActorType,
+    migrations: &'static [Step],
 }
 
 impl Registered {
     /// The entry for one type.
     pub const fn of<A: Actor>() -> Self {
-        Self { name: A::NAME, start: A::start, describe: A::describe }
+        Self { name: A::NAME, start: A::start, describe: A::describe, migrations: A::MIGRATIONS }
     }
 }
 
@@ -46,6 +48,7 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     let bytes: &'static [u8] = unsafe { std::slice::from_raw_parts(entry.as_ptr(), entry.len()) };
     match host::parse(bytes) {
         Entry::Describe => describe(name, version, types),
+        Entry::Migrate(conversion) => migrate(types, conversion),
         Entry::Deliver { scene, cause: Cause::Start { caller, method, argument } } => {
             // The hook lives in memory, so a task that resumes still has it.
             panic::set_hook(Box::new(report_panic));
@@ -79,6 +82,15 @@ fn describe(name: &str, version: &str, types: &[Registered]) {
         types: types.iter().map(|actor_type| (actor_type.describe)()).collect(),
     };
     host::tell(&Ask::Return(&postcard::to_allocvec(&manifest).expect("a manifest encodes")));
+}
+
+#[cold]
+fn migrate(types: &[Registered], conversion: Conversion<'_>) {
+    panic::set_hook(Box::new(report_panic));
+    let Conversion { actor_type, migration, value, direction } = conversion;
+    let known = types.iter().find(|known| known.name == actor_type);
+    let step = known.and_then(|known| known.migrations.get(migration as usize));
+    (step.expect("the host names only what the manifest does").convert)(value, direction);
 }
 
 fn report_panic(panic: &PanicHookInfo<'_>) {

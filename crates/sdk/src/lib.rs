@@ -46,6 +46,7 @@ mod host;
 mod join;
 mod key;
 mod map;
+mod migration;
 mod root;
 mod scan;
 mod task;
@@ -60,6 +61,7 @@ pub use error::{Error, Result};
 pub use join::{join, join_all};
 pub use key::{Key, WriteKey};
 pub use map::{Map, MapName};
+pub use migration::Migration;
 pub use scan::Scan;
 
 #[cfg(doctest)]
@@ -73,10 +75,11 @@ pub mod __private {
     pub use {schemars, serde};
 
     pub use crate::actor::{
-        Handle, answer, argument, default, no_argument, schema, unknown_method,
+        Handle, State, answer, argument, default, no_argument, schema, unknown_method,
     };
     pub use crate::app::{Registered, run};
     pub use crate::context::context;
+    pub use crate::migration::Step;
     pub use crate::root::{create, read, write};
     pub use crate::task::spawn;
 }

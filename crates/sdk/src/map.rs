@@ -5,7 +5,9 @@ use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
 use crank_abi::Ask;
+use schemars::JsonSchema;
 
+use crate::actor::schema;
 use crate::encoding::{decode_stored, encode};
 use crate::{Data, Key, Scan, WriteKey, host, key};
 
@@ -78,6 +80,15 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
             Bound::Unbounded => None,
         };
         Scan::new(N::NAME, from, until)
+    }
+}
+
+impl<K: JsonSchema, V: Data, N: MapName> Map<K, V, N> {
+    /// Its part of the manifest.
+    #[doc(hidden)]
+    pub fn describe() -> crank_abi::Map {
+        let (key_schema, value_schema) = (schema::<K>(), schema::<V>());
+        crank_abi::Map { name: N::NAME.into(), key_schema, value_schema }
     }
 }
 

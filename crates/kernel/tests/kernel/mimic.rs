@@ -10,6 +10,7 @@ pub fn manifest(name: &str) -> Manifest {
         docs: String::new(),
         kind,
         access: Access::Public,
+        grants: Vec::new(),
         argument_schema: "true".into(),
         result_schema: "true".into(),
     };
@@ -19,6 +20,9 @@ pub fn manifest(name: &str) -> Manifest {
         vats: Vats::OneEach,
         state_schema: "true".into(),
         methods: vec![method("act", MethodKind::Update), method("look", MethodKind::View)],
+        maps: Vec::new(),
+        migrations: Vec::new(),
+        retired: Vec::new(),
     };
     Manifest { name: name.into(), version: "1".into(), types: vec![actor_type] }
 }

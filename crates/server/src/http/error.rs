@@ -172,5 +172,6 @@ pub fn failure_code(kind: FailureKind) -> &'static str {
         FailureKind::Forbidden => "forbidden",
         FailureKind::Timeout => "call_timeout",
         FailureKind::Stalled => "callee_stalled",
+        FailureKind::Migration => "migration_failed",
     }
 }

@@ -119,6 +119,7 @@ mod tests {
             docs: String::new(),
             kind,
             access,
+            grants: Vec::new(),
             argument_schema: schema.to_owned(),
             result_schema: "not JSON".to_owned(),
         };
@@ -128,7 +129,8 @@ mod tests {
             method("balance", MethodKind::View, Access::Public),
         ];
         let (name, docs, state_schema) = ("firm".to_owned(), String::new(), String::new());
-        let firm = ActorType { name, docs, vats: Vats::OneEach, state_schema, methods };
+        let (vats, (maps, migrations, retired)) = (Vats::OneEach, Default::default());
+        let firm = ActorType { name, docs, vats, state_schema, methods, maps, migrations, retired };
         let document = document([&firm].into_iter());
 
         let paths = &document["paths"];

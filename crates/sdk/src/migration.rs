@@ -1,0 +1,68 @@
+//! Changing the shape of stored state.
+
+use crank_abi::{Ask, Direction, FailureKind};
+
+use crate::actor::schema;
+use crate::encoding::{decode_stored, encode};
+use crate::{Data, Result, host};
+
+/// One change to the shape of an actor's root value, or of the values of one of its maps.
+///
+/// List a type's migrations, oldest first, in `#[actor(migrations(..))]`, and never remove one: a
+/// value keeps its shape until it is next written, however long that takes. The kernel converts each
+/// value as it is read, so both functions see nothing but their arguments.
+pub trait Migration {
+    /// The map whose values change, or nothing for the root value.
+    const MAP: Option<&'static str> = None;
+
+    /// The shape as it was. Keep a copy of the old type for this.
+    type Before: Data;
+    /// The shape as it became.
+    type After: Data;
+
+    /// Makes a new value of an old one.
+    ///
+    /// A task that began before the upgrade writes old values. If one takes the place of a new value,
+    /// that is `replaced`: carry over from it whatever the old shape cannot say.
+    fn up(before: Self::Before, replaced: Option<Self::After>) -> Result<Self::After>;
+
+    /// Shows a new value to old code: such a task, or the version before after a rollback.
+    fn down(after: Self::After) -> Result<Self::Before>;
+}
+
+/// A migration, with its Rust types erased.
+pub struct Step {
+    pub(crate) convert: fn(&[u8], Direction<'_>),
+    describe: fn() -> crank_abi::Migration,
+}
+
+impl Step {
+    /// The entry for one migration.
+    pub const fn of<M: Migration>() -> Self {
+        Self { convert: convert::<M>, describe: describe::<M> }
+    }
+
+    /// Its part of the manifest.
+    pub fn describe(&self) -> crank_abi::Migration {
+        (self.describe)()
+    }
+}
+
+fn describe<M: Migration>() -> crank_abi::Migration {
+    crank_abi::Migration { map: M::MAP.map(Into::into), before_schema: schema::<M::Before>() }
+}
+
+fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
+    let what = M::MAP.unwrap_or("state");
+    let converted = match direction {
+        Direction::Up { replaced } => {
+            let replaced = replaced.map(|replaced| decode_stored(replaced, what));
+            M::up(decode_stored(value, what), replaced).map(|after| encode(&after))
+        }
+        Direction::Down => M::down(decode_stored(value, what)).map(|before| encode(&before)),
+    };
+    match converted {
+        Ok(value) => host::tell(&Ask::Return(&value)),
+        Err(error) => host::fail(FailureKind::Error, error.0.message),
+    }
+}
