@@ -33,7 +33,7 @@ impl ActorName {
 }
 
 /// Where an actor keeps one value.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Place {
     Root,
     Row(RowName),
@@ -131,6 +131,11 @@ impl Actors {
     /// Whether the crank under way has changed anything.
     pub fn has_written(&self) -> bool {
         !self.journal.is_empty()
+    }
+
+    /// The writes of the crank under way.
+    pub fn written(&self) -> &[Written] {
+        &self.journal
     }
 
     /// Keeps the crank's writes, and lists them.

@@ -3,18 +3,13 @@
 use serde::Serialize;
 
 use crate::encoding::append;
-use crate::{Batch, BatchIndex, Hash, KernelId, RULES};
+use crate::{Batch, BatchIndex, Hash, KernelId, RULES, Transcript};
 
-/// BLAKE3 hashes many kilobytes side by side several times faster than it does small pieces.
-const FLUSH_BYTES: usize = 32 << 10;
-
-/// Hashes one batch, starting from the hash of the one before.
-pub(crate) struct Chain {
-    hasher: blake3::Hasher,
-    pending: Vec<u8>,
-}
+/// Writes one batch's [`Transcript`], starting from the hash of the one before.
+pub(crate) struct Chain(Vec<u8>);
 
 /// What the next piece is, so that no two histories spell the same bytes.
+/// [`Transcript::steps`] reads those that a crank adds.
 #[derive(Clone, Copy)]
 pub(crate) enum Link {
     Inputs,
@@ -29,24 +24,22 @@ pub(crate) enum Link {
 
 impl Chain {
     pub fn new(before: Hash, kernel: KernelId, index: BatchIndex, batch: &Batch) -> Self {
-        let mut chain =
-            Self { hasher: blake3::Hasher::new(), pending: Vec::with_capacity(16 << 10) };
+        let mut chain = Self(Vec::with_capacity(16 << 10));
         let Batch { members, time, fuel, seed, inputs, checkpoint: _ } = batch;
         chain.add(Link::Inputs, &(RULES, before, kernel, index, members, time, fuel, seed, inputs));
         chain
     }
 
     pub fn add(&mut self, link: Link, value: &impl Serialize) {
-        self.pending.push(link as u8);
-        append(&mut self.pending, value);
-        if self.pending.len() >= FLUSH_BYTES {
-            let whole = self.pending.len() - self.pending.len() % FLUSH_BYTES;
-            self.hasher.update(&self.pending[..whole]);
-            self.pending.drain(..whole);
-        }
+        self.0.push(link as u8);
+        append(&mut self.0, value);
     }
 
-    pub fn finish(&mut self) -> Hash {
-        Hash(*self.hasher.update(&self.pending).finalize().as_bytes())
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn finish(self) -> Transcript {
+        Transcript(self.0)
     }
 }

@@ -18,7 +18,7 @@ use crate::reader::{run_guest, write_entry};
 use crate::stored::Stored;
 use crate::task::{Due, OpenCall, Phase, Task, Wait};
 use crate::writer::Writer;
-use crate::{Fault, Hash, Problem, Write};
+use crate::{Alarm, Fault, Hash, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
 pub(crate) struct Run<'a> {
@@ -44,10 +44,17 @@ impl Crank<'_> {
         };
         let mut entry = mem::take(&mut self.work.entry);
         write_entry(&mut entry, &self.state.actors, (actor, &name), self.state.head.time, cause)?;
+        let rehearsal = match self.trace {
+            Some(_) => self.rehearse(task, actor, &name, &entry)?,
+            None => None,
+        };
         let mut effects = mem::take(&mut self.work.effects);
         let mut writer = Writer { crank: self, effects: &mut effects, task, actor, name: &name };
         let (fuel, end) = run_guest(&program.module, &entry, image.as_ref(), &mut writer)?;
         let end = end.and_then(|image| check_end(task, &effects, image));
+        if let Some(rehearsal) = rehearsal {
+            self.compare(task, *rehearsal, &effects, &end)?;
+        }
         (self.work.entry, self.work.effects) = (entry, effects);
         self.fuel += fuel;
         Ok(Run { actor, module: program.hash, end })
@@ -86,6 +93,9 @@ impl Crank<'_> {
         for (due, message) in effects.alarms.drain(..) {
             let checksum = message.as_ref().map(|message| message.letter.checksum());
             self.work.chain.add(Link::Alarm, &(due, checksum));
+            if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
+                trace.alarms.push(Alarm::of(due, message)?);
+            }
             self.state.alarms.set(&due, message);
         }
         self.observe(|trace| trace.events.clone_from(&effects.events));
@@ -179,7 +189,7 @@ impl Crank<'_> {
 }
 
 /// Refuses the two ends that would leave a caller waiting for ever.
-fn check_end(
+pub(crate) fn check_end(
     task: &Task,
     effects: &Effects,
     image: Option<Image>,

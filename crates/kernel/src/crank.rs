@@ -18,11 +18,10 @@ use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start,
 use crate::reader::{Reader, write_entry};
 use crate::state::State;
 use crate::task::{Phase, Task, Wait, open_start};
-use crate::trace::Content;
 use crate::work::Work;
 use crate::{
     Attempt, Code, Delivery, DeliveryId, Fault, Finished, Hash, KeyDigest, Notice, Outcome,
-    Problem, Source,
+    Problem, Sent, Source,
 };
 
 /// The crank under way.
@@ -143,6 +142,9 @@ impl Crank<'_> {
         let reader = Reader { state: Some((actors, &name)), logs };
         let (fuel, result) = reader.run(&program.module, entry)?;
         self.fuel += fuel;
+        if self.trace.is_some() {
+            self.try_view(actor, &name, &result)?;
+        }
         match result {
             Ok(result) => {
                 let verdict = Verdict::Returned { result: &result, effects: task.effects };
@@ -298,7 +300,7 @@ impl Crank<'_> {
             .chain
             .add(Link::Message, &(message.lane.to, message.letter.checksum().to_le_bytes()));
         if let Some(trace) = &mut self.trace {
-            trace.sends.push(Content::of(&message)?);
+            trace.sends.push(Sent::of(&message, self.state.mail.slots)?);
         }
         self.state.mail.post(message);
         Ok(())

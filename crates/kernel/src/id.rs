@@ -70,7 +70,7 @@ pub(crate) struct TaskId(pub u64);
 /// Text that does not spell the id that it was parsed as.
 #[derive(Debug, thiserror::Error)]
 #[error("expected {0}")]
-pub struct ParseError(&'static str);
+pub struct ParseError(pub(crate) &'static str);
 
 impl BatchIndex {
     /// The batch after this one.

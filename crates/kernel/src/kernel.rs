@@ -9,12 +9,12 @@ use crank_sandbox::Sandbox;
 use crate::checkpoint::{Listing, Part, Saved};
 use crate::state::State;
 use crate::{
-    Answer, Batch, BatchIndex, Delivery, Delta, Hash, KernelId, Outputs, Pressure, Query, Settings,
+    Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
 pub struct Kernel {
-    state: State,
+    pub(crate) state: State,
 }
 
 /// Something is wrong with this replica, not with any actor. The kernel must not be used again.
@@ -53,9 +53,9 @@ impl Kernel {
     pub fn run_observed(
         &mut self,
         batch: &Batch,
-        mut observer: impl FnMut(Delivery),
+        observer: &mut dyn Observer,
     ) -> Result<Outputs, Fault> {
-        self.state.run(batch, Some(&mut observer))
+        self.state.run(batch, Some(observer))
     }
 
     /// Answers from the state after the last batch.

@@ -6,6 +6,7 @@
 mod actors;
 mod apps;
 mod batch;
+mod candidate;
 mod chain;
 mod changes;
 mod checkpoint;
@@ -19,6 +20,7 @@ mod era;
 mod fifo;
 mod id;
 mod incident;
+mod inspect;
 mod kernel;
 mod keys;
 mod lookup;
@@ -26,6 +28,7 @@ mod mail;
 mod members;
 mod message;
 mod name;
+mod observer;
 mod output;
 mod packet;
 mod parcel;
@@ -47,19 +50,23 @@ mod stream;
 mod table;
 mod task;
 mod trace;
+mod transcript;
 mod unwind;
 mod work;
 mod write_off;
 mod writer;
 
 pub use batch::{Batch, Command, Input, Key, Quotas, Request, Settings};
+pub use candidate::{Candidate, Conduct, Ending, Trial};
 pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};
 pub use era::{Era, Gap, Recovery};
 pub use id::{ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, NodeId, RequestId, Time};
 pub use incident::{Incident, Invocation};
+pub use inspect::ActorState;
 pub use kernel::{Fault, Kernel};
 pub use members::Members;
+pub use observer::{Glimpse, Observer};
 pub use output::{Event, Finished, Notice, Outcome, Outputs, Pressure};
 pub use packet::{Packet, StreamPosition};
 pub use problem::{Code, Problem};
@@ -69,4 +76,5 @@ pub use rules::{
     BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, LOST_REPLY_PATIENCE_MS, MODULE_BYTES_MAX,
     NAME_BYTES_MAX, PACKET_BYTES_MAX, RULES, TURN_FUEL, VALUE_BYTES_MAX,
 };
-pub use trace::{Content, Delivery, DeliveryId, Source, Write};
+pub use trace::{Alarm, Content, Delivery, DeliveryId, Sent, Source, Write};
+pub use transcript::{Step, Transcript};

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use crank_abi::Failure;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Attempt, BatchIndex, Era, Hash, Packet, Problem, RequestId, Time};
+use crate::{
+    ActorId, Attempt, BatchIndex, Era, Hash, Packet, Problem, RequestId, Time, Transcript,
+};
 
 /// Everything that one batch produced.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct Outputs {
     pub flood_fuel: u64,
     /// What is left to do.
     pub pressure: Pressure,
+    /// The bytes that `hash` is the hash of.
+    pub transcript: Transcript,
 }
 
 /// What a leader must know to cut the next batch.

@@ -8,14 +8,15 @@ use crate::rules::{ALARMS_PER_BATCH_MAX, BASE_FUEL};
 use crate::state::State;
 use crate::work::Work;
 use crate::{
-    Attempt, Batch, Command, Delivery, DeliveryId, Fault, Input, Notice, Outputs, Pressure, RULES,
+    Attempt, Batch, Command, Delivery, DeliveryId, Fault, Glimpse, Input, Notice, Observer,
+    Outputs, Pressure, RULES,
 };
 
-/// Is told of every crank.
-pub(crate) type Observer<'a> = Option<&'a mut dyn FnMut(Delivery)>;
+/// Whoever watches the batch, if anyone does.
+type Audience<'a> = Option<&'a mut dyn Observer>;
 
 impl State {
-    pub fn run(&mut self, batch: &Batch, mut observer: Observer<'_>) -> Result<Outputs, Fault> {
+    pub fn run(&mut self, batch: &Batch, mut observer: Audience<'_>) -> Result<Outputs, Fault> {
         let index = self.head.batch.next();
         let mut work = Work {
             seed: batch.seed,
@@ -35,7 +36,8 @@ impl State {
         (self.head.rules, self.head.batch, self.head.time) = (RULES, index, time);
 
         for (position, input) in (0..).zip(&batch.inputs) {
-            self.take_input(Attempt { batch: index, position }, input, &mut work)?;
+            let attempt = Attempt { batch: index, position };
+            self.take_input(attempt, input, &mut work, &mut observer)?;
         }
         let fuel = if self.eras.is_reconciling() { 0 } else { batch.fuel };
         if fuel > 0 {
@@ -70,10 +72,14 @@ impl State {
         attempt: Attempt,
         input: &Input,
         work: &mut Work,
+        observer: &mut Audience<'_>,
     ) -> Result<(), Fault> {
         let done = match input {
             Input::Request(request) => return self.take_request(attempt, request, work),
-            Input::Packet(packet) => return self.take_packet(packet, attempt, work),
+            Input::Packet(packet) => match observer {
+                None => return self.take_packet(packet, attempt, work),
+                Some(observer) => return self.take_observed(packet, attempt, work, *observer),
+            },
             Input::Command(Command::Reopen { era }) => Ok(self.reopen(*era, attempt, work)?),
             Input::Command(Command::Install { module }) => self.apps.install(module)?,
             Input::Command(Command::Activate { module }) => self.apps.activate(*module),
@@ -103,14 +109,16 @@ impl State {
         &mut self,
         message: &Message,
         work: &mut Work,
-        observer: &mut Observer<'_>,
+        observer: &mut Audience<'_>,
     ) -> Result<(), Fault> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: work.deliveries };
-        let mut trace = match observer {
-            Some(_) => Some(Box::new(Delivery::begin(id, message)?)),
-            None => None,
-        };
         let vat = message.lane.to;
+        let mut trace = None;
+        if let Some(observer) = observer
+            && observer.wants(&Glimpse { id, vat, message })
+        {
+            trace = Some(Box::new(Delivery::begin(id, self.head.time, message, work.chain.len())?));
+        }
         let mut crank =
             Crank { state: self, work, id, vat, fuel: BASE_FUEL, trace: trace.as_deref_mut() };
         crank.deliver(message)?;
@@ -123,7 +131,8 @@ impl State {
         work.deliveries += 1;
         work.fuel_used += fuel;
         if let (Some(observer), Some(trace)) = (observer, trace) {
-            observer(Delivery { fuel, ..*trace });
+            let transcript = trace.transcript.start..work.chain.len();
+            observer.delivery(Delivery { fuel, transcript, ..*trace });
         }
         Ok(())
     }
@@ -145,7 +154,8 @@ impl State {
         });
         let packets = self.stamp(packets);
         chain.add(Link::Outputs, &(&notices, &packets, &events));
-        let (index, hash) = (self.head.batch, chain.finish());
+        let (index, transcript) = (self.head.batch, chain.finish());
+        let hash = transcript.hash();
         self.head.hash = hash;
         self.head.deliveries += deliveries;
         for notice in &mut notices {
@@ -170,6 +180,7 @@ impl State {
             fuel_used,
             flood_fuel,
             pressure,
+            transcript,
         })
     }
 }

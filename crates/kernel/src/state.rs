@@ -18,7 +18,7 @@ use crate::message::Message;
 use crate::slots::Slots;
 use crate::table::{HashedTable, Table};
 use crate::task::{Due, Task};
-use crate::{BatchIndex, Fault, Hash, KernelId, RULES, Settings, Time};
+use crate::{BatchIndex, Candidate, Fault, Hash, KernelId, RULES, Settings, Time};
 
 /// Where the kernel stands. It is a record like any other, so the state can never be saved apart
 /// from the index of the batch that it reflects.
@@ -33,7 +33,7 @@ pub(crate) struct Head {
     /// The epoch of the map of slots.
     epoch: u64,
     /// The last number that was given to a task, an alarm or an incident.
-    number: u64,
+    pub number: u64,
 }
 
 impl Head {
@@ -61,6 +61,8 @@ pub(crate) struct State {
     pub eras: Register<(), Eras>,
     /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
     pub diverge: Option<u64>,
+    /// A module that is being tried beside the deployed ones. It changes no result. Not saved.
+    pub candidate: Option<Box<Candidate>>,
     /// Which table the scrub is in. Not saved.
     scrubbing: u8,
 }
@@ -92,6 +94,7 @@ impl State {
             incidents: Incidents::restore(&mut saved)?,
             eras: Register::new(Section::Eras, (), saved.take::<(), _>(Section::Eras)?.remove(&())),
             diverge: None,
+            candidate: None,
             scrubbing: 0,
         };
         saved.finish().map(|()| state)

@@ -134,6 +134,11 @@ impl Streams {
         Some(frames)
     }
 
+    /// The number of the last frame taken in from a peer, if there is such a kernel.
+    pub fn received(&self, peer: KernelId) -> Option<u64> {
+        Some(self.streams.get(peer.0 as usize)?.position.received)
+    }
+
     pub fn tally(&self, peer: KernelId) -> Tally {
         let Position { sent, acked, received, last_received, .. } = *self.position(peer);
         Tally { sent, acked, received, last_received }

@@ -1,19 +1,28 @@
 //! What a crank did, for whoever watches.
 //!
-//! Only inputs are logged. A transcript is made by running them again with
+//! Only inputs are logged. What came of them is found by running them again with
 //! [`Kernel::run_observed`](crate::Kernel::run_observed). Each message carries the few bytes of its
-//! [`Source`], which is enough to join the transcripts of all kernels into one tree per request.
+//! [`Source`], which is enough to join the deliveries of all kernels into one tree per request.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
 
 use bytes::Bytes;
-use crank_abi::{Failure, LogLevel, VatId};
+use crank_abi::{Caller, Failure, LogLevel, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{Place, Written};
+use crate::id::ParseError;
 use crate::message::{Body, Message, Verdict};
+use crate::slots::Slots;
 use crate::stored::Stored;
-use crate::{Attempt, BatchIndex, Event, Fault, Invocation, KernelId, Outcome, RequestId};
+use crate::task::Due;
+use crate::{
+    Attempt, BatchIndex, Event, Fault, Invocation, KernelId, Outcome, RequestId, Time, Trial,
+};
 
-/// Names one crank in the whole cluster.
+/// Names one crank in the whole cluster. It prints and parses as `kernel.batch.position`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DeliveryId {
     /// The kernel that ran it.
@@ -25,7 +34,7 @@ pub struct DeliveryId {
 }
 
 /// What caused a delivery.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Source {
     /// A client's request, in the log of the same kernel.
     Request(Attempt),
@@ -44,6 +53,28 @@ pub enum Content {
     Wake,
 }
 
+/// A message that a crank sent.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sent {
+    /// The vat that is to get it.
+    pub vat: VatId,
+    /// That vat's kernel.
+    pub kernel: KernelId,
+    /// What it says.
+    pub content: Content,
+}
+
+/// A timer, sleep or timeout that a crank set.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Alarm {
+    /// When it falls due.
+    pub due: Time,
+    /// Tells it from the kernel's other alarms.
+    pub number: u64,
+    /// What is delivered then, unless it is cancelled.
+    pub content: Content,
+}
+
 /// One change to an actor's state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
@@ -56,16 +87,20 @@ pub struct Write {
 }
 
 /// One crank.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Delivery {
     /// Its name.
     pub id: DeliveryId,
+    /// The time of its batch.
+    pub time: Time,
     /// What caused it.
     pub source: Source,
     /// The vat whose turn it was.
     pub vat: VatId,
     /// What was delivered.
     pub content: Content,
+    /// Who asked for it, if it starts a method: `type/id`, or a client's principal.
+    pub caller: Option<String>,
     /// The request that it admitted, if it was the first crank of one.
     pub admitted: Option<RequestId>,
     /// The handler that it started or went on with, if any.
@@ -73,7 +108,9 @@ pub struct Delivery {
     /// The writes that were kept.
     pub writes: Vec<Write>,
     /// The messages that were sent, replies and undo calls included.
-    pub sends: Vec<Content>,
+    pub sends: Vec<Sent>,
+    /// The alarms that were set.
+    pub alarms: Vec<Alarm>,
     /// The events that were emitted.
     pub events: Vec<Event>,
     /// The log lines, which are kept even if the crank failed.
@@ -84,25 +121,83 @@ pub struct Delivery {
     pub failure: Option<Failure>,
     /// How the handler ended, if it did so in this crank.
     pub outcome: Option<Outcome>,
+    /// Its part of its batch's [`Transcript`](crate::Transcript).
+    pub transcript: Range<usize>,
+    /// What a [`Candidate`](crate::Candidate) made of it, if one is being tried and has its actor's type.
+    pub trial: Option<Trial>,
 }
 
 impl Delivery {
-    pub(crate) fn begin(id: DeliveryId, message: &Message) -> Result<Self, Fault> {
+    pub(crate) fn begin(
+        id: DeliveryId,
+        time: Time,
+        message: &Message,
+        transcript_at: usize,
+    ) -> Result<Self, Fault> {
+        let letter = message.open()?;
+        let caller = match letter.body {
+            Body::Start(start) => Some(match start.caller {
+                Caller::Client(principal) => principal.to_owned(),
+                Caller::Actor(actor) => format!("{}/{}", actor.actor_type, actor.id),
+            }),
+            _ => None,
+        };
         Ok(Self {
             id,
-            source: message.open()?.source,
+            time,
+            source: letter.source,
+            caller,
             vat: message.lane.to,
             content: Content::of(message)?,
             admitted: None,
             handler: None,
             writes: Vec::new(),
             sends: Vec::new(),
+            alarms: Vec::new(),
             events: Vec::new(),
             logs: Vec::new(),
             fuel: 0,
             failure: None,
             outcome: None,
+            transcript: transcript_at..transcript_at,
+            trial: None,
         })
+    }
+}
+
+impl fmt::Display for DeliveryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}.{}", self.kernel, self.batch, self.position)
+    }
+}
+
+impl FromStr for DeliveryId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let parse = || {
+            let (kernel, rest) = text.split_once('.')?;
+            let (batch, position) = rest.split_once('.')?;
+            Some(Self {
+                kernel: KernelId(kernel.parse().ok()?),
+                batch: BatchIndex(batch.parse().ok()?),
+                position: position.parse().ok()?,
+            })
+        };
+        parse().ok_or(ParseError("a delivery, as `kernel.batch.position`"))
+    }
+}
+
+impl Sent {
+    pub(crate) fn of(message: &Message, slots: Slots) -> Result<Self, Fault> {
+        let vat = message.lane.to;
+        Ok(Self { vat, kernel: slots.owner(vat), content: Content::of(message)? })
+    }
+}
+
+impl Alarm {
+    pub(crate) fn of((due, number): Due, message: &Message) -> Result<Self, Fault> {
+        Ok(Self { due, number, content: Content::of(message)? })
     }
 }
 
@@ -111,18 +206,34 @@ impl Write {
     pub(crate) fn of(
         Written { place, before, after, .. }: &Written,
     ) -> Result<Option<Self>, Fault> {
-        let row = match place {
-            Place::Root => None,
-            Place::Row(row) => {
-                let (map, key) = row.map_and_key();
-                Some((String::from_utf8_lossy(map).into_owned(), Bytes::copy_from_slice(key)))
-            }
-            Place::Timer(_) => return Ok(None),
-        };
+        if let Place::Timer(_) = place {
+            return Ok(None);
+        }
         let copy = |value: &Stored| value.read().map(|bytes| Bytes::copy_from_slice(bytes));
         let [before, after] = [before, after].map(|value| value.as_ref().map(copy).transpose());
-        Ok(Some(Self { row, before: before?, after: after? }))
+        Ok(Some(Self { row: row_of(place), before: before?, after: after? }))
     }
+
+    /// What some writes come to in all: the root value first, then each row that changed, in order.
+    pub fn net(mut writes: Vec<Self>) -> Vec<Self> {
+        writes.sort_by(|a, b| a.row.cmp(&b.row));
+        writes.dedup_by(|later, earlier| {
+            let same_place = later.row == earlier.row;
+            if same_place {
+                earlier.after = later.after.take();
+            }
+            same_place
+        });
+        writes.retain(|write| write.before != write.after);
+        writes
+    }
+}
+
+/// The map and the key, if the place is a row.
+pub(crate) fn row_of(place: &Place) -> Option<(String, Bytes)> {
+    let Place::Row(row) = place else { return None };
+    let (map, key) = row.map_and_key();
+    Some((String::from_utf8_lossy(map).into_owned(), Bytes::copy_from_slice(key)))
 }
 
 impl Content {

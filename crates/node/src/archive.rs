@@ -11,7 +11,7 @@
 //! ```
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Delta, Hash, Kernel};
+use crank_kernel::{BatchIndex, Delta, Hash, Kernel, Transcript};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -38,6 +38,8 @@ pub enum Order {
     Keep(BatchIndex),
     /// Say if the checkpoint that is kept on this disk is later than the given batch.
     LookBeyond(BatchIndex),
+    /// The replica was outvoted. Keep this, in place of any earlier, for whoever asks why.
+    Preserve(Evidence),
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
     /// About a second has passed: retry, fill gaps in the history, scrub.
@@ -88,6 +90,15 @@ pub struct Recorded {
     pub hash: Hash,
 }
 
+/// What a replica that was outvoted had computed. A repair leaves it where it is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The batch whose hash, or state root, was outvoted.
+    pub batch: BatchIndex,
+    /// Its own account of the batches up to that one that it had not released, oldest first.
+    pub transcripts: Vec<(BatchIndex, Transcript)>,
+}
+
 impl std::fmt::Debug for Order {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
@@ -95,6 +106,7 @@ impl std::fmt::Debug for Order {
             Self::Seal { delta, .. } => write!(formatter, "Seal({})", delta.batch()),
             Self::Keep(batch) => write!(formatter, "Keep({batch})"),
             Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
+            Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
             Self::Tick => write!(formatter, "Tick"),
         }

@@ -14,6 +14,7 @@
 mod archive;
 pub mod checkpoint;
 pub mod envelope;
+pub mod evidence;
 mod folder;
 mod log;
 mod reader;

@@ -79,7 +79,10 @@ impl Reader {
 
     /// A segment or piece, unchecked. The name may come from anyone.
     pub fn file(&self, name: &str) -> Result<Option<Bytes>, ReadError> {
-        if Span::parse(name).is_none() && PieceId::parse(name).is_none() {
+        if Span::parse(name).is_none()
+            && PieceId::parse(name).is_none()
+            && name != crate::evidence::FILE
+        {
             return Ok(None);
         }
         Ok(self.store.get(name)?)

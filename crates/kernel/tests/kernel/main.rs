@@ -10,6 +10,7 @@ mod keys;
 mod lost_batches;
 mod mimic;
 mod network;
+mod observers;
 mod puppets;
 mod replay;
 mod settlement;

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{Answer, BatchIndex, Delta, Hash, Outputs};
+use crank_kernel::{Answer, BatchIndex, Delta, Hash, Outputs, Transcript};
 
 use super::executor::Asker;
 use crate::message::Hashes;
@@ -111,6 +111,16 @@ impl Gate {
         let (batch, held) = self.held.pop_front_if(|(batch, _)| *batch <= self.released)?;
         self.answers_held -= usize::from(matches!(held, Held::Answer(..)));
         Some((batch, held))
+    }
+
+    /// What was hashed for the batches that are held, up to the given one.
+    pub fn transcripts(&self, through: BatchIndex) -> Vec<(BatchIndex, Transcript)> {
+        let held = self.held.iter().take_while(|(batch, _)| *batch <= through);
+        let transcripts = held.filter_map(|(batch, held)| match held {
+            Held::Outputs(outputs) => Some((*batch, outputs.transcript.clone())),
+            _ => None,
+        });
+        transcripts.collect()
     }
 
     /// Drops all that is held, and returns whoever waited for an answer. The hashes stay.

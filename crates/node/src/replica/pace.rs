@@ -99,6 +99,7 @@ mod tests {
     fn run(pace: &mut Pace, at_ms: u64, flood_fuel: u64, others_fuel: u64) -> u64 {
         let now = Instant(Duration::from_millis(at_ms));
         let outputs = Outputs {
+            transcript: Default::default(),
             batch: BatchIndex(1),
             hash: Hash::default(),
             notices: Vec::new(),

@@ -7,7 +7,7 @@ use super::Replica;
 use super::gate::Gate;
 use super::group::Mark;
 use super::keeper::Agreement;
-use crate::archive::{Checkpoint, Order, Recorded, Report};
+use crate::archive::{Checkpoint, Evidence, Order, Recorded, Report};
 use crate::context::Context;
 use crate::message::Body;
 use crate::{Effect, Position, Remark};
@@ -149,6 +149,10 @@ impl Replica {
         diverged_at: Option<BatchIndex>,
     ) {
         cx.remark(self.id, Remark::Halted(reason.clone()));
+        if let Some(batch) = diverged_at {
+            let transcripts = self.gate.transcripts(batch);
+            self.order(cx, Order::Preserve(Evidence { batch, transcripts }));
+        }
         if self.label.halt.is_none() {
             self.halt_mark = Mark::Due;
         }

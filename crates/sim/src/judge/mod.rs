@@ -259,7 +259,11 @@ impl Judge {
                 let statement = Statement::Root(*root.expect("only what was sealed is kept"));
                 docket.claim(*batch, Claim { at, by, statement });
             }
-            Order::Load { .. } | Order::LookBeyond(_) | Order::Peer(..) | Order::Tick => {}
+            Order::Load { .. }
+            | Order::LookBeyond(_)
+            | Order::Preserve(_)
+            | Order::Peer(..)
+            | Order::Tick => {}
         }
     }
 

@@ -34,7 +34,7 @@ use crank_node::archive::{Order, Report};
 pub use remark::Remark;
 
 use crate::checkpoint::{MANIFEST, Manifest, PieceId};
-use crate::{Store, StoreError, reader};
+use crate::{Store, StoreError, evidence, reader};
 use history::History;
 use keeping::Keeping;
 use loading::Loading;
@@ -151,6 +151,8 @@ impl Archive {
                 self.report(Report::Beyond(self.kept.checkpoint.batch));
             }
             Order::LookBeyond(_) => {}
+            // Nothing depends on it, so on a full disk it is done without.
+            Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Tick => self.tick()?,
         }

@@ -1,0 +1,237 @@
+//! Trying another module on real history.
+//!
+//! The candidate cannot simply take the deployed module's place. It would spend other fuel, so turns
+//! and random draws would differ, and the logged replies of other kernels would answer calls that were
+//! never made. So history runs as it did, and the candidate is its understudy: before each crank it
+//! plays the same delivery on the same state, and all that it did is noted and taken back.
+//!
+//! Each difference therefore stands alone. It is what the candidate would have done there, had
+//! everything before gone as it really did.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use crank_abi::{Address, Ask, Envelope, Failure, FailureKind, Manifest};
+use crank_sandbox::{Image, Module, Sandbox};
+
+use crate::actors::ActorName;
+use crate::commit::check_end;
+use crate::crank::Crank;
+use crate::effects::Effects;
+use crate::encoding::{decode, decode_own};
+use crate::id::TaskId;
+use crate::reader::{Reader, describe, run_guest};
+use crate::task::{Phase, Task};
+use crate::writer::Writer;
+use crate::{Alarm, Event, Fault, Invocation, Kernel, Sent, Write};
+
+/// A module to be tried on the deliveries to the actor types that it declares.
+#[derive(Clone)]
+pub struct Candidate {
+    module: Module,
+    manifest: Manifest,
+    /// Its own memory of each task that it has played alike so far.
+    images: BTreeMap<TaskId, Image>,
+    /// It only sees those tasks to their end.
+    retiring: bool,
+}
+
+/// What a candidate made of one delivery.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Trial {
+    /// It did the same, fuel and log lines aside.
+    Same,
+    /// It could not go on with this task, which it had not begun or had played differently.
+    Skipped,
+    /// It did something else.
+    Differs {
+        /// What the deployed module did.
+        recorded: Box<Conduct>,
+        /// What the candidate did.
+        candidate: Box<Conduct>,
+    },
+}
+
+/// All that one run of a handler asked for.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Conduct {
+    /// What it changed in all: the root value first, then the rows in order.
+    pub writes: Vec<Write>,
+    /// Its calls and one-way messages.
+    pub sends: Vec<Sent>,
+    /// The alarms that it set.
+    pub alarms: Vec<Alarm>,
+    /// How many timers it cancelled.
+    pub cancelled: usize,
+    /// Its events.
+    pub events: Vec<Event>,
+    /// The undo calls that it registered.
+    pub undos: Vec<Invocation>,
+    /// Whether it passed the point of no return.
+    pub no_return: bool,
+    /// How it answered its caller, if it did.
+    pub ending: Option<Ending>,
+    /// Whether it waits to go on.
+    pub waits: bool,
+}
+
+/// How a handler answered.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Ending {
+    /// With this result, as CBOR.
+    Returned(Bytes),
+    /// By handing its caller on.
+    Forwarded(Invocation),
+    /// By failing.
+    Failed(Failure),
+}
+
+/// The candidate's run of the crank under way.
+pub(crate) struct Rehearsal {
+    conduct: Conduct,
+    image: Option<Image>,
+}
+
+impl Candidate {
+    /// Compiles a module, or says why it cannot be tried.
+    pub fn load(sandbox: &Sandbox, wasm: &[u8]) -> Result<Self, String> {
+        let module = sandbox.load(wasm).map_err(|error| error.to_string())?;
+        let manifest = describe(&module).map_err(|fault| fault.to_string())?;
+        let manifest = manifest.ok().and_then(|bytes| decode(&bytes));
+        let manifest = manifest.ok_or("the module gives no manifest; build it with the SDK")?;
+        Ok(Self { module, manifest, images: BTreeMap::new(), retiring: false })
+    }
+
+    fn plays(&self, actor: Address<'_>) -> bool {
+        self.manifest.actor_type(actor.actor_type).is_some()
+    }
+}
+
+impl Kernel {
+    /// From now on, each delivery that is observed says what the candidate would have made of it.
+    pub fn try_out(&mut self, candidate: Candidate) {
+        self.state.candidate = Some(Box::new(candidate));
+    }
+
+    /// Has the candidate begin no more tasks. Returns how many of those that it has begun still wait.
+    pub fn retire_candidate(&mut self) -> usize {
+        let Some(candidate) = &mut self.state.candidate else { return 0 };
+        candidate.retiring = true;
+        candidate.images.retain(|task, _| self.state.tasks.get(task).is_some());
+        candidate.images.len()
+    }
+}
+
+impl Crank<'_> {
+    /// Lets the candidate, if there is one, run a task's next step. Leaves no mark on the kernel.
+    #[cold]
+    pub fn rehearse(
+        &mut self,
+        task: &Task,
+        actor: Address<'_>,
+        name: &ActorName,
+        entry: &[u8],
+    ) -> Result<Option<Box<Rehearsal>>, Fault> {
+        let Some(candidate) = self.state.candidate.as_mut().filter(|it| it.plays(actor)) else {
+            return Ok(None);
+        };
+        let (module, image) = (candidate.module.clone(), candidate.images.remove(&task.id));
+        if image.is_none() && (candidate.retiring || !matches!(task.phase, Phase::New)) {
+            self.observe(|trace| trace.trial = Some(Trial::Skipped));
+            return Ok(None);
+        }
+        // With the same next number, its timers and timeouts get the names that the real ones will.
+        let before = (self.trace.take(), self.fuel, self.state.head.number);
+        let mut effects = Effects::default();
+        let mut writer = Writer { crank: self, effects: &mut effects, task, actor, name };
+        let (_, end) = run_guest(&module, entry, image.as_ref(), &mut writer)?;
+        let end = end.and_then(|image| check_end(task, &effects, image));
+        let conduct = self.conduct(&effects, &end)?;
+        self.state.actors.roll_back();
+        (self.trace, self.fuel, self.state.head.number) = before;
+        Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten() })))
+    }
+
+    /// Sets the real run, whose effects are still provisional, beside the rehearsal.
+    #[cold]
+    pub fn compare(
+        &mut self,
+        task: &Task,
+        Rehearsal { conduct, image }: Rehearsal,
+        effects: &Effects,
+        end: &Result<Option<Image>, Failure>,
+    ) -> Result<(), Fault> {
+        let trial = Trial::of(self.conduct(effects, end)?, conduct);
+        if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
+            it.images.insert(task.id, image);
+        }
+        self.observe(|trace| trace.trial = Some(trial));
+        Ok(())
+    }
+
+    /// The same for a view that has just been run for another actor.
+    #[cold]
+    pub fn try_view(
+        &mut self,
+        actor: Address<'_>,
+        name: &ActorName,
+        recorded: &Result<Vec<u8>, Failure>,
+    ) -> Result<(), Fault> {
+        let Some(candidate) = self.state.candidate.as_ref().filter(|it| it.plays(actor)) else {
+            return Ok(());
+        };
+        let reader = Reader { state: Some((&self.state.actors, name)), logs: None };
+        let (_, result) = reader.run(&candidate.module, &self.work.entry)?;
+        let [recorded, candidate] = [recorded.clone(), result].map(|result| {
+            let ending = result.map_or_else(Ending::Failed, |it| Ending::Returned(it.into()));
+            Conduct { ending: Some(ending), ..Conduct::default() }
+        });
+        self.observe(|trace| trace.trial = Some(Trial::of(recorded, candidate)));
+        Ok(())
+    }
+
+    fn conduct(
+        &self,
+        effects: &Effects,
+        end: &Result<Option<Image>, Failure>,
+    ) -> Result<Conduct, Fault> {
+        let mut conduct = Conduct::default();
+        match end {
+            Ok(image) => conduct.waits = image.is_some(),
+            Err(failure) => {
+                return Ok(Conduct { ending: Some(Ending::Failed(failure.clone())), ..conduct });
+            }
+        }
+        let writes = self.state.actors.written().iter().filter_map(|it| Write::of(it).transpose());
+        conduct.writes = Write::net(writes.collect::<Result<Vec<_>, _>>()?);
+        for message in &effects.messages {
+            conduct.sends.push(Sent::of(message, self.state.mail.slots)?);
+        }
+        for (due, message) in &effects.alarms {
+            match message {
+                Some(message) => conduct.alarms.push(Alarm::of(*due, message)?),
+                None => conduct.cancelled += 1,
+            }
+        }
+        for undo in &effects.undos {
+            conduct.undos.push(decode_own::<Envelope<'_>>(undo.read()?)?.into());
+        }
+        conduct.ending = match decode(&effects.answer) {
+            Some(Ask::Return(result)) => Some(Ending::Returned(Bytes::copy_from_slice(result))),
+            Some(Ask::Forward(envelope)) => Some(Ending::Forwarded(envelope.into())),
+            _ => None,
+        };
+        Ok(Conduct { events: effects.events.clone(), no_return: effects.clear_undo, ..conduct })
+    }
+}
+
+impl Trial {
+    fn of(recorded: Conduct, candidate: Conduct) -> Self {
+        // A panic's words name a line of the source, which any edit above it moves.
+        let panicked = |conduct: &Conduct| matches!(&conduct.ending, Some(Ending::Failed(it)) if it.kind == FailureKind::Panic);
+        match recorded == candidate || (panicked(&recorded) && panicked(&candidate)) {
+            true => Self::Same,
+            false => Self::Differs { recorded: recorded.into(), candidate: candidate.into() },
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What an auditor may ask of a kernel between two batches, without running any of its actors.
+
+use bytes::Bytes;
+use crank_abi::VatId;
+
+use crate::actors::{ActorName, Place};
+use crate::{ActorId, Alarm, Fault, Kernel, KernelId, NAME_BYTES_MAX, StreamPosition};
+
+/// All that an actor has stored.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ActorState {
+    /// Its root value, unless it does not exist.
+    pub root: Option<Bytes>,
+    /// The rows of its maps, each map's in order: the map, the key and the value.
+    pub rows: Vec<(String, Bytes, Bytes)>,
+}
+
+impl Kernel {
+    /// An actor's vat and that vat's kernel, if an installed module has its type.
+    pub fn locate(&self, actor: &ActorId) -> Option<(VatId, KernelId)> {
+        let is_name = actor.actor_type.len().max(actor.id.len()) <= NAME_BYTES_MAX;
+        let vat = self.state.apps.vat_of(actor.address()).filter(|_| is_name)?;
+        Some((vat, self.state.mail.slots.owner(vat)))
+    }
+
+    /// What one of this kernel's actors has stored, with no more than so many of its rows.
+    pub fn actor_state(&self, actor: &ActorId, rows_max: usize) -> Result<ActorState, Fault> {
+        let Some((vat, _)) = self.locate(actor) else { return Ok(ActorState::default()) };
+        let (actors, name) = (&self.state.actors, ActorName::new(vat, actor.address()));
+        let mut rows = Vec::new();
+        for place in actors.places(&name).take(rows_max) {
+            if let Place::Row(row) = place
+                && let Some(value) = actors.row(&name, &row)?
+            {
+                let (map, key) = row.map_and_key();
+                let map = String::from_utf8_lossy(map).into_owned();
+                rows.push((map, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            }
+        }
+        Ok(ActorState { root: actors.root(&name)?.map(Bytes::copy_from_slice), rows })
+    }
+
+    /// Whether an alarm has neither rung nor been cancelled.
+    pub fn awaits(&self, alarm: &Alarm) -> bool {
+        self.state.alarms.contains(&(alarm.due, alarm.number))
+    }
+
+    /// Where its streams stand. Those that were never used are left out.
+    pub fn streams(&self) -> Vec<StreamPosition> {
+        self.state.mail.streams.positions()
+    }
+}

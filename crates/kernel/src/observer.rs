@@ -1,0 +1,67 @@
+//! Watching a batch as it runs. A kernel that nobody watches builds none of what is shown here.
+
+use crank_abi::VatId;
+
+use crate::message::Message;
+use crate::state::State;
+use crate::work::Work;
+use crate::{Attempt, Delivery, DeliveryId, Fault, Packet, Source};
+
+/// Is told what a batch does. It cannot change that.
+///
+/// A closure that takes a [`Delivery`] is an observer that wants them all.
+pub trait Observer {
+    /// Whether to describe the crank that is about to run, which costs about half as much again.
+    fn wants(&mut self, _crank: &Glimpse<'_>) -> bool {
+        true
+    }
+
+    /// A crank that was wanted has ended.
+    fn delivery(&mut self, _delivery: Delivery) {}
+
+    /// The kernel has taken in those of a packet's frames whose numbers come after the given one.
+    fn taken(&mut self, _packet: &Packet, _after: u64) {}
+}
+
+impl<F: FnMut(Delivery)> Observer for F {
+    fn delivery(&mut self, delivery: Delivery) {
+        self(delivery);
+    }
+}
+
+/// What is known of a crank before it runs.
+pub struct Glimpse<'a> {
+    /// Its name.
+    pub id: DeliveryId,
+    /// The vat whose turn it is.
+    pub vat: VatId,
+    pub(crate) message: &'a Message,
+}
+
+impl Glimpse<'_> {
+    /// What caused it. Nothing if the message is damaged, which the crank is about to find.
+    pub fn source(&self) -> Option<Source> {
+        self.message.open().ok().map(|letter| letter.source)
+    }
+}
+
+impl State {
+    /// Takes in a packet, and tells the observer how much of it was new.
+    #[cold]
+    pub fn take_observed(
+        &mut self,
+        packet: &Packet,
+        at: Attempt,
+        work: &mut Work,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Fault> {
+        let before = self.mail.streams.received(packet.from);
+        self.take_packet(packet, at, work)?;
+        // A tally moves the number too, but past frames that were lost.
+        let has_moved = self.mail.streams.received(packet.from) > before && !packet.is_tally();
+        if let Some(before) = before.filter(|_| has_moved) {
+            observer.taken(packet, before);
+        }
+        Ok(())
+    }
+}
