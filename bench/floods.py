@@ -151,14 +151,14 @@ def restart_all(cluster, firm, drill):
 
 
 def replace_disk(node, firm):
-    """From starting a node on an empty disk, until all its replicas serve and it has read the firm."""
+    """From starting a node on an empty disk, until all its replicas answer and it has read the firm."""
     wait_for("the node", node.is_ready)
     batch = firm.balance()["batch"]
     node.kill()
     node.wipe()
     start = time.time()
     node.start()
-    wait_for("the wiped node", node.is_ready)
+    wait_for("the wiped node", node.answers)
     if firm.balance(node, f"?min_batch={batch}")["notices"] != firm.sent:
         raise RigError("the wiped node has lost notices")
     return round(time.time() - start, 2)

@@ -127,6 +127,12 @@ class Node:
             self.pid = self.cleanup.enter_context(running(self.command, stdout=log, stderr=log)).pid
         self.meter = Meter(self.pid)
 
+    def answers(self):
+        """Whether every replica here votes and answers. It is ready later, once it holds its history."""
+        kernels = (self.ask("/v1/cluster")[1] or {}).get("kernels", [])
+        own = [one for kernel in kernels for one in kernel["replicas"] if one["node"] == self.id]
+        return bool(own) and all(one.get("answers") for one in own)
+
     def is_ready(self):
         return self.ask("/readyz")[0] == 200
 

@@ -50,6 +50,14 @@ unrepaired, with no trace in its log. It still stops at once, but is now `halted
 27th minute of a run on groups of five. The simulator's judge had excused exactly this window. It no longer does, but even so 2,000
 seeds did not find the old bug, so the story `unsaved_halt` guards it.
 
+**Replacing every disk in turn lost the history.** A rebuilt replica was `serving` as soon as it had a checkpoint and the log, and began to
+fetch its history only at the archive's next tick, up to a second later. An operator who went by `serving`, and was quick, wiped the last
+copy of the early batches; the state was safe, but could never again be replayed from the start. The documents said to look at `history`
+as well, and chaos, the simulator and the independent check all did, which is why none of them saw it: the instruments had been taught
+the trap. Now the fetch begins with the load, from the peer that has just answered, and a replica is `catching_up`, and its node not
+ready, until it ends. The simulator asserts this of every status. Found by `settlements_go_on_while_every_disk_is_replaced_in_turn`, on a
+machine fast enough to get through three disks in the time.
+
 ## Crashes
 
 **One flipped bit in a log file's header could keep a node from ever starting.** The header has no checksum and holds an alignment.

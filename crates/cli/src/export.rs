@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use crank_audit::{ObjectStore, Origin};
-use crank_client::api::{Cluster, ReplicaState};
+use crank_client::api::Cluster;
 use crank_client::{Endpoint, Method};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
@@ -94,10 +94,10 @@ impl Origin for Nodes {
         self.cluster.kernels.len() as u32
     }
 
-    /// A replica that has halted or is catching up is never served from, and that includes its history.
+    /// A replica that has halted or is behind is never served from, and that includes its history.
     fn replicas(&self, kernel: KernelId) -> Vec<NodeId> {
         let replicas = self.cluster.kernels[kernel.0 as usize].replicas.iter();
-        replicas.filter(|it| it.state == ReplicaState::Serving).map(|it| NodeId(it.node)).collect()
+        replicas.filter(|it| it.answers).map(|it| NodeId(it.node)).collect()
     }
 
     fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {

@@ -92,6 +92,9 @@ pub struct Replica {
     pub reason: Option<String>,
     /// The first batch that differs, if it was outvoted.
     pub diverged_at: Option<u64>,
+    /// Whether it votes and answers, as it does already while it fetches its history.
+    #[serde(default)]
+    pub answers: bool,
     /// Its Raft term.
     pub term: Option<u64>,
     /// The last batch that it knows to be committed.
@@ -106,9 +109,9 @@ pub struct Replica {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It keeps up with its group.
+    /// It keeps up with its group, and holds its history.
     Serving,
-    /// It is behind, and neither votes nor answers yet.
+    /// It is behind, or still fetches its history.
     CatchingUp,
     /// It diverged or found damage, and waits for repair.
     Halted,

@@ -64,6 +64,9 @@ pub enum Report {
     /// The history here is durable and has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.
     History(BatchIndex),
+    /// The first batch before the kept checkpoint that is not in the history here, and that a peer may
+    /// hold. Reported when it changes, and ahead of the `Loaded` that leaves such a gap.
+    Lacking(Option<BatchIndex>),
     /// The checkpoints here are damaged and cannot be built on. Seals are ignored until the next `Load`.
     Broken(String),
     /// For the archive of the same kernel on another node. At most about a megabyte.
@@ -121,6 +124,7 @@ impl std::fmt::Debug for Report {
             Self::Kept(batch) => write!(formatter, "Kept({batch})"),
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
             Self::History(batch) => write!(formatter, "History({batch})"),
+            Self::Lacking(batch) => write!(formatter, "Lacking({batch:?})"),
             Self::Broken(reason) => write!(formatter, "Broken({reason})"),
             Self::Send(node, bytes) => write!(formatter, "Send({node}, {} bytes)", bytes.len()),
         }

@@ -14,6 +14,8 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     /// Why not, in words.
     pub reason: Option<String>,
+    /// It votes and answers. A replica does so before it serves, while it fetches its history.
+    pub answers: bool,
     /// If it halted because it was outvoted: the first batch that differs.
     pub diverged_at: Option<BatchIndex>,
     /// It halted because its kernel was reopened without it, and no repair helps.
@@ -40,9 +42,9 @@ pub struct ReplicaStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It keeps up with its group.
+    /// It keeps up with its group, and holds its history.
     Serving,
-    /// It has yet to confirm its disk, load its kernel or reach its group's last batch.
+    /// It has yet to confirm its disk, load its kernel, reach its group's last batch or fetch its history.
     CatchingUp,
     /// It was outvoted or found damage, and waits for repair.
     Halted,

@@ -39,6 +39,8 @@ pub struct Keeper {
     fuel: u64,
     /// Our history is whole up to here.
     pub history: BatchIndex,
+    /// Where it has a gap that is still to be filled in from a peer.
+    pub lacking: Option<BatchIndex>,
 }
 
 /// What a majority's root means for ours.
@@ -56,8 +58,8 @@ impl Keeper {
     /// Starts again from a checkpoint that was loaded, or from none.
     pub fn reset(&mut self, kept: Option<Checkpoint>) {
         let batch = kept.map_or_else(BatchIndex::default, |kept| kept.batch);
-        *self =
-            Self { kept, keeping: batch, handed: batch, history: self.history, ..Self::default() };
+        let Self { history, lacking, .. } = *self;
+        *self = Self { kept, keeping: batch, handed: batch, history, lacking, ..Self::default() };
     }
 
     pub fn kept(&self) -> Option<Checkpoint> {

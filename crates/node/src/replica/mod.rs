@@ -238,7 +238,14 @@ impl Replica {
                 (ReplicaState::CatchingUp, Some(reason))
             }
             Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
-            None if self.is_serving() => (ReplicaState::Serving, None),
+            // Operators take `serving` as leave to replace the next disk, which may hold the last copy.
+            None if self.is_serving() => match self.keeper.lacking {
+                None => (ReplicaState::Serving, None),
+                Some(batch) => {
+                    let reason = format!("answers, but is fetching its history from batch {batch}");
+                    (ReplicaState::CatchingUp, Some(reason))
+                }
+            },
             None => (ReplicaState::CatchingUp, Some(self.why_not_serving())),
         };
         let (batch, hash) = self.released();
@@ -246,6 +253,7 @@ impl Replica {
             kernel: self.id,
             state,
             reason,
+            answers: self.label.halt.is_none() && self.is_serving(),
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
             members: crank_kernel::Members::founders(self.office.group()),
             left_out: self.is_left_out(),

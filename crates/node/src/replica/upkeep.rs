@@ -34,6 +34,7 @@ impl Replica {
             Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
+            Report::Lacking(batch) => self.keeper.lacking = batch,
             Report::Loaded { kernel, checkpoint } => {
                 self.loading = false;
                 if checkpoint.batch >= self.consensus.base() && self.label.halt.is_none() {

@@ -144,6 +144,7 @@ fn describe_replica(node: NodeId, replica: Option<&ReplicaStatus>) -> Value {
         "batch": replica.batch,
         "hash": replica.hash.to_string(),
         "reason": replica.reason,
+        "answers": replica.answers,
         "diverged_at": replica.diverged_at,
         "term": replica.term,
         "committed": replica.committed,

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use crank_kernel::{Batch, BatchIndex, Code, Hash, Input, KernelId, Key, Problem};
 use crank_node::archive::{Order, Report};
-use crank_node::{Event, Instant, NodeId, Operation, Reply, Ticket, Write};
+use crank_node::{Event, Instant, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
 
 use crate::probe::Probe;
 use crate::world::{Machine, true_time};
@@ -299,7 +299,14 @@ impl Judge {
             if self.adjourned {
                 continue;
             }
+            let is_alone = self.majority == 1;
             let docket = self.docket(status.kernel);
+            assert!(
+                status.state != ReplicaState::Serving
+                    || status.history >= status.checkpoint
+                    || is_alone,
+                "n{by} is said to serve, and lacks history that its peers have: {status:?}"
+            );
             docket.ledger.pin(status.committed, &format_args!("the commit index of n{by}"));
             if news && status.batch > BatchIndex(0) {
                 docket.claim(status.batch, Claim { at, by, statement });

@@ -66,6 +66,5 @@ impl Wound {
             && machine.stores[&kernel].folder().files.rotten().is_empty()
             && status.state == ReplicaState::Serving
             && status.batch >= self.frontier
-            && status.history >= status.checkpoint
     }
 }

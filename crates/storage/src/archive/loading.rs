@@ -168,12 +168,13 @@ impl Archive {
             self.transfer().download = Some(download);
             return Ok(());
         }
-        let manifest = transfer.manifest.clone();
+        let (manifest, supplier) = (transfer.manifest.clone(), transfer.supplier);
         match self.restore(&manifest)? {
             Err(reason) => self.abandon_transfer(reason.to_string()),
             Ok((kernel, sum)) => {
                 if self.install(manifest)? {
                     self.remark(Remark::Fetched(kernel.batch()));
+                    self.mending.supplier = Some(supplier);
                     return self.loaded(kernel, sum);
                 }
             }
@@ -270,6 +271,7 @@ impl Archive {
         self.damaged.clear();
         self.reported = None;
         self.report(Report::Loaded { kernel: Box::new(kernel), checkpoint: self.kept.checkpoint });
+        self.begin_mending();
         // With nothing kept, what is here may be the first half of a transfer that the replica will ask for.
         if self.kept.layers.is_empty() { Ok(()) } else { self.collect_garbage() }
     }

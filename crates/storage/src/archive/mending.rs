@@ -2,6 +2,8 @@
 //!
 //! A damaged file is never deleted, only replaced: it may be the last copy, and mostly right.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use crank_node::NodeId;
@@ -15,13 +17,16 @@ use crate::segment::{Segment, Span};
 #[derive(Default)]
 pub(super) struct Mending {
     download: Option<Download>,
-    /// Who last supplied a file.
-    supplier: Option<NodeId>,
+    /// Who last supplied a file, and so is likely to be up.
+    pub supplier: Option<NodeId>,
     /// One pass asks for each damaged piece, then for each gap. So a file that no peer has holds up no other.
     next_piece: usize,
     next_batch: BatchIndex,
-    /// The nearest batch beyond the wanted segment that a peer has.
+    /// The nearest batch, from the wanted one on, that a peer has or is yet to archive.
     beyond: Option<BatchIndex>,
+    /// Gaps that every peer has too: where each begins, and the batch after it. They are still asked
+    /// for, but not waited for.
+    lost: BTreeMap<BatchIndex, BatchIndex>,
     scrub: Scrub,
 }
 
@@ -39,7 +44,7 @@ impl Mending {
         if let File::Segment(wanted) = file
             && self.download.as_ref().is_some_and(|download| download.file() == file)
         {
-            self.beyond = next.filter(|&next| next > wanted).into_iter().chain(self.beyond).min();
+            self.beyond = next.filter(|&next| next >= wanted).into_iter().chain(self.beyond).min();
         }
     }
 }
@@ -85,11 +90,27 @@ impl Archive {
                 self.step_mending(step)
             }
             None => {
-                (self.mending.next_piece, self.mending.next_batch) = (0, BatchIndex(0));
-                self.mend_next();
+                self.begin_mending();
                 Ok(())
             }
         }
+    }
+
+    /// Begins a pass over all that is missing, unless one is under way.
+    pub(super) fn begin_mending(&mut self) {
+        if self.mending.download.is_none() {
+            (self.mending.next_piece, self.mending.next_batch) = (0, BatchIndex(0));
+            self.mend_next();
+        }
+    }
+
+    /// The first batch up to the kept checkpoint that is not here, and that a peer may have.
+    pub(super) fn lacking(&self) -> Option<BatchIndex> {
+        let mut gap = self.history.first_missing(BatchIndex(1));
+        while let Some(&after) = self.mending.lost.get(&gap) {
+            gap = self.history.first_missing(after);
+        }
+        (gap <= self.kept.checkpoint.batch && !self.config.peers.is_empty()).then_some(gap)
     }
 
     pub(super) fn receive_for_mending(
@@ -126,8 +147,17 @@ impl Archive {
                 self.give_up(format!("{} is damaged, and no peer has it", id.name()));
             }
             (_, File::Piece(_)) => self.mending.next_piece += 1,
-            (_, File::Segment(_)) => {
-                self.mending.next_batch = self.mending.beyond.unwrap_or(BatchIndex(u64::MAX));
+            (step, File::Segment(gap)) => {
+                let ours = self.history.at_or_after(gap).map(|span| span.first);
+                let end = self.kept.checkpoint.batch.next();
+                let after = self.mending.beyond.into_iter().chain(ours).fold(end, Ord::min);
+                if matches!(step, Step::Failed { all_denied: true })
+                    && after > gap
+                    && self.mending.lost.insert(gap, after).is_none()
+                {
+                    self.remark(Remark::HistoryLost(gap));
+                }
+                self.mending.next_batch = if after > gap { after } else { end };
             }
         }
         self.mend_next();
@@ -164,7 +194,11 @@ impl Archive {
         // Beyond the kept checkpoint the replica brings the batches itself.
         let gap = self.history.first_missing(self.mending.next_batch);
         let segment = (gap <= self.kept.checkpoint.batch).then_some(File::Segment(gap));
-        if let Some(file) = piece.or(segment).filter(|_| !self.config.peers.is_empty()) {
+        if self.config.peers.is_empty() {
+            if segment.is_some() && self.mending.lost.insert(gap, gap.next()).is_none() {
+                self.remark(Remark::HistoryLost(gap));
+            }
+        } else if let Some(file) = piece.or(segment) {
             let (peers, first) = (&self.config.peers, self.mending.supplier);
             self.mending.download = Some(Download::start(file, peers, first, &mut self.handled));
         }

@@ -23,7 +23,8 @@ pub(super) enum Message {
     Want { file: File, offset: u64 },
     /// A chunk of it.
     Supply { file: File, chunk: Chunk },
-    /// I have no intact copy. If it is a segment, my history goes on at `next`.
+    /// I have no intact copy. If it is a segment, my history goes on at `next`, which is the wanted
+    /// batch itself if I have yet to come that far.
     Deny { file: File, next: Option<BatchIndex> },
 }
 

@@ -81,8 +81,8 @@ pub struct Archive {
     /// Those of its pieces that are known to be missing or damaged.
     damaged: BTreeSet<PieceId>,
     history: History,
-    /// The last `Report::History`.
-    reported: Option<BatchIndex>,
+    /// The last `Report::History` and `Report::Lacking`.
+    reported: Option<(BatchIndex, Option<BatchIndex>)>,
     phase: Phase,
     mending: Mending,
     leases: BTreeMap<NodeId, Lease>,
@@ -156,12 +156,18 @@ impl Archive {
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Tick => self.tick()?,
         }
-        let complete = self.history.complete_until();
-        if matches!(self.phase, Phase::Keeping(_)) && self.reported != Some(complete) {
-            self.reported = Some(complete);
-            self.report(Report::History(complete));
-        }
+        self.report_history();
         Ok(std::mem::take(&mut self.handled))
+    }
+
+    /// Ahead of the order's other reports, so that a replica never knows of a checkpoint without
+    /// knowing how the history stands that leads to it.
+    fn report_history(&mut self) {
+        let (complete, lacking) = (self.history.complete_until(), self.lacking());
+        if matches!(self.phase, Phase::Keeping(_)) && self.reported != Some((complete, lacking)) {
+            self.reported = Some((complete, lacking));
+            self.handled.reports.splice(..0, [Report::Lacking(lacking), Report::History(complete)]);
+        }
     }
 
     fn open(&mut self) -> Result {

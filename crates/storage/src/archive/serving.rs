@@ -48,6 +48,7 @@ impl Archive {
             None => {
                 let next = match file {
                     File::Piece(_) => None,
+                    File::Segment(batch) if batch > self.kept.checkpoint.batch => Some(batch),
                     File::Segment(batch) => self.history.at_or_after(batch).map(|span| span.first),
                 };
                 self.handled.send(peer, &Message::Deny { file, next });

@@ -79,6 +79,7 @@ pub struct Member {
     pub kernel: Option<Box<Kernel>>,
     pub kept: u64,
     pub history: u64,
+    pub lacking: Option<u64>,
     pub remarks: BTreeSet<&'static str>,
 }
 
@@ -105,6 +106,7 @@ impl Group {
                 kernel: None,
                 kept: 0,
                 history: 0,
+                lacking: None,
                 remarks: BTreeSet::new(),
             }
         };
@@ -117,6 +119,11 @@ impl Group {
 
     pub fn stop(&mut self, who: usize) {
         (self.members[who].archive, self.members[who].kernel) = (None, None);
+    }
+
+    pub fn wipe(&mut self, who: usize) {
+        self.stop(who);
+        self.members[who].disk = Arc::default();
     }
 
     pub fn is_up(&self, who: usize) -> bool {
@@ -143,10 +150,17 @@ impl Group {
                     member.kept = checkpoint.batch.0;
                     assert_eq!(kernel.batch(), checkpoint.batch);
                     member.kernel = Some(kernel);
+                    let is_whole = member.history >= member.kept;
+                    assert!(
+                        is_whole
+                            || member.lacking.is_some()
+                            || member.remarks.contains("history_lost")
+                    );
                 }
                 Report::Sealed(_) | Report::Beyond(_) => {}
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
+                Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),
                 Report::Broken(_) => member.kernel = None,
                 Report::Send(to, bytes) => self.network.push_back((who, to.0 as usize, bytes)),
             }

@@ -119,6 +119,44 @@ fn an_empty_replica_gets_checkpoint_and_history_over_a_bad_network() {
 }
 
 #[test]
+fn every_disk_can_be_replaced_as_soon_as_the_last_lacks_nothing_and_that_takes_no_tick() {
+    let mut group = Group::new(3);
+    (0..3).for_each(|who| group.keep_until(who, 60));
+    let whole = group.members[0].disk.memory.files().clone();
+    for who in 0..3 {
+        group.wipe(who);
+        group.restart(who, 60);
+        while !is_loaded(who)(&group) || group.members[who].lacking.is_some() {
+            assert!(!group.network.is_empty(), "member {who} waits for a tick");
+            group.deliver(1);
+        }
+    }
+    assert!((0..3).all(|who| *group.members[who].disk.memory.files() == whole));
+}
+
+#[test]
+fn a_gap_is_waited_for_until_every_peer_has_said_that_it_has_it_too() {
+    let mut group = two_ahead(40);
+    let segment = &group.files(0, "history")[2];
+    (0..2).for_each(|who| group.members[who].disk.flip(segment));
+    group.stop(2);
+    group.until(|group| group.remarked(0, "peer_silent"));
+    assert_eq!(group.members[0].lacking, Some(9));
+
+    // It has not come as far as that batch, which may well be in its log.
+    group.restart(2, 0);
+    for _ in 0..10 {
+        group.order(0, Order::Tick);
+        group.deliver(usize::MAX);
+    }
+    assert_eq!(group.members[0].lacking, Some(9));
+
+    group.restart(2, 40);
+    group.until(|group| group.members.iter().all(|member| member.lacking.is_none()));
+    assert!(group.remarked(0, "history_lost") && group.members[0].history == 8);
+}
+
+#[test]
 fn a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice() {
     let mut group = two_ahead(60);
     let pieces = manifest(&group, 0).pieces().count();
@@ -128,8 +166,11 @@ fn a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice() {
         group.members[2].disk.faults.lock().unwrap().dies_after = Some(1);
         group.deliver(usize::MAX);
     }
-    assert!(is_loaded(2)(&group) && group.remarked(2, "pieces_reused"));
+    // Its last life loaded the kernel, and ended at the first segment of its history.
+    assert!(group.members[2].kept == 60 && group.remarked(2, "pieces_reused"));
     assert_eq!(group.members[2].disk.faults.lock().unwrap().puts, pieces + 1);
+    group.restart(2, 60);
+    assert!(is_loaded(2)(&group));
 }
 
 /// A transfer resumes by the piece, so lives that are too short for the largest never finish it.
