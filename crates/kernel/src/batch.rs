@@ -5,7 +5,9 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{append, decode_own};
-use crate::{ActorId, Era, Fault, Hash, KeyDigest, Members, Packet, RULES, Time};
+use crate::{
+    ActorId, Era, Fault, Hash, KernelId, KeyDigest, Members, Packet, RULES, Revision, Time,
+};
 
 /// One entry of a kernel's log.
 ///
@@ -86,6 +88,8 @@ pub enum Command {
         /// The era that begins.
         era: Era,
     },
+    /// Write to the registry, if it is still at the version that this starts from.
+    Revise(Revision),
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.
@@ -142,6 +146,11 @@ impl Settings {
     /// The defaults, for a cluster of so many kernels.
     pub fn new(kernels: u32) -> Self {
         Self { kernels, key_window_ms: 15 * 60 * 1000, quotas: Quotas::default() }
+    }
+
+    /// The kernel after the last. It hosts no vats and has no streams, and keeps the cluster map.
+    pub fn control(&self) -> KernelId {
+        KernelId(self.kernels)
     }
 }
 

@@ -48,6 +48,7 @@ pub(crate) enum Section {
     Stalled = 20,
     BusyVats = 21,
     Eras = 22,
+    Registry = 40,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

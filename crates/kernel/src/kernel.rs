@@ -78,6 +78,11 @@ impl Kernel {
             }
             Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
             Query::Recoveries => Answer::Recoveries(state.eras.recoveries.clone()),
+            Query::Registry { after } => Answer::Registry {
+                version: state.registry.version(),
+                era: state.eras.own,
+                news: state.registry.since(*after),
+            },
             Query::Parked => Answer::Parked(state.mail.parked()),
         })
     }

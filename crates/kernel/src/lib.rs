@@ -37,6 +37,7 @@ mod query;
 mod queue;
 mod reader;
 mod recovery;
+mod registry;
 mod root;
 mod rotation;
 mod rules;
@@ -71,6 +72,7 @@ pub use output::{Event, Finished, Notice, Outcome, Outputs, Pressure};
 pub use packet::{Packet, StreamPosition};
 pub use problem::{Code, Problem};
 pub use query::{Answer, App, ParkedVat, Query, RequestState};
+pub use registry::{Revision, Versioned};
 pub use root::RootSum;
 pub use rules::{
     BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, LOST_REPLY_PATIENCE_MS, MODULE_BYTES_MAX,

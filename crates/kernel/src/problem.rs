@@ -32,6 +32,8 @@ pub enum Code {
     WrongKernel,
     /// The key was used with another method or argument.
     KeyConflict,
+    /// What was asked does not fit how things stand now.
+    Conflict,
     /// The key is older than the window, so its first use may have been forgotten.
     KeyExpired,
     /// A vat or kernel that the request needs has too much waiting for it.

@@ -5,8 +5,8 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Finished, Hash, Incident, KernelId, Packet, Problem, Recovery, RequestId,
-    StreamPosition,
+    ActorId, Era, Finished, Hash, Incident, KernelId, Packet, Problem, Recovery, RequestId,
+    Revision, StreamPosition,
 };
 
 /// A question about the state after the last batch.
@@ -50,6 +50,11 @@ pub enum Query {
     Parked,
     /// What did each reopening find?
     Recoveries,
+    /// What has been written to the registry?
+    Registry {
+        /// The version that the asker knows.
+        after: u64,
+    },
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -73,6 +78,15 @@ pub enum Answer {
     Parked(Vec<ParkedVat>),
     /// The reopenings, oldest first.
     Recoveries(Vec<Recovery>),
+    /// The registry's news.
+    Registry {
+        /// The version that it is at, which a reopening may have set back.
+        version: u64,
+        /// The kernel's era.
+        era: Era,
+        /// What the asker lacks.
+        news: Revision,
+    },
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
 }

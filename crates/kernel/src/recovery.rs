@@ -125,9 +125,10 @@ impl State {
         Ok(())
     }
 
+    /// The control kernel has none.
     fn peers(&self) -> impl Iterator<Item = KernelId> + use<> {
-        let me = self.id;
-        (0..self.mail.slots.kernels).map(KernelId).filter(move |&peer| peer != me)
+        let (me, kernels) = (self.id, self.mail.slots.kernels);
+        (0..kernels).map(KernelId).filter(move |&peer| peer != me && me.0 < kernels)
     }
 
     fn tally_packet(&self, peer: KernelId) -> Packet {

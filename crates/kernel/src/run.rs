@@ -83,6 +83,7 @@ impl State {
             Input::Command(Command::Reopen { era }) => Ok(self.reopen(*era, attempt, work)?),
             Input::Command(Command::Install { module }) => self.apps.install(module)?,
             Input::Command(Command::Activate { module }) => self.apps.activate(*module),
+            Input::Command(Command::Revise(revision)) => self.registry.revise(revision),
             Input::Command(Command::Unpark { vat }) => {
                 self.mail.unpark(*vat);
                 Ok(())

@@ -15,6 +15,7 @@ use crate::incident::Incidents;
 use crate::keys::Keys;
 use crate::mail::Mail;
 use crate::message::Message;
+use crate::registry::Registry;
 use crate::slots::Slots;
 use crate::table::{HashedTable, Table};
 use crate::task::{Due, Task};
@@ -59,6 +60,7 @@ pub(crate) struct State {
     pub mail: Mail,
     pub incidents: Incidents,
     pub eras: Register<(), Eras>,
+    pub registry: Registry,
     /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
     pub diverge: Option<u64>,
     /// A module that is being tried beside the deployed ones. It changes no result. Not saved.
@@ -74,7 +76,7 @@ impl State {
         sandbox: Sandbox,
         mut saved: Saved,
     ) -> Result<Self, Fault> {
-        assert!(id.0 < settings.kernels, "kernel {id} is not among {}", settings.kernels);
+        assert!(id <= settings.control(), "kernel {id} is not among {}", settings.kernels);
         let head = saved.take::<(), Head>(Section::Head)?.remove(&());
         let head = Register::new(Section::Head, (), head);
         if head.rules > RULES {
@@ -93,6 +95,7 @@ impl State {
             mail: Mail::restore(id, slots, settings.quotas, &mut saved)?,
             incidents: Incidents::restore(&mut saved)?,
             eras: Register::new(Section::Eras, (), saved.take::<(), _>(Section::Eras)?.remove(&())),
+            registry: Registry::restore(&mut saved)?,
             diverge: None,
             candidate: None,
             scrubbing: 0,
@@ -135,6 +138,7 @@ impl Part for State {
         self.mail.checkpoint(delta);
         self.incidents.checkpoint(delta);
         self.eras.checkpoint(delta);
+        self.registry.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -147,5 +151,6 @@ impl Part for State {
         self.mail.list(listing);
         self.incidents.list(listing);
         self.eras.list(listing);
+        self.registry.list(listing);
     }
 }

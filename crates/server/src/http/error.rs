@@ -149,6 +149,7 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::UnknownType => (StatusCode::NOT_FOUND, "unknown_type"),
         Code::UnknownMethod => (StatusCode::NOT_FOUND, "unknown_method"),
         Code::KeyConflict => (StatusCode::CONFLICT, "key_conflict"),
+        Code::Conflict => (StatusCode::CONFLICT, "conflict"),
         Code::KeyExpired => (StatusCode::CONFLICT, "key_expired"),
         Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
         Code::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),

@@ -1,0 +1,150 @@
+//! A draft of the placement, which knows what each node carries and where a replica would best go.
+//!
+//! The control kernel is placed like any other, but weighs nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crank_kernel::KernelId;
+use crank_node::NodeId;
+
+use crate::{Fact, Group, Map, Standing};
+
+pub struct Layout<'a> {
+    map: &'a Map,
+    edited: BTreeMap<KernelId, Group>,
+    burdens: BTreeMap<NodeId, Burden>,
+    /// The nodes that may be given replicas: by zone, and there the best first.
+    homes: BTreeMap<&'a str, BTreeSet<Home>>,
+}
+
+#[derive(Default)]
+struct Burden {
+    kernels: BTreeSet<KernelId>,
+    leads: usize,
+    /// Replicas that it is still fetching.
+    incoming: usize,
+}
+
+/// A place for a replica. The lesser is the better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Home {
+    /// How many of the kernel's other replicas are in its zone.
+    pub crowding: usize,
+    pub load: usize,
+    /// It is fetching a replica, and a second would slow its other kernels down.
+    pub is_busy: bool,
+    pub node: NodeId,
+}
+
+impl<'a> Layout<'a> {
+    /// The map as it is. Replicas go only to active nodes that are `ready`.
+    pub fn new(map: &'a Map, ready: impl Fn(NodeId) -> bool) -> Self {
+        let (edited, burdens, homes) = Default::default();
+        let mut layout = Self { map, edited, burdens, homes };
+        map.groups().for_each(|(kernel, group)| layout.count(kernel, group, true));
+        for (node, member) in map.nodes() {
+            if member.standing == Standing::Active && ready(node) {
+                let home = layout.home(node);
+                layout.homes.entry(&member.profile.zone).or_default().insert(home);
+            }
+        }
+        layout
+    }
+
+    /// Every kernel.
+    pub fn groups(&self) -> impl Iterator<Item = KernelId> + use<'a> {
+        self.map.groups().map(|(kernel, _)| kernel)
+    }
+
+    pub fn group(&self, kernel: KernelId) -> &Group {
+        self.edited.get(&kernel).or(self.map.group(kernel)).expect("the kernel is in the map")
+    }
+
+    /// The nodes that may be given replicas.
+    pub fn homes(&self) -> impl Iterator<Item = &Home> {
+        self.homes.values().flatten()
+    }
+
+    /// The kernels that are wanted on a node.
+    pub fn kernels_on(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
+        self.burdens.get(&node).into_iter().flat_map(|burden| burden.kernels.iter().copied())
+    }
+
+    /// How many of them prefer it as their leader.
+    pub fn leads(&self, node: NodeId) -> usize {
+        self.burdens.get(&node).map_or(0, |burden| burden.leads)
+    }
+
+    /// How good a place one of a kernel's replicas has now.
+    pub fn present_home(&self, kernel: KernelId, node: NodeId) -> Home {
+        Home { crowding: self.crowding(kernel, self.zone(node), Some(node)), ..self.home(node) }
+    }
+
+    /// The best place for one more of a kernel's replicas, or for one instead of another.
+    pub fn best_home(&self, kernel: KernelId, instead_of: Option<NodeId>) -> Option<Home> {
+        let wanted = &self.group(kernel).wanted;
+        let best_in = |(&zone, homes): (&&str, &BTreeSet<Home>)| {
+            let home = homes.iter().find(|home| !wanted.contains(&home.node))?;
+            Some(Home { crowding: self.crowding(kernel, zone, instead_of), ..*home })
+        };
+        self.homes.iter().filter_map(best_in).min()
+    }
+
+    pub fn edit(&mut self, kernel: KernelId, change: impl FnOnce(&mut Group)) {
+        let before = self.group(kernel).clone();
+        let mut after = before.clone();
+        change(&mut after);
+        if after != before {
+            self.count(kernel, &before, false);
+            self.count(kernel, &after, true);
+            self.edited.insert(kernel, after);
+        }
+    }
+
+    /// What would make the map like this draft.
+    pub fn changes(self) -> impl Iterator<Item = Fact> {
+        self.edited.into_iter().map(|(kernel, group)| Fact::Group(kernel, group))
+    }
+
+    /// Adds a group to its members' burdens, or takes it off them.
+    fn count(&mut self, kernel: KernelId, group: &Group, adding: bool) {
+        if kernel == self.map.control() {
+            return;
+        }
+        let step = |count: &mut usize, applies: bool| match adding {
+            true => *count += usize::from(applies),
+            false => *count -= usize::from(applies),
+        };
+        for &node in &group.wanted {
+            let was = self.home(node);
+            let burden = self.burdens.entry(node).or_default();
+            match adding {
+                true => burden.kernels.insert(kernel),
+                false => burden.kernels.remove(&kernel),
+            };
+            step(&mut burden.leads, node == group.wanted[0]);
+            step(&mut burden.incoming, group.joining.contains(&node));
+            let (now, zone) = (self.home(node), self.zone(node));
+            if let Some(homes) = self.homes.get_mut(zone)
+                && homes.remove(&was)
+            {
+                homes.insert(now);
+            }
+        }
+    }
+
+    fn home(&self, node: NodeId) -> Home {
+        let burden = self.burdens.get(&node);
+        let (load, incoming) = burden.map_or((0, 0), |it| (it.kernels.len(), it.incoming));
+        Home { crowding: 0, load, is_busy: incoming > 0, node }
+    }
+
+    fn zone(&self, node: NodeId) -> &'a str {
+        self.map.node(node).map_or("", |member| &member.profile.zone)
+    }
+
+    fn crowding(&self, kernel: KernelId, zone: &str, besides: Option<NodeId>) -> usize {
+        let others = self.group(kernel).wanted.iter().filter(|&&node| Some(node) != besides);
+        others.filter(|&&node| self.zone(node) == zone).count()
+    }
+}

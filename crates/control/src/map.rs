@@ -1,0 +1,237 @@
+//! What every node knows of its cluster.
+//!
+//! A map is a set of facts, each marked with the version that last wrote it. None is ever forgotten,
+//! so *any* copy can tell an older one what it lacks, with no log of changes to keep or cut.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use crank_kernel::{Era, KernelId, Revision, Versioned};
+use crank_node::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Charter, Group, Member, Policy, Standing};
+
+/// Rises with every change of the map.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+/// The cluster at one version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    charter: Charter,
+    version: Version,
+    nodes: BTreeMap<NodeId, (Version, Member)>,
+    /// The control kernel's is the last.
+    groups: BTreeMap<KernelId, (Version, Group)>,
+    policy: (Version, Policy),
+    notes: BTreeMap<String, (Version, Option<Bytes>)>,
+}
+
+/// How one thing is to be from now on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// A node.
+    Node(NodeId, Member),
+    /// A kernel's replicas.
+    Group(KernelId, Group),
+    /// The cluster's settings.
+    Policy(Policy),
+    /// A value that the map only carries, or its absence.
+    Note(String, Option<Bytes>),
+}
+
+/// The facts that were written after one version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    after: Version,
+    facts: Vec<(Version, Fact)>,
+}
+
+impl Map {
+    pub(crate) fn empty(charter: Charter) -> Self {
+        let (version, nodes, groups, policy, notes) = Default::default();
+        Self { charter, version, nodes, groups, policy, notes }
+    }
+
+    /// What the cluster was founded with.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// How recent this copy is.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// One node, even if it was removed.
+    pub fn node(&self, node: NodeId) -> Option<&Member> {
+        self.nodes.get(&node).map(|(_, member)| member)
+    }
+
+    /// The nodes that have not been removed.
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        let all = self.nodes.iter().map(|(&node, (_, member))| (node, member));
+        all.filter(|(_, member)| member.standing != Standing::Removed)
+    }
+
+    /// The kernel that keeps the map.
+    pub fn control(&self) -> KernelId {
+        self.charter.kernel.control()
+    }
+
+    /// One kernel's replicas.
+    pub fn group(&self, kernel: KernelId) -> Option<&Group> {
+        self.groups.get(&kernel).map(|(_, group)| group)
+    }
+
+    /// Every kernel's, and last the control kernel's.
+    pub fn groups(&self) -> impl Iterator<Item = (KernelId, &Group)> {
+        self.groups.iter().map(|(&kernel, (_, group))| (kernel, group))
+    }
+
+    /// The version at which a kernel's group last changed, or 0 while it has yet to be founded.
+    pub fn epoch(&self, kernel: KernelId) -> u64 {
+        let running = self.groups.get(&kernel).filter(|(_, group)| group.has_run);
+        running.map_or(0, |(version, _)| version.0)
+    }
+
+    /// The kernels of which a node has, or is getting, a replica.
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
+        self.groups().filter(move |(_, group)| group.holds(node)).map(|(kernel, _)| kernel)
+    }
+
+    /// The cluster's settings.
+    pub fn policy(&self) -> &Policy {
+        &self.policy.1
+    }
+
+    /// One note.
+    pub fn note(&self, name: &str) -> Option<&Bytes> {
+        self.notes.get(name)?.1.as_ref()
+    }
+
+    /// The notes whose names begin so, by the rest of their names.
+    pub fn notes(&self, prefix: &str) -> impl Iterator<Item = (&str, &Bytes)> {
+        let onwards = self.notes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let named = onwards.map_while(move |(name, note)| Some((name.strip_prefix(prefix)?, note)));
+        named.filter_map(|(name, (_, value))| Some((name, value.as_ref()?)))
+    }
+
+    /// What would make these facts the next version.
+    pub fn propose(&self, facts: Vec<Fact>) -> Delta {
+        let next = Version(self.version.0 + 1);
+        Delta { after: self.version, facts: facts.into_iter().map(|fact| (next, fact)).collect() }
+    }
+
+    /// What a copy at that version lacks.
+    pub fn since(&self, after: Version) -> Delta {
+        fn newer<K: Clone, V: Clone>(
+            table: &BTreeMap<K, (Version, V)>,
+            after: Version,
+            fact: fn(K, V) -> Fact,
+        ) -> impl Iterator<Item = (Version, Fact)> {
+            let newer = table.iter().filter(move |(_, (version, _))| *version > after);
+            newer.map(move |(key, (version, value))| (*version, fact(key.clone(), value.clone())))
+        }
+        let (version, policy) = self.policy;
+        let facts = (version > after).then_some((version, Fact::Policy(policy))).into_iter();
+        let facts = facts
+            .chain(newer(&self.nodes, after, Fact::Node))
+            .chain(newer(&self.groups, after, Fact::Group))
+            .chain(newer(&self.notes, after, Fact::Note));
+        Delta { after, facts: facts.collect() }
+    }
+
+    /// Whether a delta has news for this copy, and leaves no gap.
+    pub fn is_moved_by(&self, delta: &Delta) -> bool {
+        (delta.after..delta.version()).contains(&self.version)
+    }
+
+    /// Takes in a delta, if it [has news](Self::is_moved_by).
+    pub fn apply(&mut self, delta: Delta) {
+        if !self.is_moved_by(&delta) {
+            return;
+        }
+        self.version = delta.version();
+        for (version, fact) in delta.facts {
+            match fact {
+                Fact::Node(node, member) => drop(self.nodes.insert(node, (version, member))),
+                Fact::Group(kernel, group) => drop(self.groups.insert(kernel, (version, group))),
+                Fact::Policy(policy) => self.policy = (version, policy),
+                Fact::Note(name, value) => drop(self.notes.insert(name, (version, value))),
+            }
+        }
+    }
+
+    /// What a registry at that version must be told before it can be amended, if anything.
+    ///
+    /// A registry is behind the nodes' copies when it is new, or was restored from backups. One that was
+    /// reopened may also have lost versions that only absent nodes know, so it starts over above them all.
+    pub fn owed_to(&self, registry: Version, era: Era) -> Option<Delta> {
+        let least = Version(u64::from(era.0) << 32);
+        if self.version < least {
+            let all = self.since(Version::default()).facts.into_iter();
+            Some(Delta { after: registry, facts: all.map(|(_, fact)| (least, fact)).collect() })
+        } else {
+            (registry < self.version).then(|| self.since(registry))
+        }
+    }
+
+    pub(crate) fn next_node(&self) -> NodeId {
+        NodeId(self.nodes.last_key_value().map_or(1, |(last, _)| last.0 + 1))
+    }
+}
+
+impl Delta {
+    /// The version that it leads to.
+    pub fn version(&self) -> Version {
+        self.facts.iter().map(|(version, _)| *version).fold(self.after, Version::max)
+    }
+
+    /// The same, as the registry takes it.
+    pub fn to_revision(&self) -> Revision {
+        let value = |(version, fact): &(Version, Fact)| {
+            let key = match fact {
+                Fact::Node(node, _) => format!("node/{node}"),
+                Fact::Group(kernel, _) => format!("kernel/{kernel}"),
+                Fact::Policy(_) => "policy".to_owned(),
+                Fact::Note(name, _) => format!("note/{name}"),
+            };
+            let value = postcard::to_allocvec(fact).expect("our own types encode");
+            Versioned { key: key.into(), version: version.0, value: value.into() }
+        };
+        Revision { after: self.after.0, values: self.facts.iter().map(value).collect() }
+    }
+
+    /// The reverse of [`to_revision`](Self::to_revision), unless it holds what this build cannot read.
+    pub fn from_revision(revision: &Revision) -> Option<Self> {
+        let fact =
+            |it: &Versioned| Some((Version(it.version), postcard::from_bytes(&it.value).ok()?));
+        let facts = revision.values.iter().map(fact).collect::<Option<_>>()?;
+        Some(Self { after: Version(revision.after), facts })
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// One line, for logs.
+impl fmt::Display for Fact {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node, Member { profile, standing }) => {
+                write!(out, "node {node} at {} is {standing}", profile.peer)
+            }
+            Self::Group(kernel, group) => write!(out, "kernel {kernel} {group}"),
+            Self::Policy(policy) => write!(out, "{policy:?}"),
+            Self::Note(name, Some(_)) => write!(out, "{name} is noted"),
+            Self::Note(name, None) => write!(out, "{name} is struck out"),
+        }
+    }
+}

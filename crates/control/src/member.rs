@@ -1,0 +1,96 @@
+//! A node in the map, and how it gets there.
+//!
+//! A node is known by the address at which its peers reach it. One whose disk was lost therefore comes
+//! back as itself, and any copy of the map can tell it so.
+
+use std::fmt;
+
+use crank_kernel::{Code, Problem};
+use crank_node::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fact, Map};
+
+/// One node of the cluster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// What it says of itself.
+    pub profile: Profile,
+    /// What operators want of it.
+    pub standing: Standing,
+}
+
+/// What a node says of itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// The `host:port` at which peers dial it.
+    pub peer: String,
+    /// Where it serves clients.
+    pub url: String,
+    /// Nodes of one zone may fail together. All that name none count as one zone.
+    pub zone: String,
+    /// Its program's version, for people.
+    pub release: String,
+    /// The highest version of the rules that it can run.
+    pub rules: u8,
+}
+
+/// What operators want of a node. Whether it is up is not in the map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It takes its share of replicas.
+    Active,
+    /// Its replicas move to other nodes, and it is given none.
+    Draining,
+    /// It no longer belongs. Its number is never used again.
+    Removed,
+}
+
+impl Map {
+    /// The node that peers dial at this address.
+    pub fn node_at(&self, peer: &str) -> Option<NodeId> {
+        self.nodes().find(|(_, member)| member.profile.peer == peer).map(|(node, _)| node)
+    }
+
+    /// Gives a newcomer the next number. Nothing changes if its address is known.
+    pub fn admit(&self, profile: &Profile) -> Result<Vec<Fact>, Problem> {
+        self.policy().check_rules(profile)?;
+        let member = Member { profile: profile.clone(), standing: Standing::Active };
+        let is_new = self.node_at(&profile.peer).is_none();
+        Ok(is_new.then(|| Fact::Node(self.next_node(), member)).into_iter().collect())
+    }
+
+    /// Takes note of what a node now says of itself, unless it cannot be that node.
+    pub fn renew(&self, node: NodeId, profile: &Profile) -> Result<Vec<Fact>, Problem> {
+        let conflict = |detail| Problem::new(Code::Conflict, detail);
+        let member = self.node(node).filter(|member| member.standing != Standing::Removed);
+        let member = member.ok_or_else(|| {
+            conflict(format!(
+                "node {node} was removed from the cluster; with an empty data folder it joins as a new node"
+            ))
+        })?;
+        self.policy().check_rules(profile)?;
+        if let Some(other) = self.node_at(&profile.peer).filter(|&other| other != node) {
+            let peer = &profile.peer;
+            return Err(conflict(format!("it is node {node}'s, and {peer} is node {other}")));
+        }
+        let renewed = Member { profile: profile.clone(), ..*member };
+        Ok((renewed != *member).then_some(Fact::Node(node, renewed)).into_iter().collect())
+    }
+
+    /// How many nodes take replicas.
+    pub(crate) fn active(&self) -> usize {
+        self.nodes().filter(|(_, member)| member.standing == Standing::Active).count()
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Removed => "removed",
+        })
+    }
+}

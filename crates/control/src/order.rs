@@ -1,0 +1,135 @@
+//! What an operator can tell the cluster to do.
+//!
+//! An order only changes what is wanted. One that has been carried out already changes nothing, so an
+//! order whose answer was lost is simply given again.
+
+use crank_kernel::{Code, KernelId, Problem};
+use crank_node::NodeId;
+
+use crate::{Fact, Group, Map, Member, Policy, Standing, check_replicas};
+
+/// One thing to do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    /// Move all replicas off a node, and give it none.
+    Drain(NodeId),
+    /// Let a draining node take replicas again.
+    Activate(NodeId),
+    /// Forget a node that holds nothing.
+    Remove(NodeId),
+    /// Shut a node out at once, though it holds replicas. They are then rebuilt from their peers.
+    Expel(NodeId),
+    /// Move a kernel's replica from the first node to the second, and pin the kernel.
+    Move(KernelId, NodeId, NodeId),
+    /// Prefer this replica as the leader, and pin the kernel.
+    Lead(KernelId, NodeId),
+    /// Let a kernel be evened out again.
+    Unpin(KernelId),
+    /// Give one kernel, or every one, so many replicas.
+    Resize(Option<KernelId>, usize),
+    /// Change the cluster's settings.
+    Set(Policy),
+}
+
+type Facts = Result<Vec<Fact>, Problem>;
+
+impl Order {
+    /// What it changes, or why it cannot be done now.
+    pub fn facts(self, map: &Map) -> Facts {
+        match self {
+            Self::Drain(node) => stand(map, node, Standing::Draining),
+            Self::Activate(node) => stand(map, node, Standing::Active),
+            Self::Expel(node) => stand(map, node, Standing::Removed),
+            Self::Remove(node) => match map.held_by(node).count() {
+                0 => stand(map, node, Standing::Removed),
+                held => refuse(format!("node {node} still holds {held} replicas; drain it first")),
+            },
+            Self::Move(kernel, from, to) => shift(map, kernel, from, to),
+            Self::Lead(kernel, node) if !group(map, kernel)?.wanted.contains(&node) => refuse(
+                format!("node {node} has no replica of kernel {kernel}; move one there first"),
+            ),
+            Self::Lead(kernel, node) => regroup(map, kernel, |group| {
+                group.prefer(node);
+                group.pinned = true;
+            }),
+            Self::Unpin(kernel) => regroup(map, kernel, |group| group.pinned = false),
+            Self::Resize(kernel, size) => resize(map, kernel, size),
+            Self::Set(policy) => set(map, policy),
+        }
+    }
+}
+
+fn stand(map: &Map, node: NodeId, standing: Standing) -> Facts {
+    let member = map.node(node).ok_or_else(|| conflict(format!("there is no node {node}")))?;
+    let sizes = map.groups().filter(|(kernel, _)| *kernel != map.control());
+    let needed = sizes.map(|(_, group)| group.size).max().unwrap_or(1);
+    match member.standing {
+        same if same == standing => Ok(Vec::new()),
+        Standing::Removed => refuse(format!("node {node} was removed")),
+        Standing::Active if map.active() <= needed => refuse(format!(
+            "without node {node} there are too few nodes for {needed} replicas; add a node first"
+        )),
+        _ => Ok(vec![Fact::Node(node, Member { standing, ..member.clone() })]),
+    }
+}
+
+fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
+    let group = group(map, kernel)?;
+    match (group.wanted.contains(&from), group.wanted.contains(&to)) {
+        (false, true) => Ok(Vec::new()),
+        (false, false) => refuse(format!("node {from} has no replica of kernel {kernel}")),
+        (true, true) => refuse(format!("node {to} has a replica of kernel {kernel} already")),
+        _ if map.node(to).is_none_or(|member| member.standing != Standing::Active) => {
+            refuse(format!("there is no active node {to}"))
+        }
+        _ if group.is_moving() && !group.joining.contains(&from) => {
+            refuse(format!("kernel {kernel} is moving already; wait until that is done"))
+        }
+        _ => regroup(map, kernel, |group| {
+            group.replace(from, to);
+            group.pinned = true;
+        }),
+    }
+}
+
+fn resize(map: &Map, kernel: Option<KernelId>, size: usize) -> Facts {
+    check_replicas(size, map.active()).map_err(conflict)?;
+    if kernel == Some(map.control()) {
+        return refuse("the control kernel's size follows the cluster's".to_owned());
+    }
+    let kernels =
+        kernel.map_or_else(|| (0..map.control().0).map(KernelId).collect(), |it| vec![it]);
+    let resized = kernels.into_iter().map(|kernel| regroup(map, kernel, |group| group.size = size));
+    Ok(resized.collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+fn set(map: &Map, policy: Policy) -> Facts {
+    if policy.rules < map.policy().rules {
+        return refuse(format!("version {} of the rules cannot be taken back", map.policy().rules));
+    }
+    map.nodes().try_for_each(|(_, member)| policy.check_rules(&member.profile))?;
+    Ok((policy != *map.policy()).then_some(Fact::Policy(policy)).into_iter().collect())
+}
+
+fn regroup(map: &Map, kernel: KernelId, change: impl FnOnce(&mut Group)) -> Facts {
+    let before = group(map, kernel)?;
+    let mut after = before.clone();
+    change(&mut after);
+    if !before.has_run && after.wanted != before.wanted {
+        let detail = format!("kernel {kernel} is still being founded; try again once it serves");
+        return Err(Problem::new(Code::Unavailable, detail));
+    }
+    Ok((after != *before).then_some(Fact::Group(kernel, after)).into_iter().collect())
+}
+
+fn group(map: &Map, kernel: KernelId) -> Result<&Group, Problem> {
+    map.group(kernel).ok_or_else(|| conflict(format!("there is no kernel {kernel}")))
+}
+
+fn refuse(detail: String) -> Facts {
+    Err(conflict(detail))
+}
+
+fn conflict(detail: String) -> Problem {
+    Problem::new(Code::Conflict, detail)
+}

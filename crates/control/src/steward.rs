@@ -1,0 +1,121 @@
+//! Deciding what moves. The control kernel's leader does this after every survey.
+//!
+//! A move costs its kernel a checkpoint and a history over the network, so moves are rationed: one for a
+//! kernel, one into a node, and so many in the cluster. The kernels that miss most replicas go first,
+//! and evening out gets what is left.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+use crank_node::{Instant, NodeId, ReplicaState};
+
+use crate::founding::control_size;
+use crate::layout::Layout;
+use crate::presence::Presence;
+use crate::{Fact, Group, Map, Standing, Survey, balance};
+
+/// A replica that halts again this soon after its repair is left for an operator to look at meanwhile.
+const REPAIR_PAUSE: Duration = Duration::from_secs(3600);
+
+/// Remembers only what it can do without: a new one needs no handover.
+#[derive(Default)]
+pub struct Steward {
+    presence: Presence,
+    repaired: BTreeMap<(NodeId, KernelId), Instant>,
+}
+
+/// What is to be done after one survey.
+#[derive(Debug, Default)]
+pub struct Decisions {
+    /// Changes to the map that was decided on, and to no later one.
+    pub facts: Vec<Fact>,
+    /// Halted replicas to rebuild where they are.
+    pub repairs: Vec<(NodeId, KernelId)>,
+}
+
+impl Steward {
+    /// Takes in a survey, and says what should change.
+    pub fn decide(&mut self, map: &Map, survey: &Survey, now: Instant) -> Decisions {
+        self.presence.note(map, survey, now);
+        let mut layout = Layout::new(map, |node| self.presence.is_steady(node));
+        layout.edit(map.control(), |group| group.size = control_size(map.active()));
+
+        let mut led: Vec<_> =
+            layout.groups().filter(|&it| survey.leader(map, it).is_some()).collect();
+        led.sort_by_cached_key(|&it| (it != map.control(), Reverse(survey.missing(map, it))));
+        for kernel in led.extract_if(.., |it| map.epoch(*it) == 0) {
+            layout.edit(kernel, |group| group.has_run = true);
+        }
+        let mut budget = map.policy().moves_max(map.active());
+        for &kernel in &led {
+            let group = layout.group(kernel);
+            if survey.leader(map, kernel).is_some_and(|it| it.settled == Some(map.epoch(kernel))) {
+                layout.edit(kernel, Group::settle);
+            } else if group.is_moving() && group.joining.iter().all(|&node| survey.is_up(node)) {
+                // Only a move that can make progress counts, or a few stuck ones would stop all healing.
+                budget = budget.saturating_sub(1);
+            }
+        }
+        for &kernel in &led {
+            budget -= usize::from(budget > 0 && self.mend(map, &mut layout, kernel));
+        }
+        if map.policy().balance && !self.presence.is_outage && !self.presence.is_growing() {
+            let is_led: BTreeSet<_> = led.into_iter().collect();
+            let is_whole = |it| is_led.contains(&it) && survey.missing(map, it) == 0;
+            balance::even_out(&mut layout, is_whole, budget);
+        }
+        Decisions { facts: layout.changes().collect(), repairs: self.repairs(map, survey, now) }
+    }
+
+    /// Takes a kernel off a node where it cannot stay, or nearer to its size. Whether it did.
+    fn mend(&self, map: &Map, layout: &mut Layout, kernel: KernelId) -> bool {
+        let grace = Duration::from_secs(map.policy().heal_after_s.into());
+        let is_lost = |node| self.presence.is_lost(node, grace);
+        let must_go =
+            |node| is_lost(node) || map.node(node).is_none_or(|it| it.standing != Standing::Active);
+        let group = layout.group(kernel);
+        // A move is seen through before the next, unless it is the move itself that cannot end.
+        let candidates = if group.is_moving() { &group.joining } else { &group.wanted };
+        let worst = candidates.iter().copied().max_by_key(|&node| {
+            let is_down = !self.presence.is_steady(node);
+            (must_go(node), is_lost(node), is_down, layout.present_home(kernel, node))
+        });
+        let Some(worst) = worst.filter(|&node| must_go(node) || !group.is_moving()) else {
+            return false;
+        };
+        let home = |instead_of| layout.best_home(kernel, instead_of).filter(|it| !it.is_busy);
+        if group.wanted.len() > group.size {
+            layout.edit(kernel, |group| group.remove(worst));
+        } else if must_go(worst) {
+            match home(Some(worst)) {
+                Some(home) => layout.edit(kernel, |group| group.replace(worst, home.node)),
+                None => return false,
+            }
+        } else if let Some(home) = home(None).filter(|_| group.wanted.len() < group.size) {
+            layout.edit(kernel, |group| group.add(home.node));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Only a replica whose peers all serve is repaired: with more amiss, the cause may not be its own.
+    fn repairs(&mut self, map: &Map, survey: &Survey, now: Instant) -> Vec<(NodeId, KernelId)> {
+        self.repaired.retain(|_, at| now - *at < REPAIR_PAUSE);
+        let mut repairs = Vec::new();
+        for (kernel, group) in map.groups().filter(|_| map.policy().repair_halted) {
+            for &node in &group.wanted {
+                if survey.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Halted)
+                    && survey.missing(map, kernel) == 1
+                    && !self.repaired.contains_key(&(node, kernel))
+                {
+                    self.repaired.insert((node, kernel), now);
+                    repairs.push((node, kernel));
+                }
+            }
+        }
+        repairs
+    }
+}

@@ -1,0 +1,55 @@
+//! What the nodes said when they were last asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crank_kernel::KernelId;
+use crank_node::{NodeId, ReplicaState};
+
+use crate::Map;
+
+/// The nodes that answered, and their replicas.
+#[derive(Debug, Clone, Default)]
+pub struct Survey(pub BTreeMap<NodeId, BTreeMap<KernelId, Sighting>>);
+
+/// What one replica said.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Sighting {
+    /// Whether it serves.
+    pub state: ReplicaState,
+    /// Whether it takes itself for the leader, and has committed something.
+    pub leads: bool,
+    /// The epoch that it was last told of, if its kernel has just the members wanted in that.
+    pub settled: Option<u64>,
+}
+
+impl Survey {
+    pub(crate) fn is_up(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    pub(crate) fn of(&self, node: NodeId, kernel: KernelId) -> Option<&Sighting> {
+        self.0.get(&node)?.get(&kernel)
+    }
+
+    /// What a kernel's leader said. Without a leader, its members cannot change.
+    pub(crate) fn leader(&self, map: &Map, kernel: KernelId) -> Option<&Sighting> {
+        let holders = map.group(kernel)?.holders();
+        holders.filter_map(|node| self.of(node, kernel)).find(|sighting| sighting.leads)
+    }
+
+    /// How many of a kernel's wanted replicas do not serve.
+    pub(crate) fn missing(&self, map: &Map, kernel: KernelId) -> usize {
+        let serves =
+            |node| self.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Serving);
+        map.group(kernel).iter().flat_map(|group| &group.wanted).filter(|&&it| !serves(it)).count()
+    }
+}
+
+/// Whether so many nodes are down that they probably share one cause, and will come back together.
+/// Those that were healed around long ago do not count.
+pub fn is_outage(map: &Map, is_up: impl Fn(NodeId) -> bool) -> bool {
+    let holders: BTreeSet<_> = map.groups().flat_map(|(_, group)| group.wanted.clone()).collect();
+    let down = holders.into_iter().filter(|&node| !is_up(node)).count();
+    let up = map.nodes().filter(|&(node, _)| is_up(node)).count();
+    down > 1 && down * 100 > (up + down) * usize::from(map.policy().outage_percent)
+}
