@@ -21,18 +21,31 @@ Reasoned about, with the last one built and tested in `replica/clock.rs` and the
 
 A new leader that has never known the time, and hears only one clock far from its own, at first took the earlier. It now waits for a third.
 
-## Open: a leader that was suspended
+## A leader that was suspended
 
 A suspended machine's steady clock stops, so on waking its readings of its peers still look fresh, and it cuts batches at the time at which it
 fell asleep. If all are up, another has been elected meanwhile and those batches are replaced. If the third replica is down, nobody could be, and they
-commit. When the time is put right it jumps, and the keys and timers of those batches lose as much as the leader slept. After a sleep longer than the key
-window, a retry with a key that is not a UUIDv7 would apply twice. The simulator showed the neighbouring case, which is fixed ([bugs.md](bugs.md));
-this one is known from reading `Clock::read`, and has no test yet. If the sleeper's wall clock is right, it lasts until the first message from a follower.
-If that is behind too, it lasts until the third replica returns.
+committed. When the time was put right it jumped, and the keys and timers of those batches lost as much as the leader had slept. This was found by
+reading `Clock::read`; the story `suspended_leader` then showed a batch 60 s late.
 
 Reasoned about, and not built:
 
 - **A follower deposes a leader whose time is far behind.** Not enough: the sleeper has the longer log, wins again, and commits the same batches.
 - **A fresh clock reading before each batch.** Sound only if it answers a question asked since the input came, which is a round trip at every hop.
-- **Followers report the time that they have kept, and the kernel counts a key's window from a later batch.** A sleeper can cut only `batches_in_flight`
-  before it must hear a follower, so a batch beyond those has a true time. Keeping a key longer is always safe. This looks best; timers need the same.
+- **Count a key's window from a later batch, and shift timers once the sleep is known.** This was my plan, and it was wrong: an actor that stores
+  `now` plus ten minutes in its own state cannot be corrected afterwards. The late batch must not commit at all.
+
+Built, as two defences that do not rely on each other:
+
+1. **The late batches are refused, and their leader lets them go.** Every message carries the time that its sender has kept. A replica whose two
+   clocks agree drops messages that are over two seconds behind, and tells their sender the time. The sleeper resigns and then *votes as if it had never
+   written what it did not commit*, so the shorter log wins and replaces them. That is safe for the same reason as a leader's crash before its own write,
+   and needs nothing saved. Both reactions are bounded, or a node whose one oscillator drives both clocks fast could unseat leaders for ever: a leader yields
+   once to a peer that is ahead, and a follower believes a leader that has outlasted three election timeouts.
+2. **Keys age by a clock that takes no long step**, at most a 32nd of the window a batch, and are kept one step longer. So no jump of batch time, whatever its cause,
+   can make a retry apply twice. It costs 3% more memory for keys, and a quiet kernel keeps its few keys longer.
+
+What remains cannot be told from the inside: if the only follower has restarted during the sleep and the sleeper's wall clock is behind too, it is one wall clock against another.
+The simulator's `hibernation` fault puts the first defence among all the others. My first tolerance was ten seconds, and it failed 2 seeds in 10,000:
+a shorter sleep went unnoticed, and where the key window was shorter still, fresh keys were refused as dated ahead. Then 3 in 5,000 showed that a follower
+which has restarted has kept no time to object with; it now goes by the two wall clocks, where both say that the kept time is late.

@@ -21,8 +21,11 @@ back. Now such a leader cuts no batch until it hears a third. Found by the check
 wrong, and the third replica was down, so it woke with a time that was four seconds late and told its follower so. That follower then led, and
 kept the late time. Fresh keys were refused as dated ahead, in a seed whose window was four seconds; and the third's return would have jumped
 the time forward. A follower now ignores a word that sets the time back, if its own wall clock bears out what it had. Found by the simulator
-(seed 400001658, one of 20,000). *Half of it remains*, and is in [guarantees.md](../docs/guarantees.md): if the sleeper itself goes on leading,
-it cannot tell its own lost time from a jump of its only peer's clock. Followers would have to report the time that they have kept.
+(seed 400001658, one of 20,000).
+
+**A suspended leader that went on leading committed batches with a late time.** The other half of the same bug: timers came early, and after a
+sleep longer than the key window a retry could apply twice. Found by reading the clock after that seed, and shown by the story `suspended_leader`.
+[batch-time.md](batch-time.md) has the two fixes.
 
 **A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
 term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken

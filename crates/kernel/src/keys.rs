@@ -3,6 +3,10 @@
 //! A kernel keeps millions of finished keys and reads almost none of them again. So they are packed
 //! into pages in the order in which they ended. A full page never changes: it is one record, written
 //! to one checkpoint, and dropped whole. The index holds only 32 bits of each key and its page.
+//!
+//! Keys age by a clock of their own, which follows batch time but takes no long step. A long step may
+//! only put right a time that was late, and then the keys of the batches before it are younger than they
+//! look. So a quiet kernel keeps its few keys for longer than the window, which harms nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -21,6 +25,9 @@ use crate::{BatchIndex, Fault, Hash, Key, KeyDigest, Outcome, Request, Time};
 /// A page is closed at this size. A repeat reads a whole page.
 /// With its last key it must still fit 4 KiB, or the allocator rounds it up by a quarter.
 const PAGE_BYTES: usize = 3968;
+
+/// The keys' clock takes steps of at most this part of the window.
+const STEPS_A_WINDOW: u64 = 32;
 
 /// What a request says about its key.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -84,7 +91,7 @@ struct Running {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Page {
-    /// The latest time from which any of its keys counts its window.
+    /// The latest time, by the keys' clock, from which any of its keys counts its window.
     latest: Time,
     items: Stored,
 }
@@ -115,6 +122,8 @@ struct OpenPage {
     bytes: usize,
     last_outcome: Option<Outcome>,
     last_owner: Owner,
+    /// The keys' clock, and the batch time at which it last moved.
+    clock: (Time, Time),
 }
 
 pub(crate) struct Keys {
@@ -156,6 +165,21 @@ impl Keys {
         now.0.saturating_sub(from.0) > self.window_ms
     }
 
+    /// What the keys' clock says at a batch time.
+    fn clock(&self, now: Time) -> Time {
+        let (Time(clock), Time(at)) = self.open.clock;
+        Time(clock + now.0.saturating_sub(at).min(self.step_ms()))
+    }
+
+    fn step_ms(&self) -> u64 {
+        self.window_ms.div_ceil(STEPS_A_WINDOW)
+    }
+
+    /// Both times are by the keys' clock. One step may have been false, so it is not counted.
+    fn has_expired(&self, from: Time, clock: Time) -> bool {
+        clock.0.saturating_sub(from.0) > self.window_ms.saturating_add(self.step_ms())
+    }
+
     pub fn find(&self, digest: KeyDigest, now: Time) -> Result<Option<Known>, Fault> {
         let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
             Ok(Some(Known { fingerprint, owner, admitted, ended }))
@@ -175,7 +199,9 @@ impl Keys {
                     page.expect("the index names only pages that are kept").items()
                 }
             };
-            if let Some(known) = items.find(digest, |from| !self.is_past_window(from, now))? {
+            if let Some(known) =
+                items.find(digest, |from| !self.has_expired(from, self.clock(now)))?
+            {
                 return Ok(Some(known));
             }
         }
@@ -207,11 +233,12 @@ impl Keys {
 
     /// Files the keys that ended in a batch, and drops a few more old pages than that adds.
     pub fn finish_batch(&mut self, now: Time, hash: Hash) -> Result<(), Fault> {
-        let first_page = self.open.number;
+        let (first_page, clock) = (self.open.number, self.clock(now));
+        self.open.clock = (clock, now);
         let mut ended = mem::take(&mut self.ended).into_iter().peekable();
         while let Some(&(_, (_, batch, _))) = ended.peek() {
             let (open, mut piece) = (&mut *self.open, Vec::with_capacity(256));
-            append(&mut piece, &Item::Batch(batch, now, hash));
+            append(&mut piece, &Item::Batch(batch, clock, hash));
             for (digest, (running, _, outcome)) in ended.by_ref() {
                 if open.last_outcome.as_ref() != Some(&outcome) {
                     append(&mut piece, &Item::Outcome(outcome.clone()));
@@ -222,6 +249,8 @@ impl Keys {
                 }
                 let from = running.made.map_or(now, |made| made.max(now));
                 let (batches_run, ahead_ms) = (batch.0 - running.admitted.0, from.0 - now.0);
+                let ahead_ms = running.made.map_or(0, |made| made.0.saturating_sub(now.0));
+                let (batches_run, from) = (batch.0 - running.admitted.0, Time(clock.0 + ahead_ms));
                 let fingerprint = running.fingerprint;
                 append(&mut piece, &Item::Key { digest, fingerprint, batches_run, ahead_ms });
                 open.latest = open.latest.max(from);
@@ -236,11 +265,12 @@ impl Keys {
                 self.close_page()?;
             }
         }
-        self.expire(now, 1 + 2 * (self.open.number - first_page))
+        self.expire(clock, 1 + 2 * (self.open.number - first_page))
     }
 
     fn close_page(&mut self) -> Result<(), Fault> {
-        let next = OpenPage { number: self.open.number + 1, ..OpenPage::default() };
+        let (number, clock) = (self.open.number + 1, self.open.clock);
+        let next = OpenPage { number, clock, ..OpenPage::default() };
         let OpenPage { number, latest, pieces, bytes, .. } = mem::replace(&mut *self.open, next);
         let mut items = Vec::with_capacity(bytes);
         for piece in pieces {
@@ -251,9 +281,9 @@ impl Keys {
         Ok(())
     }
 
-    fn expire(&mut self, now: Time, pages: u64) -> Result<(), Fault> {
+    fn expire(&mut self, clock: Time, pages: u64) -> Result<(), Fault> {
         for _ in 0..pages {
-            let oldest = self.expiry.first().filter(|(from, _)| self.is_past_window(*from, now));
+            let oldest = self.expiry.first().filter(|(from, _)| self.has_expired(*from, clock));
             let Some(&(_, number)) = oldest else { break };
             self.expiry.pop_first();
             let page = self.pages.remove(&number).expect("only kept pages are due to expire");

@@ -21,7 +21,7 @@ pub struct Message {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// Between confirmed replicas. It counts only if `stamp` is the receiver's too.
-    Group { stamp: rejoin::Stamp, wall: Time, speech: Speech },
+    Group { stamp: rejoin::Stamp, reading: Reading, speech: Speech },
     /// Between replicas, about who has restarted and what its disk must hold.
     Rejoin(rejoin::Hello),
     /// Between the replicas' archives.
@@ -53,6 +53,16 @@ pub(crate) enum Speech {
     Resigned {
         term: u64,
     },
+    /// Nothing but the reading that comes with it, to one whose own was far behind.
+    LookAtTheTime,
+}
+
+/// What a replica's clocks say.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub wall: Time,
+    /// The group's time as it last knew it, carried forward by its steady clock.
+    pub kept: Option<Time>,
 }
 
 /// The chain hashes of consecutive batches, as one replica computed them.

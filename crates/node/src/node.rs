@@ -190,8 +190,10 @@ impl Node {
 
     fn receive(&mut self, from: NodeId, Message { kernel, body }: Message) {
         match body {
-            Body::Group { stamp, wall, speech } => {
-                self.with(kernel, |replica, cx| replica.hear_peer(cx, from, (stamp, wall), speech));
+            Body::Group { stamp, reading, speech } => {
+                self.with(kernel, |replica, cx| {
+                    replica.hear_peer(cx, from, (stamp, reading), speech)
+                });
             }
             Body::Rejoin(hello) => {
                 self.with(kernel, |replica, cx| replica.hear_hello(cx, from, &hello))

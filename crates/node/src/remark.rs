@@ -32,6 +32,8 @@ pub enum Remark {
     SteppedDown(u64),
     #[error("has not heard from a majority, and resigns")]
     LostMajority,
+    #[error("learns from node {0} that this machine has lost time, as a suspended one does")]
+    Overslept(NodeId),
     #[error("its leader, node {0}, has gone")]
     LeaderLost(NodeId),
     #[error("hands leadership to node {0}")]
@@ -91,7 +93,7 @@ impl Remark {
         use Remark::*;
         match self {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
-            Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority
+            Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | ArchiveBroken(_) => Level::WARN,
             Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)

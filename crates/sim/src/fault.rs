@@ -34,6 +34,8 @@ pub enum Fault {
     Clog,
     /// A process stands still. Its steady clock may too, as in a suspended virtual machine.
     Pause,
+    /// A leader's machine is suspended for many seconds, while too few others are up to replace it.
+    Hibernation,
     /// A process is killed. Its peers see their connections close.
     Kill,
     /// A machine loses power, and with it what it had not synced.
@@ -85,8 +87,9 @@ impl Fault {
     /// nothing done, and a bug that needs the same fault three times running never shows.
     pub(crate) fn mix(chance: &mut Chance) -> Faults {
         let share = chance.pick(&[0.1, 0.2, 0.3, 0.5, 0.8]);
-        // This one ends the run for its kernel, so it would hide every other bug there.
-        let odds = |fault| if fault == Self::MajorityWipe { 0.03 } else { share };
+        // These stop a kernel for long or for good, so they would hide every other bug there.
+        let is_rare = |fault| matches!(fault, Self::MajorityWipe | Self::Hibernation);
+        let odds = |fault| if is_rare(fault) { 0.03 } else { share };
         Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

@@ -107,6 +107,7 @@ impl Simulator {
 impl Run {
     fn play(&mut self) {
         let storm = self.world.shape.timing.election * self.chance.between(6..=24) as u32;
+        let storm = storm + self.nemesis.longest_fault();
         // A call that sets a workload up must not outlive its key.
         if self.chance.one_in(4) && !self.world.shape.forgets_keys() {
             self.nemesis.rage(&mut self.world);

@@ -40,7 +40,7 @@ enum Command {
     Wipe(Vec<Node>),
     BackUp(Node),
     Restore(Node),
-    Clock(Node, #[arg(key = "hours")] i64),
+    Clock(Node, #[arg(key = "hours", optional)] i64, #[arg(key = "minutes", optional)] i64),
     /// Makes each of a node's syncs take about so long.
     SlowDisk(Node, #[arg(key = "ms")] u64),
     Diverge(Node),
@@ -48,6 +48,8 @@ enum Command {
     Vouch(Vec<Node>),
     /// Lets so many seconds pass.
     Wait(u64),
+    /// Shows how late the time of kernel 0's committed batches has been.
+    Lateness,
     /// Shows the replicas of kernel 0.
     Status,
 }
@@ -91,7 +93,9 @@ impl goldenscript::Runner for Stage {
             Command::Wipe(nodes) => ids(nodes).for_each(|id| world.swap_disk(id, Disk::default())),
             Command::BackUp(node) => drop(self.backups.insert(node.0, world.copy_disk(node.0))),
             Command::Restore(node) => world.swap_disk(node.0, self.backups[&node.0].clone()),
-            Command::Clock(node, hours) => world.set_clock(node.0, hours * 3_600_000),
+            Command::Clock(node, hours, minutes) => {
+                world.set_clock(node.0, (hours * 60 + minutes) * 60_000)
+            }
             Command::SlowDisk(node, sync_ms) => {
                 world.machine(node.0).pace.sync = ms(*sync_ms);
             }
@@ -101,6 +105,10 @@ impl goldenscript::Runner for Stage {
                 ids(nodes).for_each(|id| world.intervene(id, KernelId(0), Intervention::Vouch));
             }
             Command::Wait(seconds) => self.wait(Duration::from_secs(*seconds)),
+            Command::Lateness => {
+                let seconds = world.judge.worst_lateness_ms(KernelId(0)) / 1000;
+                return Ok(format!("the latest batch time was {seconds} s late"));
+            }
             Command::Status => return Ok(self.status()),
         }
         Ok(String::new())

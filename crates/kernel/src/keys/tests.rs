@@ -4,6 +4,7 @@ use super::*;
 use crate::shadow::Shadow;
 
 const WINDOW_MS: u64 = 1000;
+const KEPT_MS: u64 = WINDOW_MS + WINDOW_MS.div_ceil(STEPS_A_WINDOW);
 
 fn keys() -> Keys {
     Keys::restore(WINDOW_MS, &mut Saved::default()).unwrap()
@@ -36,7 +37,7 @@ fn run(keys: &mut Keys, batch: u64, numbers: impl Iterator<Item = u64>, made: Op
 }
 
 #[test]
-fn a_key_gives_its_first_answer_for_exactly_the_window_also_after_a_restore() {
+fn a_key_gives_its_first_answer_for_the_window_and_one_step_also_after_a_restore() {
     let (mut keys, mut shadow) = (keys(), Shadow::default());
     for batch in 1..3000 {
         run(&mut keys, batch, batch * 5..batch * 5 + 5, None);
@@ -44,9 +45,9 @@ fn a_key_gives_its_first_answer_for_exactly_the_window_also_after_a_restore() {
             shadow.follow(&mut keys);
             keys = Keys::restore(WINDOW_MS, &mut shadow.saved()).unwrap();
         }
-        for age in [0, 1, WINDOW_MS, WINDOW_MS + 1].into_iter().filter(|age| *age < batch) {
+        for age in [0, 1, KEPT_MS, KEPT_MS + 1].into_iter().filter(|age| *age < batch) {
             let number = (batch - age) * 5 + batch % 5;
-            let expected = (age <= WINDOW_MS).then(|| known(number, batch - age));
+            let expected = (age <= KEPT_MS).then(|| known(number, batch - age));
             assert_eq!(keys.find(digest(number), Time(batch)).unwrap(), expected);
         }
     }
@@ -60,9 +61,18 @@ fn a_key_gives_its_first_answer_for_exactly_the_window_also_after_a_restore() {
 fn a_key_from_the_future_is_kept_for_the_window_past_its_own_time() {
     let mut keys = keys();
     run(&mut keys, 1, 0..1, Some(Time(900)));
-    run(&mut keys, 1900, 0..0, None);
-    assert_eq!(keys.find(digest(0), Time(1900)).unwrap(), Some(known(0, 1)));
-    assert_eq!(keys.find(digest(0), Time(1901)).unwrap(), None);
+    (2..900 + KEPT_MS).for_each(|batch| run(&mut keys, batch, 0..0, None));
+    assert_eq!(keys.find(digest(0), Time(900 + KEPT_MS)).unwrap(), Some(known(0, 1)));
+    assert_eq!(keys.find(digest(0), Time(901 + KEPT_MS)).unwrap(), None);
+}
+
+#[test]
+fn a_key_has_its_whole_window_after_the_time_leaps() {
+    let (mut keys, leap) = (keys(), 1_000_000);
+    run(&mut keys, 1, 0..1000, None);
+    (leap..=leap + WINDOW_MS).for_each(|batch| run(&mut keys, batch, 0..0, None));
+    assert_eq!(keys.find(digest(0), Time(leap + WINDOW_MS)).unwrap(), Some(known(0, 1)));
+    assert_eq!(keys.find(digest(0), Time(leap + WINDOW_MS + 1)).unwrap(), None);
 }
 
 #[test]
@@ -80,9 +90,11 @@ fn a_running_key_never_expires() {
 fn a_key_that_is_used_again_after_its_window_outlives_its_old_page() {
     let mut keys = keys();
     run(&mut keys, 1, 0..1000, None);
-    for batch in 2000..2020 {
-        run(&mut keys, batch, (batch == 2000).then_some(999).into_iter(), None);
-        assert_eq!(keys.find(digest(999), Time(batch)).unwrap(), Some(known(999, 2000)));
+    (2..=1 + KEPT_MS).for_each(|batch| run(&mut keys, batch, 0..0, None));
+    let again = 2 + KEPT_MS;
+    for batch in again..again + 20 {
+        run(&mut keys, batch, (batch == again).then_some(999).into_iter(), None);
+        assert_eq!(keys.find(digest(999), Time(batch)).unwrap(), Some(known(999, again)));
     }
 }
 

@@ -61,6 +61,15 @@ pub struct Consensus {
     synced_term: u64,
     outgoing: Vec<(NodeId, RaftMessage)>,
     confirmed: Vec<ConfirmedRound>,
+    tenure: Option<Tenure>,
+}
+
+/// The last term in which this replica led since it started.
+struct Tenure {
+    term: u64,
+    /// Where the log ended when it was elected.
+    inherited: Position,
+    disowned: bool,
 }
 
 impl Consensus {
@@ -87,7 +96,8 @@ impl Consensus {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raw = RawNode::new(&config, store, &silent).expect("the configuration is constant");
         let (unsynced, outgoing, confirmed) = Default::default();
-        Self { raw, changes: None, unsynced, synced_term: memory.term, outgoing, confirmed }
+        let synced_term = memory.term;
+        Self { raw, changes: None, unsynced, synced_term, outgoing, confirmed, tenure: None }
     }
 
     pub fn term(&self) -> u64 {
@@ -168,9 +178,38 @@ impl Consensus {
         self.raw.store().after(after).take_while(move |entry| entry.position.index <= through)
     }
 
-    pub fn step(&mut self, from: NodeId, message: RaftMessage) {
+    pub fn step(&mut self, from: NodeId, mut message: RaftMessage) {
+        if let Verb::AskVote { last, .. } = &mut message.verb
+            && self.end_without_disowned().is_some_and(|end| *last >= end)
+        {
+            *last = self.last().max(*last);
+        }
+        let (led, inherited) = (self.leads(), self.last());
         // raft-rs only errs to say that it ignored the message.
         let _ = self.raw.step(message.into_raft(from, self.raw.store().voters()));
+        if self.leads() && !led {
+            self.tenure = Some(Tenure { term: self.term(), inherited, disowned: false });
+        }
+    }
+
+    /// From now on, votes as if it had never written what it proposed and did not commit.
+    ///
+    /// That is as safe as a leader's crash before its own write: only it could have committed those
+    /// entries in its term, and a later leader can count on our copy only by adding to our log.
+    pub fn disown_uncommitted(&mut self) {
+        assert!(!self.leads());
+        self.tenure.iter_mut().for_each(|tenure| tenure.disowned = true);
+    }
+
+    /// Whether the log ends in entries that had better be replaced.
+    pub fn has_disowned(&self) -> bool {
+        self.end_without_disowned().is_some_and(|end| end < self.last())
+    }
+
+    fn end_without_disowned(&self) -> Option<Position> {
+        let tenure =
+            self.tenure.as_ref().filter(|it| it.disowned && it.term == self.last().term)?;
+        Some(tenure.inherited.max(self.last_committed()))
     }
 
     /// Starts a pre-vote.

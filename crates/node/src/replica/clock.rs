@@ -4,12 +4,17 @@
 //! all three replicas up, the median ignores it. With two up, one of them is right and there is no
 //! telling which, so the time goes on as it was going, kept between the two. A leader that has never
 //! known the time cuts no batch until it has heard from a third.
+//!
+//! A suspended machine loses time without knowing it, and on waking its peers' readings still look
+//! fresh. So every message says what time its sender has kept, and a replica does not listen to one who
+//! is far behind until that one has had time to hear of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::Time;
 
+use crate::message::Reading;
 use crate::{Instant, NodeId, Now};
 
 /// Clocks that are this close are taken to be right, when there is nothing else to go by.
@@ -18,17 +23,81 @@ const AGREEMENT_MS: u64 = 10_000;
 /// A leader's word may trail our own reckoning by this much through delay and drift alone.
 const TRAIL_MS_MAX: u64 = 1_000;
 
+/// A replica that is further behind has slept. Delay alone seldom comes near it, and then costs a resend.
+const LATE_MS_MAX: u64 = 2_000;
+
 #[derive(Default)]
 pub struct Clock {
     /// What each peer's clock last said, and when.
-    readings: BTreeMap<NodeId, (Time, Instant)>,
+    readings: BTreeMap<NodeId, (Reading, Instant)>,
     /// The group's time when it was last known.
     known: Option<(Time, Instant)>,
+    /// When the present run of late messages began, and when its last came.
+    doubt: Option<(Instant, Instant)>,
+}
+
+/// How a peer's time stands to ours.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Agrees,
+    /// It has slept, or its message is old. Either way the message must be dropped.
+    PeerIsLate,
+    /// We have slept, and have now given up the time that we kept.
+    WeWereLate,
+}
+
+impl Reading {
+    /// The time that was kept, if the wall clock bears it out. One clock that jumps cannot fake this.
+    fn proven(self) -> Option<Time> {
+        let borne_out = self.kept.filter(|kept| kept.0.abs_diff(self.wall.0) <= AGREEMENT_MS);
+        borne_out.map(|kept| kept.min(self.wall))
+    }
+
+    /// Whether this shows the other to be far behind. One who has kept no time needs the other's own
+    /// wall clock to bear it out.
+    fn accuses(self, other: Self) -> bool {
+        let time =
+            if self.kept.is_some() { self.proven() } else { Some(self.wall.min(other.wall)) };
+        time.zip(other.kept).is_some_and(|(time, kept)| time.0.saturating_sub(kept.0) > LATE_MS_MAX)
+    }
 }
 
 impl Clock {
-    pub fn hear(&mut self, peer: NodeId, wall: Time, now: Instant) {
-        self.readings.insert(peer, (wall, now));
+    /// What to tell a peer.
+    pub fn reading(&self, now: Now) -> Reading {
+        Reading { wall: now.wall, kept: self.known.map(|known| advance(known, now.steady)) }
+    }
+
+    /// Takes a peer's reading. A leader that hears from no majority resigns within `election`.
+    pub fn hear(
+        &mut self,
+        peer: NodeId,
+        theirs: Reading,
+        now: Now,
+        election: Duration,
+    ) -> Comparison {
+        let ours = self.reading(now);
+        if ours.accuses(theirs) {
+            let run = self.doubt.filter(|(_, last)| now.steady - *last <= election * 2);
+            let since = run.map_or(now.steady, |(since, _)| since);
+            self.doubt = Some((since, now.steady));
+            if now.steady - since <= election * 3 {
+                return Comparison::PeerIsLate;
+            }
+            // It has heard a majority since, and stands by its time. So both of our clocks ran fast.
+            (self.known, self.doubt) = (None, None);
+        }
+        let earlier = self.readings.insert(peer, (theirs, now.steady));
+        let was_ahead = earlier.is_some_and(|(Reading { wall, kept }, at)| {
+            let by_now = |time| advance((time, at), now.steady);
+            Reading { wall: by_now(wall), kept: kept.map(by_now) }.accuses(ours)
+        });
+        if was_ahead || !theirs.accuses(ours) {
+            return Comparison::Agrees;
+        }
+        self.readings.retain(|&other, _| other == peer);
+        self.known = theirs.proven().map(|time| (time, now.steady));
+        Comparison::WeWereLate
     }
 
     /// Takes the leader's word for the group's time, to go on from should this replica come to lead.
@@ -36,9 +105,7 @@ impl Clock {
     /// A leader that was suspended has lost that time, and may not know. So a word that sets the time
     /// well back is ignored, if our wall clock bears out the time that we have kept.
     pub fn follow(&mut self, word: Time, now: Now) {
-        let kept = self.known.map(|known| advance(known, now.steady));
-        let borne_out = kept.filter(|kept| kept.0.abs_diff(now.wall.0) <= AGREEMENT_MS);
-        let ours = borne_out.map(|kept| kept.min(now.wall));
+        let ours = self.reading(now).proven();
         let time = ours.filter(|ours| ours.0.saturating_sub(word.0) > TRAIL_MS_MAX).unwrap_or(word);
         self.known = Some((time, now.steady));
     }
@@ -47,7 +114,8 @@ impl Clock {
     pub fn read(&mut self, now: Now, majority: usize, fresh: Duration) -> Option<Time> {
         let advanced = |reading| advance(reading, now.steady);
         let recent = self.readings.values().filter(|(_, at)| now.steady - *at <= fresh);
-        let mut times: Vec<_> = recent.copied().map(advanced).chain([now.wall]).collect();
+        let walls = recent.map(|(reading, at)| advanced((reading.wall, *at)));
+        let mut times: Vec<_> = walls.chain([now.wall]).collect();
         times.sort();
         // A majority of clocks has reached `low`, and a majority has not passed `high`.
         let high = *times.get(majority - 1)?;
@@ -91,6 +159,49 @@ mod tests {
         clock.follow(Time(word), Now { steady: at(ms), wall: Time(wall) });
     }
 
+    fn hear(clock: &mut Clock, peer: u64, ms: u64, wall: u64) {
+        let reading = Reading { wall: Time(wall), kept: None };
+        clock.readings.insert(NodeId(peer), (reading, at(ms)));
+    }
+
+    /// Hears from a peer both of whose clocks say `theirs`, when ours both say noon and so much.
+    fn compare(clock: &mut Clock, ms: u64, theirs: u64) -> Comparison {
+        let reading = Reading { wall: Time(theirs), kept: Some(Time(theirs)) };
+        let now = Now { steady: at(ms), wall: Time(NOON + ms) };
+        clock.hear(NodeId(2), reading, now, Duration::from_secs(1))
+    }
+
+    #[test]
+    fn a_sleeper_takes_the_time_of_a_peer_but_a_jumped_wall_clock_proves_nothing() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        let jumped = Reading { wall: Time(NOON + HOUR), kept: Some(Time(NOON)) };
+        let now = Now { steady: at(0), wall: Time(NOON) };
+        assert_eq!(clock.hear(NodeId(2), jumped, now, Duration::ZERO), Comparison::Agrees);
+        assert_eq!(compare(&mut clock, 0, NOON + HOUR), Comparison::WeWereLate);
+        assert_eq!(read(&mut clock, 0, NOON), Some(NOON + HOUR));
+    }
+
+    #[test]
+    fn a_peer_that_stays_ahead_unseats_a_leader_only_once() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        assert_eq!(compare(&mut clock, 0, NOON + HOUR), Comparison::WeWereLate);
+        hear(&mut clock, 3, 0, NOON);
+        assert_eq!(read(&mut clock, 0, NOON), Some(NOON));
+        assert_eq!(compare(&mut clock, 50, NOON + HOUR + 50), Comparison::Agrees);
+    }
+
+    #[test]
+    fn a_late_peer_is_believed_once_it_has_stood_by_its_time() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        for ms in [0, 10_000, 11_000, 12_000, 13_000] {
+            assert_eq!(compare(&mut clock, ms, NOON - HOUR + ms), Comparison::PeerIsLate);
+        }
+        assert_eq!(compare(&mut clock, 14_000, NOON - HOUR + 14_000), Comparison::Agrees);
+    }
+
     #[test]
     fn one_clock_alone_tells_no_time() {
         assert_eq!(read(&mut Clock::default(), 0, NOON), None);
@@ -99,7 +210,7 @@ mod tests {
     #[test]
     fn two_clocks_that_disagree_tell_a_newcomer_no_time() {
         let mut clock = Clock::default();
-        clock.hear(NodeId(2), Time(NOON), at(0));
+        hear(&mut clock, 2, 0, NOON);
         assert_eq!(read(&mut clock, 0, NOON - HOUR), None);
         assert_eq!(read(&mut clock, 0, NOON - 5), Some(NOON - 5));
     }
@@ -108,8 +219,8 @@ mod tests {
     fn a_wrong_clock_is_outvoted() {
         for wrong in [NOON - HOUR, NOON + HOUR] {
             let mut clock = Clock::default();
-            clock.hear(NodeId(2), Time(NOON), at(0));
-            clock.hear(NodeId(3), Time(NOON), at(0));
+            hear(&mut clock, 2, 0, NOON);
+            hear(&mut clock, 3, 0, NOON);
             assert_eq!(read(&mut clock, 10, wrong), Some(NOON + 10));
         }
     }
@@ -119,7 +230,7 @@ mod tests {
         for wrong in [NOON - HOUR, NOON + HOUR] {
             let mut clock = Clock::default();
             follow(&mut clock, 0, NOON, NOON);
-            clock.hear(NodeId(2), Time(wrong), at(5_000));
+            hear(&mut clock, 2, 5_000, wrong);
             assert_eq!(read(&mut clock, 5_000, NOON + 5_000), Some(NOON + 5_000));
         }
     }
@@ -129,7 +240,7 @@ mod tests {
         let mut clock = Clock::default();
         follow(&mut clock, 0, NOON, NOON);
         follow(&mut clock, HOUR, NOON + HOUR, NOON);
-        clock.hear(NodeId(2), Time(NOON), at(HOUR));
+        hear(&mut clock, 2, HOUR, NOON);
         assert_eq!(read(&mut clock, HOUR, NOON + HOUR), Some(NOON + HOUR));
     }
 
@@ -138,7 +249,7 @@ mod tests {
         let mut clock = Clock::default();
         follow(&mut clock, 0, NOON, NOON);
         follow(&mut clock, 9_000, NOON + HOUR, NOON + 5_000);
-        clock.hear(NodeId(2), Time(NOON + 5_000), at(9_000));
+        hear(&mut clock, 2, 9_000, NOON + 5_000);
         assert_eq!(read(&mut clock, 9_000, NOON + HOUR), Some(NOON + 5_000));
     }
 }

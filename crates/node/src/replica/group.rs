@@ -1,9 +1,10 @@
 //! A replica among its peers: what it lets Raft hear, when it campaigns, and what it saves and sends.
 
 use super::Replica;
+use super::clock::Comparison;
 use crate::consensus::{Ballot, RaftMessage, Verb};
 use crate::context::Context;
-use crate::message::{Body, Speech};
+use crate::message::{Body, Reading, Speech};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
 use crate::{NodeId, Remark, Write, WriteId};
 
@@ -41,13 +42,22 @@ impl Replica {
         &mut self,
         cx: &mut Context,
         from: NodeId,
-        (stamp, wall): (Stamp, crank_kernel::Time),
+        (stamp, reading): (Stamp, Reading),
         speech: Speech,
     ) {
         if !self.rejoin.accepts(from, stamp) || self.is_left_out() {
             return self.obey_rejoin(cx);
         }
-        self.clock.hear(from, wall, cx.now.steady);
+        match self.clock.hear(from, reading, cx.now, cx.config.timing.election) {
+            Comparison::Agrees => {}
+            Comparison::PeerIsLate if speech == Speech::LookAtTheTime => return,
+            Comparison::PeerIsLate => return self.say(cx, from, Speech::LookAtTheTime),
+            Comparison::WeWereLate => {
+                cx.remark(self.id, Remark::Overslept(from));
+                self.resign(cx);
+                self.consensus.disown_uncommitted();
+            }
+        }
         match speech {
             Speech::Raft(message) => self.hear_raft(cx, from, message),
             Speech::Verdict(verdict) => self.hear_verdict(cx, from, verdict),
@@ -56,6 +66,7 @@ impl Replica {
                     lead.jury.hear(from, testimony, &self.gate, cx.now.steady);
                 }
             }
+            Speech::LookAtTheTime => {}
             Speech::Resigned { term } => {
                 cx.routes.ended(self.id, term);
                 if term == self.consensus.term() {
@@ -131,6 +142,7 @@ impl Replica {
         let timing = cx.config.timing;
         let patience = match self.executor.has_kernel() {
             false => timing.election * CARETAKER_PATIENCE,
+            true if self.consensus.has_disowned() => timing.election * CARETAKER_PATIENCE,
             true if cx.is_fit() => std::time::Duration::ZERO,
             true => timing.election * 2,
         };
@@ -229,10 +241,7 @@ impl Replica {
     }
 
     pub(super) fn say(&self, cx: &mut Context, to: NodeId, speech: Speech) {
-        cx.send(
-            to,
-            self.id,
-            Body::Group { stamp: self.rejoin.stamp(to), wall: cx.now.wall, speech },
-        );
+        let (stamp, reading) = (self.rejoin.stamp(to), self.clock.reading(cx.now));
+        cx.send(to, self.id, Body::Group { stamp, reading, speech });
     }
 }

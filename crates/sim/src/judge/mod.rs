@@ -102,6 +102,16 @@ impl Judge {
         self.dockets[&kernel].ledger.pinned().last().map_or(Duration::ZERO, |last| last.cut_at)
     }
 
+    /// How late the time of any of a kernel's batches is that the cluster is held to.
+    #[cfg(test)]
+    pub fn worst_lateness_ms(&self, kernel: KernelId) -> u64 {
+        let lateness = self.dockets[&kernel].ledger.pinned().iter().filter_map(|proposal| {
+            let batch = Batch::decode(&proposal.batch).ok().filter(|it| *it != Batch::default())?;
+            true_time(proposal.cut_at).0.checked_sub(batch.time.0)
+        });
+        lateness.max().unwrap_or(0)
+    }
+
     pub fn started(&mut self, node: NodeId, steady: Instant) {
         self.contact.started(node, steady);
     }

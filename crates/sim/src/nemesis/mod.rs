@@ -22,6 +22,8 @@ use wounds::Wounds;
 /// How often the nemesis looks for nodes that have tripped, replicas that have halted and wounds that
 /// have healed.
 const REVIEW_INTERVAL: Duration = ms(50);
+/// Longer than clocks may differ before one is taken to have slept.
+const HIBERNATION: Duration = Duration::from_secs(11);
 
 /// The faults that are only ever weather.
 const WEATHER: [Fault; 5] =
@@ -127,6 +129,11 @@ impl Nemesis {
                 self.make(world, undo(node));
             }
         }
+    }
+
+    /// How much longer a storm must be for its faults to run their course.
+    pub fn longest_fault(&self) -> Duration {
+        if self.faults.contains(&Fault::Hibernation) { HIBERNATION } else { Duration::ZERO }
     }
 
     pub fn due(&self) -> Duration {
@@ -240,6 +247,16 @@ impl Nemesis {
                     self.make(world, Move::Clog(node, until));
                 }
                 self.agenda.add(end, Move::Resume(node));
+            }
+            Fault::Hibernation => {
+                let wakes = now + HIBERNATION + self.chance.within(ms(500));
+                world.pause(leader, true);
+                self.agenda.add(wakes, Move::Resume(leader));
+                let others = group.iter().filter(|&&member| member != leader);
+                for &member in others.take(group.len() / 2) {
+                    world.stop(member, Death::PowerLoss);
+                    self.restart(member, wakes + (end - now));
+                }
             }
             Fault::Kill => self.take_down(world, node, Death::Killed),
             Fault::PowerLoss => self.take_down(world, node, Death::PowerLoss),
