@@ -247,8 +247,6 @@ impl Keys {
                 if mem::replace(&mut open.last_owner, running.owner) != running.owner {
                     append(&mut piece, &Item::Owner(running.owner));
                 }
-                let from = running.made.map_or(now, |made| made.max(now));
-                let (batches_run, ahead_ms) = (batch.0 - running.admitted.0, from.0 - now.0);
                 let ahead_ms = running.made.map_or(0, |made| made.0.saturating_sub(now.0));
                 let (batches_run, from) = (batch.0 - running.admitted.0, Time(clock.0 + ahead_ms));
                 let fingerprint = running.fingerprint;
