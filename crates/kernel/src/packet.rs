@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::parcel::Frame;
-use crate::{Era, KernelId};
+use crate::{BatchIndex, Era, KernelId};
 
 /// A stretch of the stream from one kernel to another, and an ack for the stream the other way.
 ///
@@ -18,6 +18,8 @@ pub struct Packet {
     pub to: KernelId,
     /// The sender's era.
     pub era: Era,
+    /// The sender's last batch when this left. A history that holds this packet must hold that batch.
+    pub batch: BatchIndex,
     /// The sender has taken in the receiver's messages up to this number.
     pub ack: u64,
     /// The number of the first message here or, if there is none, of the next that will be sent.

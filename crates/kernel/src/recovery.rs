@@ -93,9 +93,10 @@ impl State {
         awaited.map(|peer| Packet { probe: true, ..self.tally_packet(peer) }).collect()
     }
 
-    /// Marks packets as being of this era.
+    /// Marks packets as being of this era and batch.
     pub fn stamp(&self, mut packets: Vec<Packet>) -> Vec<Packet> {
-        packets.iter_mut().for_each(|packet| packet.era = self.eras.own);
+        let stamp = (self.eras.own, self.head.batch);
+        packets.iter_mut().for_each(|packet| (packet.era, packet.batch) = stamp);
         packets
     }
 

@@ -269,10 +269,11 @@ impl Streams {
         Ok(checksum)
     }
 
-    /// Its era is filled in as it leaves the kernel.
+    /// Its era and batch are filled in as it leaves the kernel.
     pub fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
-        let (from, era, ack) = (self.id, Era::default(), self.position(to).received);
-        Packet { from, to, era, ack, first, count, messages, probe: false, resend: false }
+        let (from, ack) = (self.id, self.position(to).received);
+        let (era, batch) = <(Era, _)>::default();
+        Packet { from, to, era, batch, ack, first, count, messages, probe: false, resend: false }
     }
 
     /// A packet of one or more parcels that follow each other.

@@ -311,7 +311,7 @@ impl Replica {
                         continue;
                     };
                     match answer {
-                        Answer::Streams(positions) => lead.streams.take_over(cx, positions),
+                        Answer::Streams(positions) => lead.streams.take_over(cx, positions, batch),
                         Answer::Resend(packets) => {
                             packets.into_iter().for_each(|packet| lead.streams.send(cx, packet))
                         }

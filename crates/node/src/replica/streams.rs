@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{Era, KernelId, Packet, Query, StreamPosition};
+use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 
 use crate::context::Context;
 use crate::id::era_of;
@@ -25,6 +25,8 @@ const TRICKLE_BYTES: usize = 8 << 10;
 pub struct Streams {
     me: KernelId,
     term: u64,
+    /// The last batch that anything here was learned from.
+    batch: BatchIndex,
     streams: BTreeMap<KernelId, Stream>,
     /// When the bare acks that wait are sent anyway.
     acks_due: Option<Instant>,
@@ -55,11 +57,18 @@ struct Stream {
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
-        Self { me, term, streams: BTreeMap::new(), acks_due: None, idle_acks: BTreeMap::new() }
+        let (batch, streams, idle_acks) = Default::default();
+        Self { me, term, batch, streams, acks_due: None, idle_acks }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
-    pub fn take_over(&mut self, cx: &mut Context, positions: Vec<StreamPosition>) {
+    pub fn take_over(
+        &mut self,
+        cx: &mut Context,
+        positions: Vec<StreamPosition>,
+        batch: BatchIndex,
+    ) {
+        self.batch = self.batch.max(batch);
         for StreamPosition { peer, sent, acked, received } in positions {
             let stream = self.streams.entry(peer).or_default();
             stream.sent = stream.sent.max(sent);
@@ -70,6 +79,7 @@ impl Streams {
     }
 
     pub fn send(&mut self, cx: &mut Context, packet: Packet) {
+        self.batch = self.batch.max(packet.batch);
         let stream = self.streams.entry(packet.to).or_default();
         stream.received = stream.received.max(packet.ack);
         if packet.is_tally() {
@@ -185,6 +195,7 @@ impl Streams {
             from: self.me,
             to,
             era: era_of(self.term),
+            batch: self.batch,
             ack: received,
             first,
             count: 0,
