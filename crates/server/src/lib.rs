@@ -24,7 +24,6 @@ mod desk;
 mod driver;
 mod http;
 mod inbox;
-mod json;
 mod listen;
 mod log_writer;
 mod metrics;

@@ -18,7 +18,7 @@ use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
 use super::route::{Route, number, shared};
 use super::{Door, Pass, Shared};
-use crate::json::Argument;
+use crank_json::Argument;
 
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 const KEY_BYTES_MAX: usize = 255;

@@ -16,7 +16,7 @@ use crank_node::Reply;
 
 use super::error::ApiError;
 use super::receipt::Receipt;
-use crate::json::{write_integer, write_json};
+use crank_json::{write_integer, write_json};
 
 /// A call or read that went well, or is going well so far.
 #[derive(Debug)]

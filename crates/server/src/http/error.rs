@@ -7,7 +7,7 @@ use crank_abi::{Failure, FailureKind};
 use crank_kernel::{Code, Problem};
 
 use super::receipt::Receipt;
-use crate::json::{write_integer, write_string};
+use crank_json::{write_integer, write_string};
 
 /// The least that `Retry-After` can say. Elections and bursts are over sooner.
 const RETRY_AFTER_S: u16 = 1;

@@ -14,7 +14,7 @@ use super::answer::turned_away;
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object};
 use super::{Door, Shared};
-use crate::json::write_json;
+use crank_json::write_json;
 
 type Kernel = Result<Path<u32>, PathRejection>;
 type Paging = Result<extract::Query<Page>, QueryRejection>;

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use crank_kernel::{BatchIndex, Hash, KernelId, RequestId};
 
-use crate::json::write_integer;
+use crank_json::write_integer;
 
 /// Where in the history an answer comes from.
 #[derive(Debug)]

@@ -30,7 +30,7 @@ use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
 use super::{Door, Pass, Shared};
 use crate::inbox::{Errand, LineReply, ReplyTo};
-use crate::json::Argument;
+use crank_json::Argument;
 
 const NDJSON: &str = "application/x-ndjson";
 
