@@ -1,0 +1,161 @@
+//! Bearer tokens: a [`Grant`], signed.
+//!
+//! A token is a JSON Web Token, so that common tools can show what it says. Only one header is ever
+//! accepted, byte for byte, so a token has no say in how it is checked.
+
+use std::fmt;
+use std::num::NonZeroU32;
+use std::str::FromStr;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use ring::rand::SystemRandom;
+use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Role, Scope, TrustError};
+
+/// `{"alg":"EdDSA","typ":"JWT"}`, and the dot after it.
+const HEADER: &str = "eyJhbGciOiJFZERTQSIsInR5cCI6IkpXVCJ9.";
+/// What proxies commonly allow in one header.
+const TOKEN_BYTES_MAX: usize = 8000;
+const PRINCIPAL_BYTES_MAX: usize = 200;
+const LIFETIME_S_MAX: u64 = 10 * 366 * 86_400;
+
+/// What a token is asked to be good for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// Whom it speaks for, in the log and to actors.
+    pub principal: String,
+    /// Which routes it may use.
+    pub role: Role,
+    /// Which actors it reaches. A client must be given some, and no other role may be.
+    #[serde(default)]
+    pub scopes: Vec<Scope>,
+    /// How long it lasts.
+    pub lifetime_s: u64,
+    /// Requests a second on each node, in place of the node's own limit.
+    #[serde(default)]
+    pub rate: Option<NonZeroU32>,
+}
+
+/// What a token says.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// What revokes it. This is no secret.
+    #[serde(rename = "jti")]
+    pub id: TokenId,
+    /// Whom it speaks for. Never empty: that is how a cluster without tokens names everyone.
+    #[serde(rename = "sub")]
+    pub principal: String,
+    /// Which routes it may use.
+    pub role: Role,
+    /// Which actors it reaches.
+    pub scopes: Vec<Scope>,
+    /// Requests a second on each node, in place of the node's own limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rate: Option<NonZeroU32>,
+    /// When it was made, finely enough to tell from a revocation just before.
+    pub issued_ms: u64,
+    /// From when it is refused.
+    #[serde(rename = "exp")]
+    pub expires_s: u64,
+}
+
+/// Names a token. It holds the token's expiry, so that a revocation by id is known to be needed no longer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TokenId {
+    /// When the token expires.
+    pub expires_s: u64,
+    random: u64,
+}
+
+/// The public key with which tokens are checked.
+#[derive(Clone)]
+pub struct TokenChecker(pub(crate) Vec<u8>);
+
+impl Grant {
+    pub(crate) fn new(terms: Terms, now_ms: u64) -> Result<Self, TrustError> {
+        let Terms { principal, role, mut scopes, lifetime_s, rate } = terms;
+        // Printable ASCII, so that no two principals look alike in a log.
+        let is_plain = principal.bytes().all(|byte| byte.is_ascii_graphic());
+        if !is_plain || !(1..=PRINCIPAL_BYTES_MAX).contains(&principal.len()) {
+            return Err(TrustError::unfit(format!(
+                "a principal is 1 to {PRINCIPAL_BYTES_MAX} printable ASCII characters, none a space"
+            )));
+        }
+        if !(1..=LIFETIME_S_MAX).contains(&lifetime_s) {
+            return Err(TrustError::unfit("a token lasts from a second to ten years"));
+        }
+        match role {
+            Role::Client if scopes.is_empty() => {
+                return Err(TrustError::unfit("a client needs a scope, such as `firm/f1/*`"));
+            }
+            Role::Auditor | Role::Admin if scopes.is_empty() => scopes.push(Scope::everything()),
+            Role::Client => {}
+            // It would seem to be confined, and read all history or make itself a wider token.
+            _ if scopes.is_empty() => {}
+            _ => return Err(TrustError::unfit("only a client can be confined by scopes")),
+        }
+        let expires_s = now_ms.div_ceil(1000) + lifetime_s;
+        let random = ring::rand::generate(&SystemRandom::new()).map_err(TrustError::unfit)?;
+        let id = TokenId { expires_s, random: u64::from_le_bytes(random.expose()) };
+        Ok(Self { id, principal, role, scopes, rate, issued_ms: now_ms, expires_s })
+    }
+
+    pub(crate) fn sign(&self, key: &Ed25519KeyPair) -> Result<String, TrustError> {
+        let claims = serde_json::to_vec(self).expect("a grant is plain data");
+        let signed = HEADER.to_owned() + &BASE64.encode(claims);
+        let token = format!("{signed}.{}", BASE64.encode(key.sign(signed.as_bytes())));
+        if token.len() > TOKEN_BYTES_MAX {
+            return Err(TrustError::unfit("the token would not fit a header; give fewer scopes"));
+        }
+        Ok(token)
+    }
+}
+
+impl TokenChecker {
+    /// What a token says, if the authority signed it. It may have expired, or been revoked.
+    pub fn check(&self, token: &str) -> Option<Grant> {
+        let (signed, signature) = token.rsplit_once('.')?;
+        let claims = signed.strip_prefix(HEADER).filter(|_| token.len() <= TOKEN_BYTES_MAX)?;
+        let key = UnparsedPublicKey::new(&ED25519, &self.0);
+        key.verify(signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
+        serde_json::from_slice(&BASE64.decode(claims).ok()?).ok()
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.expires_s, self.random)
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = TrustError;
+
+    fn from_str(text: &str) -> Result<Self, TrustError> {
+        let parse = || {
+            // An id that was cut short must not be revoked with success in place of the real one.
+            let (expires_s, random) = text.split_once('-').filter(|(_, hex)| hex.len() == 16)?;
+            let random = u64::from_str_radix(random, 16).ok()?;
+            Some(Self { expires_s: expires_s.parse().ok()?, random })
+        };
+        parse().ok_or_else(|| TrustError::unfit("not a token's id, as given when it was made"))
+    }
+}
+
+impl TryFrom<String> for TokenId {
+    type Error = TrustError;
+
+    fn try_from(text: String) -> Result<Self, TrustError> {
+        text.parse()
+    }
+}
+
+impl From<TokenId> for String {
+    fn from(id: TokenId) -> Self {
+        id.to_string()
+    }
+}
