@@ -8,6 +8,7 @@ use anyhow::Result;
 use clap::Parser;
 use crank_chaos::judge::{Verdict, judge};
 use crank_chaos::{Run, Session, Workload, record};
+use crank_client::CredentialFlags;
 
 /// Hurts a real cluster under load, and judges from outside what its clients saw.
 #[derive(Parser)]
@@ -19,6 +20,8 @@ enum Command {
         /// One or more nodes, with commas between them
         #[arg(long)]
         url: String,
+        #[command(flatten)]
+        credentials: CredentialFlags,
         /// The `crank` program, to export and replay the history with
         #[arg(long, default_value = "target/release/crank")]
         crank: PathBuf,
@@ -39,10 +42,10 @@ enum Command {
 fn main() -> Result<ExitCode> {
     let verdict = match Command::parse() {
         Command::Run(run) => run.run()?,
-        Command::Record { url, crank, out, workload } => {
+        Command::Record { url, credentials, crank, out, workload } => {
             std::fs::create_dir_all(&out)?;
             let record = out.join("record.ndjson");
-            let mut session = Session::begin(&url, &workload, &record)?;
+            let mut session = Session::begin(&url, &credentials, &workload, &record)?;
             eprintln!("seed {}: under load for {} s", workload.seed, workload.seconds);
             std::thread::sleep(Duration::from_secs(workload.seconds.into()));
             let outcome = session.close(&crank, &out.join("export"));

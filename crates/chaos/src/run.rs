@@ -36,6 +36,9 @@ pub struct Run {
     /// Kernels
     #[arg(long, default_value_t = 6)]
     pub kernels: u32,
+    /// With TLS and tokens
+    #[arg(long)]
+    pub secure: bool,
     /// Where the cluster lives, and where the record and the nodes' logs are left
     #[arg(long, default_value = "target/chaos")]
     pub out: PathBuf,
@@ -56,11 +59,13 @@ impl Run {
 
         let setup = Setup::new(crank).app(&self.app).shape(nodes, *kernels, *replicas).inside(&out);
         let flags = ["--allow-faults", "--checkpoint-bytes", CHECKPOINT_BYTES];
-        let mut cluster = setup.flags(flags).flags(THREADS).start()?;
+        let secure = self.secure.then_some("--secure");
+        let mut cluster = setup.flags(flags).flags(THREADS).flags(secure).start()?;
         let network = cluster.interpose()?;
 
         let record = out.join("record.ndjson");
-        let mut session = Session::begin(&cluster.urls(), workload, &record)?;
+        let mut session =
+            Session::begin(&cluster.urls(), cluster.credentials(), workload, &record)?;
         let length = Duration::from_secs(workload.seconds.into());
         let outcome = Nemesis::new(&mut cluster, &network, &session)
             .rage(seed, length)

@@ -41,8 +41,9 @@ impl Options {
         let runtime = Runtime::new()?;
         let cluster: Cluster = runtime.block_on(self.remote.ask(Method::GET, "/v1/cluster"))?;
         let endpoints = cluster.nodes.iter();
+        let endpoint = |url| self.remote.endpoint(url).ok();
         let endpoints =
-            endpoints.filter_map(|it| Some((NodeId(it.id), it.url.as_ref()?.parse().ok()?)));
+            endpoints.filter_map(|it| Some((NodeId(it.id), endpoint(it.url.as_ref()?)?)));
         let nodes =
             Nodes { endpoints: endpoints.collect(), cluster, runtime: runtime.handle().clone() };
         if let Some(kernel) =

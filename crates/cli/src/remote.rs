@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use crank_client::api::{Outcome, Problem};
-use crank_client::{Client, Config, Endpoint, Error, Method, TransportError};
+use crank_client::{Client, Config, CredentialFlags, Endpoint, Error, Method, TransportError};
 use serde::de::DeserializeOwned;
+
+use crate::report::Usage;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -13,9 +15,8 @@ pub struct Remote {
     /// Any node, or several with commas between them
     #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401", value_parser = Config::new)]
     url: Config,
-    /// A bearer token. No node asks for one yet, so it is not sent
-    #[arg(long, env = "CRANK_TOKEN", hide_env_values = true)]
-    token: Option<String>,
+    #[command(flatten)]
+    credentials: CredentialFlags,
     /// How long to keep trying
     #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS", default_value_t = 15_000)]
     timeout_ms: u64,
@@ -24,10 +25,12 @@ pub struct Remote {
 impl Remote {
     /// A client that finds leaders and retries.
     pub async fn client(&self) -> Result<Client> {
-        let connected = Client::connect(self.url.clone().timeout(self.timeout())).await;
+        let connected = Client::connect(self.config()?.timeout(self.timeout())).await;
         // However the greeting ended, the request itself was never sent.
-        let unsent =
-            |error: Error| Problem { outcome: Outcome::Refused, status: 503, ..error.problem };
+        let unsent = |Error { problem, .. }| match problem.outcome {
+            Outcome::Refused => problem,
+            _ => Problem { outcome: Outcome::Refused, status: 503, ..problem },
+        };
         Ok(connected.map_err(|error| Error::from(unsent(error)))?)
     }
 
@@ -38,7 +41,7 @@ impl Remote {
             tokio::time::timeout(self.timeout(), node.exchange(method.clone(), path, &[], "")).await
         };
         let mut unreachable = None;
-        for node in &self.url.nodes {
+        for node in &self.config()?.nodes {
             match exchange(node).await.map_err(|_| anyhow::anyhow!("{node} did not answer"))? {
                 Err(error @ TransportError::Connect(..)) => unreachable = Some(error),
                 response => {
@@ -48,6 +51,16 @@ impl Remote {
             }
         }
         Err(Error::from(Problem::from(unreachable.expect("a URL names at least one node"))).into())
+    }
+
+    /// The node at a URL that the cluster has named, with the same credentials.
+    pub fn endpoint(&self, url: &str) -> Result<Endpoint> {
+        Ok(self.config()?.nodes[0].sibling(url)?)
+    }
+
+    fn config(&self) -> Result<Config, Usage> {
+        let credentials = self.credentials.load().map_err(|error| Usage(error.to_string()))?;
+        Ok(self.url.clone().credentials(&credentials))
     }
 
     pub fn timeout(&self) -> Duration {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::api::{Cluster, Deployed, Problem, Route};
 use crate::routes::Routes;
-use crate::{Answer, Attempts, Endpoint, Error, Request, Response, TransportError};
+use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
@@ -44,6 +44,12 @@ impl Config {
     pub fn new(urls: &str) -> Result<Self, TransportError> {
         let nodes = urls.split(',').map(str::parse).collect::<Result<_, _>>()?;
         Ok(Self { nodes, timeout: Duration::from_secs(30) })
+    }
+
+    /// Sets the token to show to every node, and the authority to require of it.
+    pub fn credentials(self, credentials: &Credentials) -> Self {
+        let nodes = self.nodes.into_iter().map(|node| node.with_credentials(credentials)).collect();
+        Self { nodes, ..self }
     }
 
     /// Sets how long to keep trying one request.
@@ -115,6 +121,11 @@ impl Client {
             Some(kernel) => Ok(kernel),
             None => Ok(self.route(actor_type, id).await?.kernel),
         }
+    }
+
+    /// The node at a URL that the cluster has named, with this client's credentials.
+    pub fn endpoint(&self, url: &str) -> Result<Endpoint, TransportError> {
+        self.routes.any().endpoint().sibling(url)
     }
 
     /// Asks where an actor lives.

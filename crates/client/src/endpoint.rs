@@ -4,6 +4,8 @@
 //! [`Endpoint::head`], so those are the only places that transport security and credentials touch.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use bytes::Bytes;
@@ -14,13 +16,21 @@ use hyper::http::uri::Authority;
 use hyper::{HeaderMap, Method, Uri, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
+use crate::Credentials;
 use crate::api::Problem;
 
 /// Where a node serves clients. Its methods neither retry nor time out.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Endpoint(Authority);
+///
+/// Two are equal if their URLs are, whatever their credentials.
+#[derive(Debug, Clone)]
+pub struct Endpoint {
+    authority: Authority,
+    is_https: bool,
+    credentials: Credentials,
+}
 
 /// A whole HTTP response.
 #[derive(Debug, Clone)]
@@ -48,15 +58,33 @@ pub enum TransportError {
 }
 
 /// The two halves of a connection. The second must be polled for the first to make progress.
-type Dialled<B> = (http1::SendRequest<B>, http1::Connection<TokioIo<TcpStream>, B>);
+type Dialled<B> = (http1::SendRequest<B>, http1::Connection<TokioIo<Box<dyn Socket>>, B>);
+
+/// A stream, with or without TLS.
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 impl Endpoint {
+    /// The same node, reached with these credentials.
+    pub fn with_credentials(self, credentials: &Credentials) -> Self {
+        Self { credentials: credentials.clone(), ..self }
+    }
+
+    /// Another node of the same cluster, with the same credentials. Having begun with TLS, it keeps to it.
+    pub fn sibling(&self, url: &str) -> Result<Self, TransportError> {
+        let sibling: Self = url.parse()?;
+        if self.is_https && !sibling.is_https {
+            return Err(TransportError::Malformed(format!("{self} names `{url}`, without TLS")));
+        }
+        Ok(sibling.with_credentials(&self.credentials))
+    }
+
     /// Sends `GET path`.
     pub async fn get(&self, path: &str) -> Result<Response, TransportError> {
         self.exchange(Method::GET, path, &[], Bytes::new()).await
     }
 
-    /// Sends one request on a connection of its own.
+    /// Sends one request on a connection of its own. Its headers replace the usual ones.
     pub async fn exchange(
         &self,
         method: Method,
@@ -64,9 +92,11 @@ impl Endpoint {
         headers: &[(&str, &str)],
         body: impl Into<Bytes>,
     ) -> Result<Response, TransportError> {
-        let head = headers
-            .iter()
-            .fold(self.head(method, path), |head, &(name, value)| head.header(name, value));
+        let mut head = self.head(method, path);
+        for (name, _) in headers {
+            head.headers_mut().map(|usual| usual.remove(*name));
+        }
+        let head = headers.iter().fold(head, |head, &(name, value)| head.header(name, value));
         let request = head
             .body(Full::new(body.into()))
             .map_err(|error| TransportError::Malformed(format!("{path}: {error}")))?;
@@ -80,7 +110,23 @@ impl Endpoint {
     }
 
     pub(crate) fn head(&self, method: Method, path: &str) -> hyper::http::request::Builder {
-        hyper::Request::builder().method(method).uri(path).header(header::HOST, self.0.as_str())
+        let head = hyper::Request::builder().method(method).uri(path);
+        let head = head.header(header::HOST, self.authority.as_str());
+        match self.authorization() {
+            Some(authorization) => head.header(header::AUTHORIZATION, authorization),
+            None => head,
+        }
+    }
+
+    /// A token never leaves this machine in the clear, even if a URL is mistyped.
+    pub(crate) fn authorization(&self) -> Option<header::HeaderValue> {
+        let host = self.host();
+        let is_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        self.credentials.authorization().filter(|_| self.is_https || is_here)
+    }
+
+    fn host(&self) -> &str {
+        self.authority.host().trim_matches(['[', ']'])
     }
 
     pub(crate) async fn dial<B>(&self) -> Result<Dialled<B>, TransportError>
@@ -88,11 +134,28 @@ impl Endpoint {
         B: Body<Data = Bytes, Error = std::convert::Infallible> + 'static,
     {
         let failed = |error| TransportError::Connect(self.clone(), error);
-        let host = self.0.host().trim_matches(['[', ']']);
-        let socket =
-            TcpStream::connect((host, self.0.port_u16().unwrap_or(80))).await.map_err(failed)?;
+        let port = self.authority.port_u16().unwrap_or(if self.is_https { 443 } else { 80 });
+        let socket = TcpStream::connect((self.host(), port)).await.map_err(failed)?;
         socket.set_nodelay(true).map_err(failed)?;
+        let socket: Box<dyn Socket> = if self.is_https {
+            let name = self.host().to_owned().try_into().map_err(std::io::Error::other);
+            let secured = self.credentials.tls().connect(name.map_err(failed)?, socket).await;
+            Box::new(secured.map_err(advise).map_err(failed)?)
+        } else {
+            Box::new(socket)
+        };
         Ok(http1::handshake(TokioIo::new(socket)).await?)
+    }
+}
+
+/// Adds to the commonest failure of a handshake what to do about it.
+fn advise(error: std::io::Error) -> std::io::Error {
+    use rustls::CertificateError::UnknownIssuer;
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(UnknownIssuer)) => {
+            std::io::Error::other("its certificate is from an unknown authority; give its ca.pem")
+        }
+        _ => error,
     }
 }
 
@@ -138,16 +201,44 @@ impl FromStr for Endpoint {
     type Err = TransportError;
 
     fn from_str(url: &str) -> Result<Self, TransportError> {
-        let uri = url.trim().parse::<Uri>().ok();
-        uri.filter(|uri| uri.scheme_str() == Some("http") && uri.path() == "/")
-            .and_then(|uri| uri.into_parts().authority)
-            .map(Self)
-            .ok_or_else(|| TransportError::Malformed(format!("`{url}` is not http://HOST:PORT")))
+        let parse = || {
+            let uri = url.trim().parse::<Uri>().ok().filter(|uri| uri.path() == "/")?;
+            let scheme = uri.scheme_str().filter(|scheme| ["http", "https"].contains(scheme))?;
+            let (is_https, credentials) = (scheme == "https", Credentials::default());
+            Some(Self { authority: uri.into_parts().authority?, is_https, credentials })
+        };
+        let malformed = || format!("`{url}` is not http://HOST:PORT or https://HOST:PORT");
+        parse().ok_or_else(|| TransportError::Malformed(malformed()))
     }
 }
 
 impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "http://{}", self.0)
+        write!(formatter, "{}://{}", if self.is_https { "https" } else { "http" }, self.authority)
     }
+}
+
+impl PartialEq for Endpoint {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.authority, self.is_https) == (&other.authority, other.is_https)
+    }
+}
+
+impl Eq for Endpoint {}
+
+impl Hash for Endpoint {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.authority.hash(hasher);
+    }
+}
+
+#[test]
+fn a_token_is_not_sent_where_others_could_read_it() {
+    let credentials = Credentials::new(Some("secret"), None).unwrap();
+    let at = |url: &str| url.parse::<Endpoint>().unwrap().with_credentials(&credentials);
+    assert!(at("https://node").authorization().is_some());
+    assert!(at("http://[::1]:7401").authorization().is_some());
+    assert!(at("http://node").authorization().is_none());
+    assert!(at("https://node").sibling("http://127.0.0.1").is_err());
+    assert!(!format!("{:?}", at("https://node")).contains("secret"));
 }

@@ -16,12 +16,15 @@
 //! fall silent. When it gives up, [`Error::outcome`] speaks for all attempts together. It says
 //! `refused` only if none of them can have been saved.
 //!
+//! For a cluster with TLS and tokens, give the [`Config`] its [`Credentials`].
+//!
 //! From the top down: `client` retries; `routes` knows which node leads which kernel; `link` keeps
 //! one `/v1/batch` stream to one node and decides when that node is gone; `pipeline` matches that
 //! stream's answers to its requests; `endpoint` opens connections.
 
 pub mod api;
 mod client;
+mod credentials;
 mod endpoint;
 mod error;
 mod link;
@@ -31,6 +34,9 @@ mod routes;
 
 pub use client::{Client, Config};
 pub use crank_abi::Address;
+#[cfg(feature = "clap")]
+pub use credentials::CredentialFlags;
+pub use credentials::Credentials;
 pub use endpoint::{Endpoint, Response, TransportError};
 pub use error::{Attempts, Error};
 pub use hyper::Method;

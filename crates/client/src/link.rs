@@ -50,6 +50,8 @@ struct Line {
     endpoint: Endpoint,
     /// Absent while the link is down.
     pipeline: Mutex<Option<Pipeline>>,
+    /// Why it is down, if that is the token's fault, which no retry mends.
+    shut_out: Mutex<Option<Problem>>,
     /// Whether anything has arrived since the last tick.
     heard: AtomicBool,
     /// Whether answers are overdue.
@@ -62,8 +64,8 @@ struct Line {
 impl Link {
     pub fn new(endpoint: Endpoint, doubted: Arc<Notify>) -> Self {
         let pipeline = Mutex::new(Some(Pipeline::default()));
-        let (heard, silent, stranded) = Default::default();
-        let line = Line { endpoint, pipeline, heard, silent, stranded, doubted };
+        let (shut_out, heard, silent, stranded) = Default::default();
+        let line = Line { endpoint, pipeline, shut_out, heard, silent, stranded, doubted };
         Self { line: Arc::new(line), task: OnceLock::new() }
     }
 
@@ -88,7 +90,10 @@ impl Link {
         self.task.get_or_init(|| tokio::spawn(self.line.clone().keep_open()));
         let told = match &mut *self.line.pipeline.lock() {
             Some(pipeline) => pipeline.push(request, deadline)?,
-            None => return Err(Problem::unsent(format!("{} does not answer", self.endpoint()))),
+            None => {
+                let silent = || Problem::unsent(format!("{} does not answer", self.endpoint()));
+                return Err(self.line.shut_out.lock().clone().unwrap_or_else(silent));
+            }
         };
         told.await.unwrap_or_else(|_| Err(Problem::unanswered("the client was shut down")))
     }
@@ -111,11 +116,13 @@ impl Line {
                 ended = self.stream() => ended,
                 silent = self.watch() => silent,
             };
+            let shut_out = matches!(problem.status, 401 | 403);
+            *self.shut_out.lock() = shut_out.then(|| problem.clone());
             let pipeline = self.pipeline.lock().take();
             pipeline.expect("only this task takes the link down").abandon(&problem);
             self.doubted.notify_one();
 
-            let mut pause = Duration::from_millis(10);
+            let mut pause = Duration::from_millis(if shut_out { 500 } else { 10 });
             loop {
                 sleep(pause).await;
                 if self.is_healthy().await {
@@ -168,9 +175,13 @@ impl Line {
 
     /// Expires attempts, and ends if the node has fallen silent.
     async fn watch(&self) -> Result<Infallible, Problem> {
-        let mut silent_ticks = 0;
+        let (mut silent_ticks, token) = (0, self.endpoint.authorization());
         loop {
             sleep(TICK).await;
+            // A stream lasts only as long as the token that opened it.
+            if self.endpoint.authorization() != token {
+                return Err(self.lost("the token was replaced"));
+            }
             let waiting = self.with_pipeline(|pipeline| {
                 pipeline.expire(Instant::now());
                 pipeline.is_waiting()

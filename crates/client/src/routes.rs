@@ -117,7 +117,7 @@ impl Routes {
         }
         let mut nodes = HashMap::new();
         for node in cluster.nodes {
-            let Some(Ok(endpoint)) = node.url.map(|url| url.parse()) else { continue };
+            let Some(Ok(endpoint)) = node.url.map(|url| from.sibling(&url)) else { continue };
             let link = if node.up {
                 Some(&*nodes.entry(node.id).or_insert(table.link_to(endpoint, &self.doubted)))
             } else {

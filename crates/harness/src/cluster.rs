@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use crank_client::{Client, Config};
+use crank_client::{Client, CredentialFlags, Credentials, Endpoint};
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::runtime::{Builder, Runtime};
@@ -23,6 +23,8 @@ pub struct Cluster {
     pub(crate) client: Client,
     pub(crate) runtime: Runtime,
     nodes: BTreeMap<u64, Node>,
+    flags: CredentialFlags,
+    credentials: Credentials,
     setup: Setup,
     dev: u32,
     pen: Pen,
@@ -59,11 +61,11 @@ enum State {
 impl Cluster {
     pub(crate) fn start(setup: Setup) -> Result<Self> {
         let mut pen = Pen::new(&setup.parent)?;
-        let (dev, nodes) = run_dev(&mut pen, &setup, &["--port", "0"])?;
+        let (dev, nodes, flags) = run_dev(&mut pen, &setup, &["--port", "0"])?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let config = Config::new(&urls(&nodes))?.timeout(PATIENCE);
+        let config = flags.config(&urls(&nodes))?.timeout(PATIENCE);
         let client = runtime.block_on(Client::connect(config))?;
-        Ok(Self { client, runtime, nodes, setup, dev, pen })
+        Ok(Self { client, runtime, nodes, credentials: flags.load()?, flags, setup, dev, pen })
     }
 
     /// The folder that holds the nodes' data and logs. Other files may be put there too.
@@ -74,6 +76,16 @@ impl Cluster {
     /// Every node's URL, with commas between them.
     pub fn urls(&self) -> String {
         urls(&self.nodes)
+    }
+
+    /// An admin's token and the authority's certificate, if the cluster was started with `--secure`.
+    pub fn credentials(&self) -> &CredentialFlags {
+        &self.flags
+    }
+
+    /// One node's door, with those credentials.
+    pub fn endpoint(&self, id: u64) -> Result<Endpoint> {
+        Ok(self.node(id).url.parse::<Endpoint>()?.with_credentials(&self.credentials))
     }
 
     /// Every node.
@@ -163,14 +175,14 @@ impl Cluster {
         self.terminate(&self.running())?;
         self.pen.signal(self.dev, Signal::TERM)?;
         poll("crank dev to end", || Ok((!self.pen.holds(self.dev)).then_some(())))?;
-        (self.dev, self.nodes) = run_dev(&mut self.pen, &self.setup, &[])?;
+        (self.dev, self.nodes, self.flags) = run_dev(&mut self.pen, &self.setup, &[])?;
         Ok(())
     }
 
     /// A `crank` command that talks to this cluster and cannot outlive it.
     pub fn crank(&self) -> Command {
         let mut command = Command::new(&self.setup.crank);
-        self.enclose(&mut command).env("CRANK_URL", self.urls());
+        self.enclose(self.flags.pass_to(&mut command)).env("CRANK_URL", self.urls());
         command
     }
 
@@ -220,10 +232,16 @@ impl Drop for Cluster {
 }
 
 /// Starts `crank dev`, and waits until it says that the cluster serves.
-fn run_dev(pen: &mut Pen, setup: &Setup, flags: &[&str]) -> Result<(u32, BTreeMap<u64, Node>)> {
+fn run_dev(
+    pen: &mut Pen,
+    setup: &Setup,
+    flags: &[&str],
+) -> Result<(u32, BTreeMap<u64, Node>, CredentialFlags)> {
     #[derive(Deserialize)]
     struct Description {
         nodes: Vec<Node>,
+        token: Option<String>,
+        ca_cert: Option<PathBuf>,
     }
 
     let folder = pen.folder().to_owned();
@@ -237,8 +255,12 @@ fn run_dev(pen: &mut Pen, setup: &Setup, flags: &[&str]) -> Result<(u32, BTreeMa
         Ok(fs::read(&description).ok())
     });
     let json = json.map_err(|error| anyhow::anyhow!("{error}{}", log_tails(&folder)))?;
-    let Description { nodes } = serde_json::from_slice(&json)?;
-    Ok((dev, nodes.into_iter().map(|node| (node.id, node)).collect()))
+    let Description { nodes, token, ca_cert } = serde_json::from_slice(&json)?;
+    Ok((
+        dev,
+        nodes.into_iter().map(|node| (node.id, node)).collect(),
+        CredentialFlags { token, ca_cert },
+    ))
 }
 
 /// Asks until there is an answer, or [`PATIENCE`] runs out.

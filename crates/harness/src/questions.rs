@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crank_client::api::{self, BatchHash, ReplicaState};
-use crank_client::{Answer, Client, Endpoint, Error, Method, Request, Response};
+use crank_client::{Answer, Client, Error, Method, Request, Response};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -68,7 +68,7 @@ impl Cluster {
         headers: &[(&str, &str)],
         body: impl Into<Vec<u8>>,
     ) -> Result<Response> {
-        let endpoint: Endpoint = self.node(node).url.parse()?;
+        let endpoint = self.endpoint(node)?;
         let exchange = endpoint.exchange(method, path, headers, body.into());
         Ok(self.runtime.block_on(async { timeout(PATIENCE, exchange).await })??)
     }

@@ -90,6 +90,9 @@ impl Crank<'_> {
             Err(Failure { kind: FailureKind::BadArgument, message }) => {
                 Some(Problem::new(Code::BadArgument, message))
             }
+            Err(Failure { kind: FailureKind::Forbidden, message }) => {
+                Some(Problem::new(Code::Forbidden, message))
+            }
             Err(_) => None,
         };
         if let Some(problem) = problem {

@@ -49,6 +49,14 @@ impl<E: std::error::Error> From<E> for Error {
     }
 }
 
+/// Ends the crank because its caller may not do this, with no writes and no sends.
+///
+/// Before a handler's first `await`, a client is refused with 403, and its key is not spent. Later,
+/// or for an actor that called, this is a failure of the kind [`FailureKind::Forbidden`].
+pub fn forbid(message: impl Into<String>) -> ! {
+    crate::host::fail(FailureKind::Forbidden, message)
+}
+
 /// Returns an [`Error`] with a formatted message.
 #[macro_export]
 macro_rules! bail {

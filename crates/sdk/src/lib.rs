@@ -57,7 +57,7 @@ pub use context::{Caller, Context, Timer};
 pub use crank_abi::{FailureKind, LogLevel};
 pub use crankworks_macros::{actor, data, state};
 pub use encoding::Data;
-pub use error::{Error, Result};
+pub use error::{Error, Result, forbid};
 pub use join::{join, join_all};
 pub use key::{Key, WriteKey};
 pub use map::{Map, MapName};

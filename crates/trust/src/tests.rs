@@ -119,7 +119,8 @@ fn an_identity_is_saved_privately_and_knows_when_to_be_renewed() {
 #[test]
 fn a_token_is_good_only_as_it_was_signed_and_only_here() {
     let cluster = Cluster::new();
-    let (token, grant) = cluster.authority.grant(terms("firm/f1", Role::Client, &["a/b/c"])).unwrap();
+    let (token, grant) =
+        cluster.authority.grant(terms("firm/f1", Role::Client, &["a/b/c"])).unwrap();
     let checker = cluster.secret.tokens();
     assert_eq!(checker.check(&token), Some(grant));
     assert_eq!(Cluster::new().secret.tokens().check(&token), None);

@@ -44,6 +44,7 @@ impl Tls {
         let mut for_clients =
             server.clone().with_no_client_auth().with_cert_resolver(current.clone());
         for_clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        for_clients.ignore_client_order = true;
         let members = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let members = members.build().map_err(TrustError::unfit)?;
         let mut for_peers =
@@ -81,8 +82,9 @@ impl Tls {
 }
 
 pub(crate) fn provider() -> CryptoProvider {
-    // AES-128 first: four rounds fewer than the default's first choice, on every byte.
+    #[allow(deprecated, reason = "it has no post-quantum key exchange: see docs/security.md")]
     let mut provider = ring::default_provider();
+    // AES-128 first: four rounds fewer than the default's first choice, on every byte.
     let aes_128 = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != aes_128);
     provider

@@ -62,14 +62,10 @@ pub struct Grant {
     pub expires_s: u64,
 }
 
-/// Names a token. It holds the token's expiry, so that a revocation by id is known to be needed no longer.
+/// Names a token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct TokenId {
-    /// When the token expires.
-    pub expires_s: u64,
-    random: u64,
-}
+pub struct TokenId(u64);
 
 /// The public key with which tokens are checked.
 #[derive(Clone)]
@@ -100,7 +96,7 @@ impl Grant {
         }
         let expires_s = now_ms.div_ceil(1000) + lifetime_s;
         let random = ring::rand::generate(&SystemRandom::new()).map_err(TrustError::unfit)?;
-        let id = TokenId { expires_s, random: u64::from_le_bytes(random.expose()) };
+        let id = TokenId(u64::from_le_bytes(random.expose()));
         Ok(Self { id, principal, role, scopes, rate, issued_ms: now_ms, expires_s })
     }
 
@@ -128,7 +124,7 @@ impl TokenChecker {
 
 impl fmt::Display for TokenId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:016x}", self.expires_s, self.random)
+        write!(formatter, "{:016x}", self.0)
     }
 }
 
@@ -136,13 +132,9 @@ impl FromStr for TokenId {
     type Err = TrustError;
 
     fn from_str(text: &str) -> Result<Self, TrustError> {
-        let parse = || {
-            // An id that was cut short must not be revoked with success in place of the real one.
-            let (expires_s, random) = text.split_once('-').filter(|(_, hex)| hex.len() == 16)?;
-            let random = u64::from_str_radix(random, 16).ok()?;
-            Some(Self { expires_s: expires_s.parse().ok()?, random })
-        };
-        parse().ok_or_else(|| TrustError::unfit("not a token's id, as given when it was made"))
+        // An id that was cut short must not be revoked with success in place of the real one.
+        let id = u64::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_string() == text);
+        id.ok_or_else(|| TrustError::unfit("a token's id is 16 hex digits, in lower case"))
     }
 }
 

@@ -3,6 +3,7 @@
 use crankworks::{Call, Context, FailureKind, Result, join, join_all};
 
 use crate::firm::{FirmRef, Hold, Leg, Ticket};
+use crate::party::{require_exchange, require_firm};
 use crate::{Amount, Firm};
 
 /// A contract's books. There are millions, so this is all that one keeps.
@@ -72,7 +73,8 @@ pub struct Summary {
 impl Contract {
     /// Opens the contract. Fails if it is already open.
     #[public]
-    fn open(terms: Terms) -> Self {
+    fn open(ctx: Context<Self>, terms: Terms) -> Self {
+        require_exchange(ctx.caller());
         Self { terms, count: 0, qty: Amount::ZERO }
     }
 
@@ -80,6 +82,7 @@ impl Contract {
     #[public]
     async fn settle(ctx: Context<Self>, trade: Trade) -> Result<Outcome> {
         let terms = ctx.read(|contract| contract.terms.clone())?;
+        require_firm(ctx.caller(), &[&terms.buyer, &terms.seller]);
         let (payment, delivery) = match trade.legs(&terms) {
             Ok(legs) => legs,
             Err(reason) => return Ok(Outcome::Rejected { reason: reason.into() }),
@@ -111,7 +114,8 @@ impl Contract {
 
     /// The terms, and what has been settled under them.
     #[view]
-    fn summary(&self) -> Summary {
+    fn summary(&self, ctx: Context<Self>) -> Summary {
+        require_firm(ctx.caller(), &[&self.terms.buyer, &self.terms.seller]);
         let Terms { buyer, seller, symbol } = self.terms.clone();
         Summary { buyer, seller, symbol, settled_count: self.count, settled_qty: self.qty }
     }

@@ -6,6 +6,7 @@ use crankworks::{Answer, Context, Map, Result};
 
 use crate::Firm;
 use crate::firm::Notice;
+use crate::party::require_exchange;
 
 /// How many notices one crank sends: far less than its fuel allows, so that others wait little.
 const NOTICES_PER_CRANK: u64 = 250;
@@ -96,6 +97,7 @@ impl Drill {
     /// Has each drill on the path call the next, and answers with the number of calls.
     #[public]
     async fn relay(ctx: Context<Self>, relay: Relay) -> Result<Answer<Hops>> {
+        require_exchange(ctx.caller());
         Self::pass(ctx, Baton { relay, hops: 0 }).await
     }
 
@@ -113,6 +115,7 @@ impl Drill {
     /// Calls another drill again and again, each time after its answer, and counts the calls.
     #[public]
     async fn rally(ctx: Context<Self>, Rally { partner, calls }: Rally) -> Result<Hops> {
+        require_exchange(ctx.caller());
         let mut hops = 0;
         while hops < calls {
             hops = ctx.actor::<Drill>(&partner).stroke(hops).await?;
@@ -129,6 +132,7 @@ impl Drill {
     /// Sends a firm numbered notices, and answers when all are sent.
     #[public]
     async fn flood(ctx: Context<Self>, Flood { firm, count, spin }: Flood) -> Result<Flooded> {
+        require_exchange(ctx.caller());
         let mut left = count;
         while left > 0 {
             // Numbers are taken in the crank that sends them. Were they all taken at the start, two
@@ -149,6 +153,7 @@ impl Drill {
     /// Sleeps, and answers with the times before and after.
     #[public]
     async fn nap(ctx: Context<Self>, nap: Nap) -> Napped {
+        require_exchange(ctx.caller());
         let from_ms = ctx.now_ms();
         ctx.sleep(Duration::from_millis(nap.ms)).await;
         Napped { from_ms, until_ms: ctx.now_ms() }

@@ -6,6 +6,7 @@ use std::hint::black_box;
 use crankworks::{Context, Error, Map, Result, ensure};
 
 use crate::account::{Account, Refusal};
+use crate::party::{require_exchange, require_firm};
 use crate::{Amount, Contract, Drill};
 
 /// A firm's books. All that grows is in maps, so a large firm's deliveries cost what a small one's do.
@@ -81,7 +82,8 @@ pub struct Notice {
 impl Firm {
     /// Opens the firm. Fails if it is already open.
     #[public]
-    fn open(opening: Opening) -> Self {
+    fn open(ctx: Context<Self>, opening: Opening) -> Self {
+        require_exchange(ctx.caller());
         let mut firm = Self { cash: Account::new(opening.cash), ..Self::default() };
         for (symbol, shares) in &opening.holdings {
             firm.set_shares(symbol, Account::new(*shares));
@@ -91,7 +93,8 @@ impl Firm {
 
     /// What the firm owns.
     #[view]
-    fn balance(&self) -> Balance {
+    fn balance(&self, ctx: Context<Self>) -> Balance {
+        require_firm(ctx.caller(), &[&ctx.id()]);
         let holdings = self.shares.iter().map(|(symbol, account)| (symbol, account.owned()));
         Balance {
             cash: self.cash.owned(),

@@ -17,6 +17,7 @@ mod amount;
 mod contract;
 mod drill;
 mod firm;
+mod party;
 
 pub use amount::Amount;
 pub use contract::{Contract, Outcome, Summary, Terms, Trade};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use crank_client::api::Outcome;
-use crank_client::{Attempts, Client, Config};
+use crank_client::{Attempts, Client, CredentialFlags};
 use futures_util::{StreamExt, stream};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -33,6 +33,9 @@ pub struct Load {
     /// One or more nodes, with commas between them.
     #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401")]
     pub url: String,
+    /// The exchange's token, and the cluster's authority.
+    #[command(flatten)]
+    pub credentials: CredentialFlags,
     /// How many firms to open.
     #[arg(long, default_value_t = 1_000)]
     pub firms: u32,
@@ -120,7 +123,7 @@ impl Load {
 
     /// Says what is wrong with the options, if anything.
     pub fn validate(&self) -> Result<()> {
-        Config::new(&self.url)?;
+        self.credentials.config(&self.url)?;
         ensure!(self.firms > 0 && self.seconds > 0, "--firms and --seconds must be at least 1");
         ensure!(self.rate.is_finite() && self.rate >= 0.0, "--rate must be 0 or more");
         let surges = self.surge_rate.is_none_or(|rate| rate.is_normal() && rate > 0.0);
@@ -142,7 +145,7 @@ impl Load {
     /// As [`Load::run`].
     pub fn run_watched(&self, watch: &Watch) -> Result<Report> {
         self.validate()?;
-        let config = Config::new(&self.url)?.timeout(self.timeout());
+        let config = self.credentials.config(&self.url)?.timeout(self.timeout());
         let crew = Crew::connect(&config, self.threads().min(self.in_flight()))?;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let prefix = crew.alone(async |client| self.claim_prefix(client, seed).await)?;

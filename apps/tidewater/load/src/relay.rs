@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use crank_client::{Client, Config};
+use crank_client::{Client, CredentialFlags};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -23,6 +23,9 @@ pub struct Relay {
     /// One or more nodes, with commas between them.
     #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401")]
     pub url: String,
+    /// The exchange's token, and the cluster's authority.
+    #[command(flatten)]
+    pub credentials: CredentialFlags,
     /// How many drills are in the chain, each on a kernel of its own.
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
     pub kernels: u32,
@@ -50,7 +53,7 @@ pub struct RelayReport {
 impl Relay {
     /// Makes the calls one at a time, plain and forwarded in turn.
     pub fn run(&self) -> Result<RelayReport> {
-        Crew::connect(&Config::new(&self.url)?, 1)?.alone(async |client| {
+        Crew::connect(&self.credentials.config(&self.url)?, 1)?.alone(async |client| {
             let (kernels, drills): (Vec<_>, Vec<_>) = self.chain(client).await?.into_iter().unzip();
             let (first, path) = drills.split_first().context("the chain is empty")?;
             let (mut ok, mut waits) = (true, [new_waits(), new_waits()]);

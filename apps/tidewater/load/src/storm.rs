@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use crank_client::{Answer, Client, Config, Request};
+use crank_client::{Answer, Client, CredentialFlags, Request};
 use futures_util::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ pub struct Storm {
     /// One or more nodes, with commas between them.
     #[arg(long, env = "CRANK_URL", default_value = "http://127.0.0.1:7401")]
     pub url: String,
+    /// The exchange's token, and the cluster's authority.
+    #[command(flatten)]
+    pub credentials: CredentialFlags,
     /// Clients, each with a settlement of its own.
     #[arg(long, default_value_t = 8_192, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: u32,
@@ -61,7 +64,7 @@ struct Settled {
 impl Storm {
     /// Settles each client's trade, storms, and reads the contracts back.
     pub fn run(&self) -> Result<StormReport> {
-        let crew = Crew::connect(&Config::new(&self.url)?.timeout(PATIENCE), THREADS)?;
+        let crew = Crew::connect(&self.credentials.config(&self.url)?.timeout(PATIENCE), THREADS)?;
         let settled = self.settle(&crew)?;
         if self.on_cue {
             eprintln!("storm: ready");

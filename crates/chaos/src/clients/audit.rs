@@ -20,7 +20,12 @@ const QUESTIONS_AT_ONCE: usize = 16;
 pub async fn audit(wire: &Wire, crank: &Path, export: &Path) -> Result<()> {
     wire.mend().await?;
     let url = wire.any().1.to_string();
-    run(Command::new(crank).args(["history", "export", "--url", &url]).arg(export))?;
+    let mut command = Command::new(crank);
+    run(wire
+        .credentials
+        .pass_to(&mut command)
+        .args(["history", "export", "--url", &url])
+        .arg(export))?;
 
     let mut questions = BTreeSet::new();
     let receipts = wire.receipts.lock().clone();

@@ -14,6 +14,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use crank_client::CredentialFlags;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater::{Load, Report, Skew, Watch};
 use tokio::runtime::{Builder, Runtime};
@@ -54,14 +55,20 @@ pub struct Session {
 
 impl Session {
     /// Waits until the cluster at these URLs serves Tidewater, and puts it under load.
-    pub fn begin(urls: &str, workload: &Workload, record: &Path) -> Result<Self> {
+    pub fn begin(
+        urls: &str,
+        credentials: &CredentialFlags,
+        workload: &Workload,
+        record: &Path,
+    ) -> Result<Self> {
         // Each attempt that waits on a paused node holds a socket.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let wire = Arc::new(runtime.block_on(Wire::connect(urls, Recorder::create(record)?))?);
-        let crowd = start_crowd(urls, workload);
+        let wire = Wire::connect(urls, credentials.clone(), Recorder::create(record)?);
+        let wire = Arc::new(runtime.block_on(wire)?);
+        let crowd = start_crowd(urls, credentials, workload);
         runtime.spawn(wire.clone().keep_watch());
 
         let (stopping, mut desks) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
@@ -112,6 +119,7 @@ impl Session {
 /// Brings volume, hot firms, and the real client with its long pipelined streams.
 fn start_crowd(
     urls: &str,
+    credentials: &CredentialFlags,
     workload: &Workload,
 ) -> (Arc<Watch>, thread::JoinHandle<Result<Report>>) {
     let load = Load {
@@ -122,6 +130,7 @@ fn start_crowd(
         seconds: workload.seconds + CROWD_OVERTIME_S,
         seed: Some(workload.seed),
         quiet: true,
+        credentials: credentials.clone(),
         ..Load::against(urls)
     };
     let watch = Arc::new(Watch::default());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crank_client::api::{BatchHash, Outcome, Problem};
-use crank_client::{Config, Endpoint, Method, TransportError};
+use crank_client::{CredentialFlags, Endpoint, Method, TransportError};
 use crank_harness::PATIENCE;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -28,6 +28,7 @@ const ATTEMPTS_IN_FLIGHT: u32 = 4_096;
 /// The way to every node.
 pub struct Wire {
     pub record: Recorder,
+    pub credentials: CredentialFlags,
     pub nodes: BTreeMap<u64, Endpoint>,
     /// For each kernel, the nodes that hold it.
     pub groups: Vec<Vec<u64>>,
@@ -38,21 +39,28 @@ pub struct Wire {
 
 impl Wire {
     /// Learns the cluster's shape, once all of it serves.
-    pub async fn connect(urls: &str, record: Recorder) -> Result<Self> {
-        let given = Config::new(urls)?.nodes;
+    pub async fn connect(
+        urls: &str,
+        credentials: CredentialFlags,
+        record: Recorder,
+    ) -> Result<Self> {
+        let given = credentials.config(urls)?.nodes;
         let cluster = until("the cluster to serve", async || {
             ask(fastrand::choice(&given)?, "/v1/cluster").await.filter(all_serve)
         });
         let cluster = cluster.await?;
         let mut nodes = BTreeMap::new();
         for node in &cluster.nodes {
-            nodes.insert(node.id, node.url.as_ref().context("a node has no URL")?.parse()?);
+            nodes.insert(
+                node.id,
+                given[0].sibling(node.url.as_ref().context("a node has no URL")?)?,
+            );
         }
         let groups = cluster.kernels.iter().map(|it| it.replicas.iter().map(|it| it.node));
         let groups: Vec<Vec<u64>> = groups.map(Iterator::collect).collect();
         record.write(&Entry::Groups(groups.clone()));
         let in_flight = Arc::new(Semaphore::new(ATTEMPTS_IN_FLIGHT as usize));
-        Ok(Self { record, nodes, groups, receipts: Mutex::default(), in_flight })
+        Ok(Self { record, credentials, nodes, groups, receipts: Mutex::default(), in_flight })
     }
 
     /// Sends a request once, and stops waiting for it after a while. It is recorded all the same.

@@ -9,6 +9,7 @@ fn every_fault_once(replicas: u32) {
         replicas,
         nodes: Some(replicas + 1),
         kernels: 3,
+        secure: false,
         out: env!("CARGO_TARGET_TMPDIR").into(),
         workload: Workload { seconds: 0, seed: replicas.into(), desks: 4, rate: 100 },
     };

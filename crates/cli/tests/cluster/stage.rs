@@ -49,6 +49,7 @@ impl Trading {
             seconds: 900,
             seed: Some(1),
             quiet: true,
+            credentials: cluster.credentials().clone(),
             ..Load::against(&cluster.urls())
         };
         let watch = Arc::new(Watch::default());

@@ -163,7 +163,7 @@ impl Cluster {
     pub fn request(&mut self, name: &str, method: &str, argument: Bytes) -> Request {
         let key = Key::Text(self.random.random::<u128>().to_string());
         Request {
-            principal: "alice".into(),
+            principal: "exchange".into(),
             key,
             actor: actor(name),
             method: method.into(),
@@ -208,7 +208,7 @@ impl Cluster {
     }
 
     pub fn view_bytes(&self, name: &str, view: &str, argument: Bytes) -> Answer {
-        let (principal, actor) = ("alice".into(), actor(name));
+        let (principal, actor) = ("exchange".into(), actor(name));
         self.query(
             self.home(&actor),
             &Query::View { principal, actor, view: view.into(), argument },

@@ -116,7 +116,7 @@ fn replies_to_a_join_find_their_own_calls() {
 fn the_kernel_stamps_the_caller() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     let told = cluster.tell(&a, &[Caller, Call(b, vec![Caller]), Caller]);
-    assert_eq!(told, ["client alice", &format!("puppet/{a}"), "client alice"]);
+    assert_eq!(told, ["client exchange", &format!("puppet/{a}"), "client exchange"]);
 }
 
 #[test]

@@ -38,6 +38,9 @@ pub fn interpret(kernel: KernelId, reply: Reply) -> Result<Success, ApiError> {
                 Err(failure) if failure.kind == FailureKind::BadArgument => {
                     Err(Problem::new(Code::BadArgument, failure.message).into())
                 }
+                Err(failure) if failure.kind == FailureKind::Forbidden => {
+                    Err(Problem::new(Code::Forbidden, failure.message).into())
+                }
                 Err(failure) => Err(ApiError::failed(failure, receipt)),
             }
         }

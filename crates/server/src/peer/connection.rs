@@ -7,14 +7,13 @@ use std::io;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use parking_lot::Mutex;
-use tokio::io::AsyncReadExt;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
 use super::frame::{self, PAYLOAD_BYTES_MAX};
+use super::socket::{Reading, Writing};
 use super::{Frame, PeerError};
 
 /// A queue this long takes no more frames. A peer so far behind is better served by a later retry.
@@ -35,7 +34,7 @@ pub struct Queue(BytesMut);
 
 /// The sending side of a socket, and the watch on its silence.
 pub struct Connection {
-    socket: OwnedWriteHalf,
+    socket: Writing,
     outbox: Mutex<Outbox>,
     /// Rung when `Outbox::stalled` is set.
     stall: Notify,
@@ -63,7 +62,7 @@ impl Queue {
 
 impl Connection {
     /// A connection that will begin by sending `queue`.
-    pub fn new(socket: OwnedWriteHalf, queue: Queue) -> Self {
+    pub fn new(socket: Writing, queue: Queue) -> Self {
         let outbox = Mutex::new(Outbox { queue, ..Outbox::default() });
         Self { socket, outbox, stall: Notify::new(), silent_beats: AtomicU32::new(0) }
     }
@@ -94,7 +93,7 @@ impl Connection {
     /// Keeps the connection going, passing on the frames of each read with their size, until it ends.
     pub async fn serve<F: Future<Output = ()>>(
         &self,
-        socket: OwnedReadHalf,
+        socket: Reading,
         receive: impl Fn(Vec<Frame>, usize) -> F,
     ) -> PeerError {
         self.flush();
@@ -109,17 +108,12 @@ impl Connection {
     fn write(&self, outbox: &mut Outbox) -> io::Result<()> {
         let Queue(bytes) = &mut outbox.queue;
         let queued = bytes.len();
-        if queued == 0 {
+        if queued == 0 && !outbox.stalled {
             return Ok(());
         }
         outbox.sent_this_beat = true;
         outbox.stalled = true;
-        match self.socket.try_write(bytes) {
-            Ok(written) => bytes.advance(written),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
-        }
-        outbox.stalled = !bytes.is_empty();
+        outbox.stalled = !self.socket.try_send(bytes)?;
         if bytes.is_empty() && queued + bytes.capacity() > BUFFER_BYTES_KEPT {
             *bytes = BytesMut::new();
         }
@@ -128,7 +122,7 @@ impl Connection {
 
     async fn read<F: Future<Output = ()>>(
         &self,
-        mut socket: OwnedReadHalf,
+        mut socket: Reading,
         receive: impl Fn(Vec<Frame>, usize) -> F,
     ) -> Result<Never, PeerError> {
         let mut input = BytesMut::new();

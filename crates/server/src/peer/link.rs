@@ -7,10 +7,10 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::net::tcp::OwnedWriteHalf;
 
 use super::Frame;
 use super::connection::{Connection, Queue};
+use super::socket::Writing;
 
 /// Takes frames for one peer, connected or not.
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Link {
 
     /// Makes a connection of a socket that has shaken hands. It becomes the current one, unless it
     /// crossed with a better.
-    pub fn adopt(&self, socket: OwnedWriteHalf, origin: Origin) -> Arc<Connection> {
+    pub fn adopt(&self, socket: Writing, origin: Origin) -> Arc<Connection> {
         *self.failure.lock() = None;
         let mut state = self.state.lock();
         let queue = match &mut *state {

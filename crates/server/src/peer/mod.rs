@@ -8,6 +8,7 @@ mod connection;
 mod frame;
 mod handshake;
 mod link;
+mod socket;
 #[cfg(test)]
 mod tests;
 
@@ -254,7 +255,7 @@ impl Peers {
         origin: Origin,
     ) {
         let link = self.link(peer, channel);
-        let (reading, writing) = stream.into_split();
+        let (reading, writing) = socket::Socket::Plain(stream).into_split();
         let connection = link.adopt(writing, origin);
         tracing::info!("connected to node {peer} ({channel:?})");
         let receive = |frames, bytes| self.receive(peer, frames, bytes);

@@ -3,7 +3,6 @@ use std::sync::mpsc;
 use crank_node::{Config, Node, Now};
 use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::OwnedReadHalf;
 
 use super::connection::{Connection, Queue};
 use super::*;
@@ -111,8 +110,8 @@ async fn sockets() -> (TcpStream, TcpStream) {
     (near, far)
 }
 
-fn connection(socket: TcpStream) -> (Connection, OwnedReadHalf) {
-    let (reading, writing) = socket.into_split();
+fn connection(socket: TcpStream) -> (Connection, socket::Reading) {
+    let (reading, writing) = socket::Socket::Plain(socket).into_split();
     (Connection::new(writing, Queue::default()), reading)
 }
 

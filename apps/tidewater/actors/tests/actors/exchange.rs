@@ -14,6 +14,8 @@ pub type Reply = Result<Value, String>;
 pub struct Exchange {
     kernel: Kernel,
     requests: u64,
+    /// Whose token is shown.
+    pub principal: &'static str,
     /// What the latest requests cost, all together.
     pub deliveries: u64,
     pub fuel: u64,
@@ -29,7 +31,7 @@ impl Exchange {
         static SANDBOX: LazyLock<Sandbox> =
             LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
         let kernel = Kernel::new(KernelId(0), Settings::new(kernels), SANDBOX.clone());
-        let mut exchange = Self { kernel, requests: 0, deliveries: 0, fuel: 0 };
+        let mut exchange = Self { kernel, requests: 0, principal: "", deliveries: 0, fuel: 0 };
         let wasm = crank_forge::app("tidewater");
         let activate = Command::Activate { module: Hash::of(&wasm) };
         let commands = [Command::Install { module: wasm.into() }, activate];
@@ -67,7 +69,13 @@ impl Exchange {
             self.requests += 1;
             let (actor, method) = split(path);
             let (key, argument) = (Key::Text(self.requests.to_string()), cbor(&argument).into());
-            Input::Request(Request { principal: String::new(), key, actor, method, argument })
+            Input::Request(Request {
+                principal: self.principal.into(),
+                key,
+                actor,
+                method,
+                argument,
+            })
         };
         let inputs = calls.into_iter().map(request).collect();
         self.run(inputs)
@@ -75,7 +83,12 @@ impl Exchange {
 
     pub fn view(&self, path: &str) -> Reply {
         let ((actor, view), argument) = (split(path), cbor(&Value::Null).into());
-        match self.kernel.query(&Query::View { principal: String::new(), actor, view, argument }) {
+        match self.kernel.query(&Query::View {
+            principal: self.principal.into(),
+            actor,
+            view,
+            argument,
+        }) {
             Ok(Answer::View(result)) => {
                 result.map(|bytes| value(&bytes)).map_err(|why| why.message)
             }

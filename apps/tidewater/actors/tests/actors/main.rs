@@ -2,4 +2,5 @@
 
 mod drills;
 mod exchange;
+mod parties;
 mod settlement;
