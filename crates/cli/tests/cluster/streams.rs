@@ -111,7 +111,8 @@ fn leaders_at_both_ends_die_in_the_middle_of_a_flood() {
 #[test]
 fn a_call_passes_through_twelve_kernels_and_is_answered() {
     let cluster = start(3, 12);
-    let relay = Relay { url: cluster.urls(), kernels: 12, calls: 5, seed: Some(1) };
+    let credentials = Default::default();
+    let relay = Relay { url: cluster.urls(), credentials, kernels: 12, calls: 5, seed: Some(1) };
     let mut report = relay.run().unwrap();
     report.kernels.sort();
     assert!(report.ok && report.kernels == Vec::from_iter(0..12), "{report}");
