@@ -205,7 +205,20 @@ impl Archive {
         self.tick_loading()?;
         self.save()?;
         self.tick_mending()?;
+        self.scrub_evidence()?;
         self.expire_leases()
+    }
+
+    /// No peer has a copy, so evidence that has rotted can only be reported and removed.
+    fn scrub_evidence(&mut self) -> Result {
+        const TICKS_BETWEEN: u64 = 8;
+        if self.ticks.is_multiple_of(TICKS_BETWEEN)
+            && self.store.get(evidence::FILE)?.is_some_and(|file| evidence::decode(&file).is_err())
+        {
+            self.remark(Remark::Damaged(evidence::FILE.into()));
+            self.store.delete(evidence::FILE)?;
+        }
+        Ok(())
     }
 
     /// Writes a file, and says whether there was room.
