@@ -8,6 +8,7 @@ mod export;
 mod intervene;
 mod node;
 mod progress;
+mod project;
 mod remote;
 mod replay;
 mod report;
@@ -43,7 +44,12 @@ struct Crank {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a local cluster, one process a node, until interrupted
+    /// Start an app, in a new folder
+    New(project::New),
+    /// Compile the app in this folder to one .wasm file
+    Build(project::Build),
+    /// Run a local cluster, one process a node, until interrupted. In an app's folder, deploy the
+    /// app, and again whenever it is saved
     Dev(dev::Options),
     /// Run one node
     Node(node::Options),
@@ -97,6 +103,8 @@ fn main() -> ExitCode {
 impl Command {
     fn run(self, report: Report) -> Result<()> {
         match self {
+            Self::New(new) => new.run(report),
+            Self::Build(build) => build.run(report),
             Self::Dev(options) => block_on(options.run(report)),
             Self::Node(options) => options.run(),
             Self::Deploy(options) => block_on(options.run(report)),

@@ -2,12 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use crate::cargo::cargo;
 use crate::error::{At, Error};
 use crate::process::{lock_folder, run};
-use crate::{TARGET, Toolchain};
+use crate::{TARGET, Toolchain, lay};
 
 /// The profile is ours, not the crate's, so that every app is built alike.
 const PROFILE: [&str; 8] = [
@@ -66,20 +66,18 @@ impl Build<'_> {
         run(cargo.current_dir(self.workspace))?;
 
         let file = format!("{}.wasm", self.package.replace('-', "_"));
-        self.publish(&scratch.join(TARGET).join("actor").join(file))
-    }
-
-    /// Puts the module in its place in one step, since other processes may be reading it there.
-    fn publish(&self, built: &Path) -> Result<PathBuf, Error> {
-        let apps = self.target.join("apps");
-        let module = apps.join(format!("{}.wasm", self.app));
-        let wasm = fs::read(built).at(built)?;
-        if !fs::read(&module).is_ok_and(|published| published == wasm) {
-            let partial = module.with_extension("partial");
-            fs::create_dir_all(&apps).at(&apps)?;
-            fs::write(&partial, wasm).at(&partial)?;
-            fs::rename(&partial, &module).at(&module)?;
-        }
+        let built = scratch.join(TARGET).join("actor").join(file);
+        let module = self.target.join("apps").join(format!("{}.wasm", self.app));
+        lay::file(&module, &fs::read(&built).at(&built)?)?;
         Ok(module)
     }
+}
+
+/// The root of the workspace that the crate in this folder belongs to.
+pub fn workspace_of(folder: &Path) -> Result<PathBuf, Error> {
+    let mut cargo = Command::new("cargo");
+    cargo.args(["locate-project", "--workspace", "--message-format", "plain"]).current_dir(folder);
+    let mut manifest = PathBuf::from(run(&mut cargo)?);
+    manifest.pop();
+    Ok(manifest)
 }

@@ -36,7 +36,8 @@ pub enum Error {
 }
 
 /// Adds the file's name to an I/O error.
-pub(crate) trait At<T> {
+pub trait At<T> {
+    /// The same result, with an error that names this file.
     fn at(self, path: &Path) -> Result<T, Error>;
 }
 

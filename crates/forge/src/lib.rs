@@ -14,12 +14,14 @@ mod build;
 mod cargo;
 mod debian;
 mod error;
+pub mod lay;
 mod process;
 mod repository;
 mod toolchain;
 
-pub use build::Build;
-pub use error::Error;
+pub use build::{Build, workspace_of};
+pub use error::{At, Error};
+pub use process::{cache_folder, lock_folder, run};
 pub use repository::{app, app_path, build_app};
 pub use toolchain::Toolchain;
 

@@ -36,3 +36,9 @@ pub fn lock_folder(folder: &Path) -> Result<File, Error> {
 pub fn home() -> PathBuf {
     env::home_dir().unwrap_or_else(env::temp_dir)
 }
+
+/// Where tools that we install are kept, for all of the user's projects.
+pub fn cache_folder() -> PathBuf {
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    cache.unwrap_or_else(|| home().join(".cache")).join("crankworks")
+}

@@ -1,10 +1,9 @@
 //! Finds a compiler that can build for WebAssembly, or installs one.
 
-use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::process::{home, lock_folder, run};
+use crate::process::{cache_folder, lock_folder, run};
 use crate::{Error, TARGET, debian};
 
 /// A Rust compiler with a standard library for WebAssembly.
@@ -44,9 +43,4 @@ impl Toolchain {
         run(Command::new(&self.rustc).args(["--print", "target-libdir", "--target", TARGET]))
             .is_ok_and(|folder| Path::new(&folder).is_dir())
     }
-}
-
-fn cache_folder() -> PathBuf {
-    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    cache.unwrap_or_else(|| home().join(".cache")).join("crankworks")
 }

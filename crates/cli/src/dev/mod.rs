@@ -11,6 +11,7 @@
 
 mod children;
 mod plan;
+mod reload;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::children::Children;
 use self::plan::{Launch, Plan};
+use self::reload::Reload;
 use crate::deploy::read_module;
 use crate::report::{Report, Usage};
 use crate::status::trouble;
@@ -54,7 +56,7 @@ pub struct Options {
     /// free ones [default: 7401, or those of the last run]
     #[arg(long, value_name = "P")]
     port: Option<u16>,
-    /// An app to deploy once the cluster serves
+    /// An app to deploy once the cluster serves [default: the project in this folder, if any]
     #[arg(long, value_name = "FILE")]
     app: Option<PathBuf>,
     /// TLS and tokens. Not available yet
@@ -75,6 +77,7 @@ impl Options {
             ));
         }
         self.tuning.timing()?;
+        let reload = if self.app.is_none() { Reload::here()? } else { None };
         let module = self.app.as_deref().map(read_module).transpose()?;
         let (dir, _lock) = claim(&self.dir)?;
         let description = dir.join("cluster.json");
@@ -86,7 +89,7 @@ impl Options {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut children = Children::default();
         let ended = tokio::select! {
-            failed = live(&mut children, launches, module, &description, report) => failed,
+            failed = live(&mut children, launches, module, reload, &description, report) => failed,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         };
@@ -101,6 +104,7 @@ async fn live(
     children: &mut Children,
     mut launches: Vec<Launch>,
     module: Option<Vec<u8>>,
+    mut reload: Option<Reload>,
     description: &Path,
     report: Report,
 ) -> Result<()> {
@@ -108,10 +112,10 @@ async fn live(
         launch.pid = children.start(launch)?;
     }
     let url = &launches[0].url;
-    tokio::select! {
-        ready = prepare(url, module) => ready?,
+    let client = tokio::select! {
+        ready = prepare(url, module, reload.as_mut()) => ready?,
         exit = children.next_exit() => bail!("{exit}"),
-    }
+    };
     let cluster = json!({"token": null, "ca_cert": null, "nodes": launches});
     write_json(description, &cluster)?;
 
@@ -120,6 +124,9 @@ async fn live(
         words += &format!("  node {id}  {url}  pid {pid}  {}\n", log.display());
     }
     report.result(&cluster, format!("{words}\nTry `crank status --url {url}`. Ctrl-C stops it."));
+    if let Some(reload) = reload {
+        tokio::spawn(reload.watch(client));
+    }
     loop {
         let exit = children.next_exit().await;
         eprintln!("{exit}\nIt stays down. Its `command` in cluster.json starts it again.");
@@ -127,7 +134,11 @@ async fn live(
 }
 
 /// Waits until the cluster serves, and deploys the app.
-async fn prepare(url: &str, module: Option<Vec<u8>>) -> Result<()> {
+async fn prepare(
+    url: &str,
+    module: Option<Vec<u8>>,
+    reload: Option<&mut Reload>,
+) -> Result<Client> {
     let node: Endpoint = url.parse()?;
     let mut said = Instant::now();
     while let Some(obstacle) = obstacle(&node).await {
@@ -137,11 +148,14 @@ async fn prepare(url: &str, module: Option<Vec<u8>>) -> Result<()> {
         }
         sleep(POLL_PAUSE).await;
     }
+    let client = Client::connect(Config::new(url)?.timeout(DEPLOY_LIMIT)).await?;
     if let Some(module) = module {
-        let client = Client::connect(Config::new(url)?.timeout(DEPLOY_LIMIT)).await?;
         client.deploy(module).await.context("cannot deploy the app")?;
     }
-    Ok(())
+    if let Some(reload) = reload {
+        reload.deploy(&client).await;
+    }
+    Ok(client)
 }
 
 /// What keeps the cluster from serving. A halted replica does not: it waits for an operator.
