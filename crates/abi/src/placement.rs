@@ -42,14 +42,24 @@ impl Vats {
         }
     }
 
-    /// That vat's name for people: `firm/f1`, or `contract#17` in a pool.
+    /// The vat at a place in a type's pool, if it has one that large.
+    pub fn in_pool(self, actor_type: &str, place: u32) -> Option<VatId> {
+        let vat = VatId(xxh3_64(actor_type.as_bytes()).wrapping_add(place.into()));
+        self.place_in_pool(actor_type, vat).map(|_| vat)
+    }
+
+    /// The reverse of [`in_pool`](Self::in_pool).
+    pub fn place_in_pool(self, actor_type: &str, vat: VatId) -> Option<u32> {
+        let Self::Pool(size) = self else { return None };
+        let place = vat.0.wrapping_sub(xxh3_64(actor_type.as_bytes()));
+        u32::try_from(place).ok().filter(|place| *place < size.get())
+    }
+
+    /// The name of an actor's vat, for people: `firm/f1`, or `contract#17` in a pool.
     pub fn vat_name(self, actor: Address<'_>) -> String {
-        match self {
-            Self::OneEach => format!("{}/{}", actor.actor_type, actor.id),
-            Self::Pool(_) => {
-                let first = xxh3_64(actor.actor_type.as_bytes());
-                format!("{}#{}", actor.actor_type, self.vat_of(actor).0.wrapping_sub(first))
-            }
+        match self.place_in_pool(actor.actor_type, self.vat_of(actor)) {
+            None => format!("{}/{}", actor.actor_type, actor.id),
+            Some(place) => format!("{}#{place}", actor.actor_type),
         }
     }
 }

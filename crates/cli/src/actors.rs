@@ -77,7 +77,7 @@ async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
     Ok(())
 }
 
-fn actor(text: &str) -> Result<ActorId, &'static str> {
+pub fn actor(text: &str) -> Result<ActorId, &'static str> {
     let (actor_type, id) = text.split_once('/').ok_or("an actor is TYPE/ID, such as firm/f1")?;
     Ok(ActorId::new(actor_type, id))
 }

@@ -7,6 +7,7 @@ mod dev;
 mod export;
 mod intervene;
 mod node;
+mod operate;
 mod progress;
 mod project;
 mod remote;
@@ -61,6 +62,8 @@ enum Command {
     Read(actors::Read),
     /// Show the nodes, kernels and replicas
     Status(status::Options),
+    #[command(flatten)]
+    Operate(operate::Command),
     /// Work with a cluster's history
     #[command(subcommand)]
     History(History),
@@ -111,6 +114,7 @@ impl Command {
             Self::Call(call) => block_on(call.run(report)),
             Self::Read(read) => block_on(read.run(report)),
             Self::Status(options) => block_on(options.run(report)),
+            Self::Operate(command) => block_on(command.run(report)),
             Self::History(History::Export(options)) => options.run(report),
             Self::Replay(options) => options.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),

@@ -6,6 +6,7 @@ use anyhow::Result;
 use crank_client::api::{Outcome, Problem};
 use crank_client::{Client, Config, CredentialFlags, Endpoint, Error, Method, TransportError};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::report::Usage;
 
@@ -37,8 +38,23 @@ impl Remote {
     /// Sends an operator's request once, to the first node that takes a connection. Unlike the
     /// client, this needs no kernel to be serving.
     pub async fn ask<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T> {
+        self.exchange(method, path, "").await
+    }
+
+    /// The same, with a body.
+    pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
+        self.exchange(Method::POST, path, &body.to_string()).await
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> Result<T> {
         let exchange = async |node: &Endpoint| {
-            tokio::time::timeout(self.timeout(), node.exchange(method.clone(), path, &[], "")).await
+            let response = node.exchange(method.clone(), path, &[], body.to_owned());
+            tokio::time::timeout(self.timeout(), response).await
         };
         let mut unreachable = None;
         for node in &self.config()?.nodes {

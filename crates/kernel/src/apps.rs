@@ -18,7 +18,7 @@ use crate::encoding::decode;
 use crate::reader::describe;
 use crate::stored::Stored;
 use crate::table::Table;
-use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, NAME_BYTES_MAX, Problem};
+use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, NAME_BYTES_MAX, Problem, Vat};
 
 /// A module that is ready to run.
 pub(crate) struct Program {
@@ -120,6 +120,19 @@ impl Apps {
         self.types.get(actor.actor_type).map(|entry| entry.vats.vat_of(actor))
     }
 
+    /// A vat's name, if it is in a pool or `actor` is its own.
+    pub fn name_vat(&self, id: VatId, actor: Option<Address<'_>>) -> Vat {
+        let own = actor.filter(|actor| self.vat_of(*actor) == Some(id));
+        let own = own.map(|actor| self.types[actor.actor_type].vats.vat_name(actor));
+        let pooled = || {
+            let place = |(name, entry): (&String, &TypeEntry)| {
+                Some(format!("{name}#{}", entry.vats.place_in_pool(name, id)?))
+            };
+            self.types.iter().find_map(place)
+        };
+        own.or_else(pooled).map_or_else(|| Vat::nameless(id), |name| Vat { id, name })
+    }
+
     /// Finds a method and checks the caller's right to it. An actor's own timer has no caller.
     pub fn resolve(
         &self,
@@ -152,7 +165,7 @@ impl Apps {
                 let same_app = self.types.get(from).is_some_and(|other| other.app == entry.app);
                 let listed = !matches!(access, Access::Only(types) if !types.iter().any(|name| name == from));
                 let granted = |other: &TypeEntry| method.grants.contains(&other.app);
-                (!(same_app && listed) && !self.types.get(from).is_some_and(granted))
+                (!(self.types.get(from).is_some_and(granted) || same_app && listed))
                     .then(|| format!("may not be called by a `{from}`"))
             }
         };

@@ -1,12 +1,12 @@
 //! What goes into a kernel. The log holds these and nothing else.
 
 use bytes::Bytes;
-use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{append, decode_own};
+use crate::rules::ENCODING;
 use crate::{
-    ActorId, Era, Fault, Hash, KernelId, KeyDigest, Members, Packet, RULES, Revision, Time,
+    ActorId, Era, Fault, Hash, KernelId, KeyDigest, Members, Packet, Remedy, Revision, Time, Vat,
 };
 
 /// One entry of a kernel's log.
@@ -37,8 +37,10 @@ pub enum Input {
     Request(Request),
     /// From another kernel.
     Packet(Packet),
-    /// From the cluster or its operator.
+    /// From the cluster itself.
     Command(Command),
+    /// From an operator.
+    Directive(Box<Directive>),
 }
 
 /// A client's call.
@@ -65,6 +67,17 @@ pub enum Key {
     Text(String),
 }
 
+/// A command, with who gave it and why.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    /// Who. Empty where the cluster has no tokens.
+    pub principal: String,
+    /// Why, in their own words.
+    pub note: String,
+    /// What.
+    pub command: Command,
+}
+
 /// A change to the kernel itself. Doing one twice is the same as doing it once.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -78,10 +91,27 @@ pub enum Command {
         /// The hash of the `.wasm` file.
         module: Hash,
     },
-    /// Let a parked vat run again, until it next sends beyond its limit.
-    Unpark {
-        /// The vat.
-        vat: VatId,
+    /// Give a vat no more cranks. Its messages wait, and requests that need it are refused.
+    Pause(Vat),
+    /// Let a paused vat run again; or a parked one, until it next sends beyond its limit.
+    Resume(Vat),
+    /// Replace the kernel's quotas.
+    SetQuotas(Quotas),
+    /// Give one vat a backlog limit of its own, or take that away.
+    LimitVat(Vat, Option<u64>),
+    /// Do something about a dead letter or a stalled task.
+    Resolve {
+        /// Its number.
+        incident: u64,
+        /// Tells a second try from a copy of the first.
+        key: u64,
+        /// What to do.
+        remedy: Remedy,
+    },
+    /// Run under these rules, from this batch on. A replica that does not know them stops.
+    AdoptRules {
+        /// Their version. One that is not above the kernel's changes nothing.
+        rules: u8,
     },
     /// Batches after the last may have been committed and lost: compare accounts with every peer.
     Reopen {
@@ -99,7 +129,7 @@ pub struct Settings {
     pub kernels: u32,
     /// How long a key is kept, in batch time.
     pub key_window_ms: u64,
-    /// How much may wait.
+    /// How much may wait, until an operator says otherwise.
     pub quotas: Quotas,
 }
 
@@ -133,6 +163,28 @@ impl Default for Quotas {
     }
 }
 
+impl Input {
+    /// The command, whoever gave it.
+    pub fn command(&self) -> Option<&Command> {
+        match self {
+            Self::Command(command) => Some(command),
+            Self::Directive(directive) => Some(&directive.command),
+            Self::Request(_) | Self::Packet(_) => None,
+        }
+    }
+}
+
+impl Command {
+    /// How large it is, apart from what is small in every command.
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Install { module } => module.len(),
+            Self::Resolve { remedy, .. } => remedy.payload_bytes(),
+            _ => 0,
+        }
+    }
+}
+
 impl Request {
     /// The name under which a kernel keeps this request's key.
     pub fn digest(&self) -> KeyDigest {
@@ -157,7 +209,7 @@ impl Settings {
 impl Batch {
     /// The bytes that the log and the history hold.
     pub fn encode(&self) -> Bytes {
-        let mut bytes = vec![RULES];
+        let mut bytes = vec![ENCODING];
         append(&mut bytes, self);
         bytes.into()
     }
@@ -171,9 +223,9 @@ impl Batch {
     pub fn decode(bytes: &Bytes) -> Result<Self, Fault> {
         match bytes.split_first() {
             None => Ok(Self::default()),
-            Some((&RULES, batch)) => decode_own(batch),
-            Some((rules, _)) => Err(Fault::Damaged(format!(
-                "a batch needs rules {rules}; this build knows {RULES}"
+            Some((&ENCODING, batch)) => decode_own(batch),
+            Some((encoding, _)) => Err(Fault::Damaged(format!(
+                "a batch has encoding {encoding}; this build knows {ENCODING}"
             ))),
         }
     }

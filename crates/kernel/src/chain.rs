@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::encoding::append;
-use crate::{Batch, BatchIndex, Hash, KernelId, RULES, Transcript};
+use crate::{Batch, BatchIndex, Hash, KernelId, Transcript};
 
 /// Writes one batch's [`Transcript`], starting from the hash of the one before.
 pub(crate) struct Chain(Vec<u8>);
@@ -23,10 +23,16 @@ pub(crate) enum Link {
 }
 
 impl Chain {
-    pub fn new(before: Hash, kernel: KernelId, index: BatchIndex, batch: &Batch) -> Self {
+    pub fn new(
+        rules: u8,
+        before: Hash,
+        kernel: KernelId,
+        index: BatchIndex,
+        batch: &Batch,
+    ) -> Self {
         let mut chain = Self(Vec::with_capacity(16 << 10));
         let Batch { members, time, fuel, seed, inputs, checkpoint: _ } = batch;
-        chain.add(Link::Inputs, &(RULES, before, kernel, index, members, time, fuel, seed, inputs));
+        chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, inputs));
         chain
     }
 

@@ -48,6 +48,10 @@ pub(crate) enum Section {
     Stalled = 20,
     BusyVats = 21,
     Eras = 22,
+    Logbook = 23,
+    Quotas = 24,
+    VatLimits = 25,
+    Pauses = 26,
     Registry = 40,
 }
 

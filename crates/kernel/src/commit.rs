@@ -10,7 +10,6 @@ use crate::actors::ActorName;
 use crate::apps::Program;
 use crate::chain::Link;
 use crate::crank::Crank;
-use crate::door::overloaded;
 use crate::effects::Effects;
 use crate::encoding::decode_own;
 use crate::message::{Manner, Verdict};
@@ -70,7 +69,8 @@ impl Crank<'_> {
         let vats = messages.iter().map(|message| message.lane.to).chain(forward);
         // The request's own vat had room when it came in, and it is part of that backlog itself.
         let mut others = vats.filter(|vat| *vat != self.vat);
-        Ok(others.find_map(|vat| self.state.mail.overload(vat)).map(overloaded))
+        let mail = &self.state.mail;
+        Ok(others.find_map(|vat| Some(mail.turn_away(vat, mail.overload(vat)?))))
     }
 
     pub fn roll_back(&mut self) {

@@ -30,7 +30,6 @@ struct Warning {
 }
 
 pub(crate) struct Congestion {
-    limit: u64,
     /// What peers were told of our vats. Only a busy vat costs any bookkeeping.
     warnings: Table<(VatId, KernelId), Warning>,
     /// What we were told of theirs.
@@ -38,9 +37,9 @@ pub(crate) struct Congestion {
 }
 
 impl Congestion {
-    pub fn restore(limit: u64, saved: &mut Saved) -> Result<Self, Fault> {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let warnings = Table::restore(Section::Warnings, saved)?;
-        Ok(Self { limit, warnings, busy: Table::restore(Section::BusyVats, saved)? })
+        Ok(Self { warnings, busy: Table::restore(Section::BusyVats, saved)? })
     }
 
     /// A peer's message has raised a vat's backlog. Returns what to tell that peer.
@@ -49,15 +48,15 @@ impl Congestion {
         vat: VatId,
         peer: KernelId,
         weight: u64,
-        backlog: u64,
+        (backlog, limit): (u64, u64),
     ) -> Option<Load> {
         let before = self.warnings.get(&(vat, peer)).copied();
         let after = match before {
-            None if backlog < self.limit => return None,
+            None if backlog < limit => return None,
             None => Warning { load: Load::Busy, grown: 0 },
             Some(Warning { load, grown }) => {
                 let grown = grown + weight;
-                Warning { load: if grown >= self.limit / 2 { Load::Full } else { load }, grown }
+                Warning { load: if grown >= limit / 2 { Load::Full } else { load }, grown }
             }
         };
         self.warnings.insert((vat, peer), after);
@@ -70,12 +69,12 @@ impl Congestion {
         vat: VatId,
         from: KernelId,
         weight: u64,
-        backlog: u64,
+        (backlog, limit): (u64, u64),
     ) -> Vec<(KernelId, Load)> {
         if self.warnings.len() == 0 {
             return Vec::new();
         }
-        if backlog <= self.limit / 2 {
+        if backlog <= limit / 2 {
             let warned = self.warnings.range((vat, KernelId(0))..=(vat, KernelId(u32::MAX)));
             let news: Vec<_> = warned.map(|((_, peer), _)| (*peer, Load::Clear)).collect();
             for (peer, _) in &news {
@@ -85,7 +84,7 @@ impl Congestion {
         }
         let Some(&before) = self.warnings.get(&(vat, from)) else { return Vec::new() };
         let grown = before.grown.saturating_sub(weight);
-        let load = if grown <= self.limit / 4 { Load::Busy } else { before.load };
+        let load = if grown <= limit / 4 { Load::Busy } else { before.load };
         self.warnings.insert((vat, from), Warning { load, grown });
         (load != before.load).then_some((from, load)).into_iter().collect()
     }

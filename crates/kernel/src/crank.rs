@@ -52,6 +52,10 @@ impl Crank<'_> {
                 Ok(())
             }
             Body::Reply(Waiter::Task(task, call), verdict) => self.take_reply(task, call, verdict),
+            Body::Reply(Waiter::Repair(incident, repair), verdict) => {
+                self.state.end_repair(incident, repair, verdict.into());
+                Ok(())
+            }
             Body::Wake(task, call) => self.wake(task, call),
         }
     }
@@ -199,7 +203,9 @@ impl Crank<'_> {
         self.cancel_alarm(call.alarm);
         task.account_for(call, &verdict);
         match (&task.phase, call.wait) {
-            (Phase::Draining(_) | Phase::Undoing(_), _) => self.unwind_after(task, verdict),
+            (Phase::Draining(_) | Phase::Undoing(..), _) => {
+                self.unwind_after(task, call.id, verdict)
+            }
             (_, Wait::LateReply) => {
                 self.keep(task);
                 Ok(())

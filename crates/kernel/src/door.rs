@@ -5,7 +5,7 @@
 //! repeat gets its first answer whatever has happened to the backlog or the app since.
 
 use bytes::Bytes;
-use crank_abi::{Address, Caller, Cause, Envelope, FailureKind, MethodKind};
+use crank_abi::{Address, Caller, Cause, Envelope, MethodKind};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
@@ -55,7 +55,7 @@ impl State {
         let (caller, to) = (Caller::Client(principal), actor.address());
         let vat = self.resolve_public(caller, to, method, MethodKind::Update)?.vat;
         if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
-            return Err(overloaded(what));
+            return Err(self.mail.turn_away(vat, what));
         }
         let (envelope, manner) =
             (Envelope { to, method, argument }, Manner::Request(attempt, claim));
@@ -118,15 +118,7 @@ impl State {
         name: &str,
         kind: MethodKind,
     ) -> Result<Target<'_>, Problem> {
-        let target = self.apps.resolve(Some(client), actor, name).map_err(|failure| {
-            let code = match failure.kind {
-                FailureKind::UnknownType => Code::UnknownType,
-                FailureKind::UnknownMethod => Code::UnknownMethod,
-                FailureKind::Forbidden => Code::Forbidden,
-                _ => Code::TooLarge,
-            };
-            Problem::new(code, failure.message)
-        })?;
+        let target = self.apps.resolve(Some(client), actor, name).map_err(Problem::unresolved)?;
         if target.kind != kind {
             let advice = match target.kind {
                 MethodKind::Update => "a method: call it instead of reading it",
@@ -170,8 +162,12 @@ impl State {
         request: RequestId,
         principal: &str,
     ) -> Result<RequestState, Fault> {
+        let owner = Owner::of(principal);
+        if let Some(decision) = self.logbook.decision_on(request).filter(|it| it.owner == owner) {
+            return Ok(RequestState::Finished(decision.finished.clone()));
+        }
         let known = self.keys.find(request.key, self.head.time)?;
-        let known = known.filter(|known| known.owner == Owner::of(principal));
+        let known = known.filter(|known| known.owner == owner);
         Ok(match known.filter(|known| self.request_id(request.key, known.admitted) == request) {
             Some(known) => {
                 finished(request, known).map_or(RequestState::Running, RequestState::Finished)
@@ -183,12 +179,6 @@ impl State {
     pub fn request_id(&self, key: KeyDigest, admitted: BatchIndex) -> RequestId {
         RequestId { kernel: self.id, batch: admitted, key }
     }
-}
-
-pub(crate) fn overloaded(what: &str) -> Problem {
-    let detail =
-        format!("a {what} that this request needs has too much waiting; try again shortly");
-    Problem::new(Code::Overloaded, detail)
 }
 
 fn finished(request: RequestId, known: Known) -> Option<Finished> {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crank_abi::Address;
+use crank_abi::{Address, VatId};
 use serde::{Deserialize, Serialize};
 
 /// A kernel's number, from 0.
@@ -37,6 +37,15 @@ pub struct ActorId {
     pub actor_type: String,
     /// Which actor of that type.
     pub id: String,
+}
+
+/// A vat, as operators know it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vat {
+    /// What the kernel goes by. It is a hash, so the name cannot be had from it.
+    pub id: VatId,
+    /// `firm/f1`, `contract#17` or, where neither is known, the id as 16 hex digits.
+    pub name: String,
 }
 
 /// One input of one batch. A request that is sent twice is two attempts.
@@ -83,6 +92,13 @@ impl Hash {
     /// The hash of some bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes())
+    }
+}
+
+impl Vat {
+    /// A vat whose name is not known.
+    pub fn nameless(id: VatId) -> Self {
+        Self { id, name: format!("{:016x}", id.0) }
     }
 }
 

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Envelope, Failure};
+use crank_abi::{Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::keys::Owner;
 use crate::table::Table;
-use crate::{ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, Time};
+use crate::{
+    ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, Outcome, REMEDY_BYTES_MAX, RequestId, Time,
+};
 
 /// How many incidents one answer lists.
 const LISTED_MAX: usize = 100;
-/// A dead letter does not keep a larger argument, so that all of them together stay small.
-const DEAD_ARGUMENT_BYTES_MAX: usize = 16 << 10;
 
 /// A method of an actor, with its argument.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +34,12 @@ impl From<Envelope<'_>> for Invocation {
     }
 }
 
+impl Invocation {
+    pub(crate) fn envelope(&self) -> Envelope<'_> {
+        Envelope { to: self.actor.address(), method: &self.method, argument: &self.argument }
+    }
+}
+
 /// A failure that nobody was there to hear of, or one that could not be undone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incident {
@@ -49,12 +56,41 @@ pub struct Incident {
     pub failure: Failure,
     /// The undo calls that a stalled task made.
     pub undos: Vec<Invocation>,
+    /// Those of them that failed, and have not succeeded since.
+    pub failed_undos: Vec<Invocation>,
+    /// The actor that sent what failed, unless a client did.
+    pub sender: Option<ActorId>,
+    /// The request that was told of it, if that is one of this kernel's.
+    pub request: Option<RequestId>,
+    /// What operators have tried, oldest first.
+    pub repairs: Vec<Repair>,
+    pub(crate) owner: Owner,
+    /// From where repairs are sent.
+    pub(crate) vat: VatId,
+}
+
+/// One call that an operator had made, to mend an incident.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repair {
+    /// Who.
+    pub principal: String,
+    /// The call.
+    pub invocation: Invocation,
+    /// How it ended, once it has. A result of over 16 KiB is left empty.
+    pub outcome: Option<Outcome>,
+}
+
+/// Which kind of incident one is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    DeadLetter,
+    Stalled,
 }
 
 pub(crate) struct Incidents {
     /// They left no effect, so the oldest may be forgotten.
     dead_letters: Table<u64, Arc<Incident>>,
-    /// Each marks books that do not balance, so none is ever forgotten.
+    /// Each marks books that do not balance, so only an operator removes one.
     stalled: Table<u64, Arc<Incident>>,
 }
 
@@ -69,7 +105,7 @@ impl Incidents {
     pub fn add_dead_letter(&mut self, mut incident: Incident) {
         incident.undos = Vec::new();
         if let Some(invocation) = &mut incident.invocation
-            && invocation.argument.len() > DEAD_ARGUMENT_BYTES_MAX
+            && invocation.argument.len() > REMEDY_BYTES_MAX
         {
             invocation.argument = Bytes::new();
         }
@@ -83,6 +119,18 @@ impl Incidents {
 
     pub fn add_stalled(&mut self, incident: Incident) {
         self.stalled.insert(incident.number, Arc::new(incident));
+    }
+
+    pub fn find(&self, number: u64) -> Option<(Kind, Incident)> {
+        let found = |kind, incident: &Arc<Incident>| (kind, Incident::clone(incident));
+        let dead = self.dead_letters.get(&number).map(|letter| found(Kind::DeadLetter, letter));
+        dead.or_else(|| self.stalled.get(&number).map(|task| found(Kind::Stalled, task)))
+    }
+
+    /// Replaces an incident or, with nothing, closes it.
+    pub fn set(&mut self, kind: Kind, number: u64, incident: Option<Incident>) {
+        let table = if kind == Kind::Stalled { &mut self.stalled } else { &mut self.dead_letters };
+        table.set(&number, incident.map(Arc::new));
     }
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {

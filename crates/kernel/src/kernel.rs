@@ -9,7 +9,8 @@ use crank_sandbox::Sandbox;
 use crate::checkpoint::{Listing, Part, Saved};
 use crate::state::State;
 use crate::{
-    Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, Settings,
+    Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, RULES,
+    Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
@@ -23,6 +24,9 @@ pub enum Fault {
     /// A stored value, a record or a batch is not what was written.
     #[error("damaged state: {0}")]
     Damaged(String),
+    /// The log has switched to rules that this build does not know.
+    #[error("the kernel now runs under rules {0}, and this build knows only {RULES}; upgrade it")]
+    UnknownRules(u8),
     /// This machine could not run the guest.
     #[error(transparent)]
     Sandbox(#[from] crank_sandbox::Fault),
@@ -84,6 +88,9 @@ impl Kernel {
                 news: state.registry.since(*after),
             },
             Query::Parked => Answer::Parked(state.mail.parked()),
+            Query::Traffic { most } => Answer::Traffic(state.traffic(*most)?),
+            Query::Standing => Answer::Standing(state.mail.standing(state.head.version())),
+            Query::Logbook => Answer::Logbook(state.logbook.entries()),
         })
     }
 

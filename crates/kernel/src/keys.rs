@@ -43,7 +43,7 @@ pub(crate) struct Claim {
 
 /// A hash of the principal whose key it is. The digest cannot stand in: anyone who guesses the key
 /// can compute that, and so the request's id.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Owner(u64);
 
 impl Owner {

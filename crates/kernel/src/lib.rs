@@ -18,16 +18,19 @@ mod effects;
 mod encoding;
 mod era;
 mod fifo;
+mod heat;
 mod id;
 mod incident;
 mod inspect;
 mod kernel;
 mod keys;
+mod logbook;
 mod lookup;
 mod mail;
 mod members;
 mod message;
 mod name;
+mod obey;
 mod observer;
 mod output;
 mod packet;
@@ -38,6 +41,7 @@ mod queue;
 mod reader;
 mod recovery;
 mod registry;
+mod remedy;
 mod root;
 mod rotation;
 mod rules;
@@ -51,21 +55,26 @@ mod stream;
 mod table;
 mod task;
 mod trace;
+mod traffic;
 mod transcript;
 mod unwind;
 mod work;
 mod write_off;
 mod writer;
 
-pub use batch::{Batch, Command, Input, Key, Quotas, Request, Settings};
+pub use batch::{Batch, Command, Directive, Input, Key, Quotas, Request, Settings};
 pub use candidate::{Candidate, Conduct, Ending, Trial};
 pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};
 pub use era::{Era, Gap, Recovery};
-pub use id::{ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, NodeId, RequestId, Time};
-pub use incident::{Incident, Invocation};
+pub use id::{
+    ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, NodeId, RequestId, Time, Vat,
+};
+pub use incident::{Incident, Invocation, Repair};
 pub use inspect::ActorState;
 pub use kernel::{Fault, Kernel};
+pub use logbook::LogbookEntry;
+pub use mail::{Pause, Standing};
 pub use members::Members;
 pub use observer::{Glimpse, Observer};
 pub use output::{Event, Finished, Notice, Outcome, Outputs, Pressure};
@@ -73,10 +82,13 @@ pub use packet::{Packet, StreamPosition};
 pub use problem::{Code, Problem};
 pub use query::{Answer, App, ParkedVat, Query, RequestState};
 pub use registry::{Revision, Versioned};
+pub use remedy::Remedy;
 pub use root::RootSum;
 pub use rules::{
-    BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, LOST_REPLY_PATIENCE_MS, MODULE_BYTES_MAX,
-    NAME_BYTES_MAX, PACKET_BYTES_MAX, RULES, TURN_FUEL, VALUE_BYTES_MAX,
+    BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, FIRST_RULES, LOST_REPLY_PATIENCE_MS,
+    MODULE_BYTES_MAX, NAME_BYTES_MAX, NOTE_BYTES_MAX, PACKET_BYTES_MAX, REMEDY_BYTES_MAX, RULES,
+    TURN_FUEL, VALUE_BYTES_MAX,
 };
 pub use trace::{Alarm, Content, Delivery, DeliveryId, Sent, Source, Write};
+pub use traffic::{HotVat, LongLane, StreamBacklog, Traffic};
 pub use transcript::{Step, Transcript};

@@ -10,12 +10,16 @@
 //! 3. A vat whose own messages pile up far beyond that is *parked*: it gets no cranks until half of
 //!    them have gone.
 
+mod levers;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::mem;
 
 use crank_abi::VatId;
 
+use self::levers::Levers;
+pub use self::levers::{Pause, Standing};
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::congestion::{Congestion, Load};
 use crate::message::{Message, Sender};
@@ -37,7 +41,9 @@ const FLOOD_PART_OF_LIMIT: u64 = 20;
 pub(crate) struct Mail {
     id: KernelId,
     pub slots: Slots,
+    /// Those in force.
     quotas: Quotas,
+    levers: Levers,
     run_queue: Queue,
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
@@ -57,6 +63,8 @@ impl Mail {
         quotas: Quotas,
         saved: &mut Saved,
     ) -> Result<Self, Fault> {
+        let levers = Levers::restore(saved)?;
+        let quotas = levers.quotas().unwrap_or(quotas);
         let mut outboxes = Queue::restore_all(saved, quotas.vat_backlog)?;
         let run_queue = outboxes.remove(&id).unwrap_or_else(|| Queue::new(id, quotas.vat_backlog));
         let (mut unsettled, mut queued_requests) = (BTreeMap::new(), 0);
@@ -73,10 +81,11 @@ impl Mail {
             id,
             slots,
             quotas,
+            levers,
             run_queue,
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
-            congestion: Congestion::restore(quotas.vat_backlog, saved)?,
+            congestion: Congestion::restore(saved)?,
             unsettled,
             queued_requests,
             sent_up_to: 0,
@@ -127,7 +136,10 @@ impl Mail {
                 Frame::Message(message) => {
                     let (vat, weight) = (message.lane.to, message.weight());
                     let backlog = self.run_queue.push(message);
-                    if let Some(load) = self.congestion.arrived(vat, peer, weight, backlog) {
+                    // Others' settlements would wait for a paused vat with their holds open.
+                    let backlog = if self.levers.is_paused(vat) { u64::MAX } else { backlog };
+                    let fill = (backlog, self.backlog_limit(vat));
+                    if let Some(load) = self.congestion.arrived(vat, peer, weight, fill) {
                         self.streams.send(peer, Frame::Load(vat, load));
                     }
                 }
@@ -163,6 +175,7 @@ impl Mail {
             messages.push(message);
             self.delivered(0);
         }
+        self.levers.paused().for_each(|vat| self.run_queue.suspend(vat));
         messages
     }
 
@@ -185,7 +198,8 @@ impl Mail {
             Sender::Vat(sender) => self.slots.owner(sender),
             Sender::Client(_) | Sender::Clock => self.id,
         };
-        for (peer, load) in self.congestion.delivered(vat, from, message.weight(), backlog) {
+        let fill = (backlog, self.backlog_limit(vat));
+        for (peer, load) in self.congestion.delivered(vat, from, message.weight(), fill) {
             self.streams.send(peer, Frame::Load(vat, load));
         }
         backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT
@@ -205,7 +219,7 @@ impl Mail {
     pub fn overload(&self, vat: VatId) -> Option<&'static str> {
         let kernel = self.slots.owner(vat);
         if kernel == self.id {
-            let full = self.run_queue.backlog(vat) >= self.quotas.vat_backlog;
+            let full = self.run_queue.backlog(vat) >= self.backlog_limit(vat);
             return (full || self.run_queue.is_suspended(vat)).then_some("vat");
         }
         let outbox = self.outboxes.get(&kernel);
@@ -223,18 +237,32 @@ impl Mail {
         (self.run_queue.spread_backlog() >= self.quotas.kernel_backlog).then_some("kernel")
     }
 
-    /// Lets a parked vat run until it next sends beyond the limit.
-    pub fn unpark(&mut self, vat: VatId) {
-        self.run_queue.resume(vat);
-    }
-
     pub fn parked(&self) -> Vec<ParkedVat> {
         let describe = |vat| ParkedVat {
             vat,
             sent: self.unsettled.get(&vat).copied().unwrap_or(0),
             waiting: self.run_queue.backlog(vat),
         };
-        self.run_queue.suspended().map(describe).collect()
+        self.run_queue
+            .suspended()
+            .filter(|vat| !self.levers.is_paused(*vat))
+            .map(describe)
+            .collect()
+    }
+
+    /// What waits for one of this kernel's vats.
+    pub fn backlog(&self, vat: VatId) -> u64 {
+        self.run_queue.backlog(vat)
+    }
+
+    /// How many messages wait for room in the stream to a peer.
+    pub fn waiting_for(&self, peer: KernelId) -> u64 {
+        self.outboxes.get(&peer).into_iter().flat_map(Queue::lanes).map(|(_, length)| length).sum()
+    }
+
+    /// Every lane's first message and length.
+    pub fn lanes(&self) -> impl Iterator<Item = (&Message, u64)> {
+        self.outboxes.values().chain([&self.run_queue]).flat_map(Queue::lanes)
     }
 
     pub fn is_runnable(&self) -> bool {
@@ -276,7 +304,9 @@ impl Mail {
                 // A vat of another kernel has no entry.
                 let Entry::Occupied(mut unsettled) = self.unsettled.entry(sender) else { return };
                 *unsettled.get_mut() -= message.weight();
-                if *unsettled.get() <= self.quotas.runaway_backlog / 2 {
+                if *unsettled.get() <= self.quotas.runaway_backlog / 2
+                    && !self.levers.is_paused(sender)
+                {
                     self.run_queue.resume(sender);
                 }
                 if *unsettled.get() == 0 {
@@ -293,6 +323,7 @@ impl Part for Mail {
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
         self.congestion.checkpoint(delta);
+        self.levers.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -300,6 +331,7 @@ impl Part for Mail {
         self.outboxes.values().for_each(|outbox| outbox.list(listing));
         self.streams.list(listing);
         self.congestion.list(listing);
+        self.levers.list(listing);
     }
 }
 

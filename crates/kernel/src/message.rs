@@ -101,6 +101,8 @@ pub(crate) struct Handle {
 pub(crate) enum Waiter {
     Client(KeyDigest),
     Task(TaskId, CallId),
+    /// An incident, by its number, and which of its repairs.
+    Repair(u64, u32),
 }
 
 /// How a method ended.

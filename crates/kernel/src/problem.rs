@@ -1,5 +1,6 @@
 //! Why something was turned away.
 
+use crank_abi::{Failure, FailureKind};
 use serde::{Deserialize, Serialize};
 
 /// A refusal: a stable code, and a sentence that says what to do.
@@ -42,11 +43,26 @@ pub enum Code {
     Unavailable,
     /// No answer came in time.
     Timeout,
+    /// A vat that the request needs is paused.
+    Paused,
+    /// There is no such incident, or it is closed.
+    UnknownIncident,
 }
 
 impl Problem {
     /// A problem with the given code.
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         Self { code, detail: detail.into() }
+    }
+
+    /// The refusal for a method that could not be found, or may not be called.
+    pub(crate) fn unresolved(failure: Failure) -> Self {
+        let code = match failure.kind {
+            FailureKind::UnknownType => Code::UnknownType,
+            FailureKind::UnknownMethod => Code::UnknownMethod,
+            FailureKind::Forbidden => Code::Forbidden,
+            _ => Code::TooLarge,
+        };
+        Self::new(code, failure.message)
     }
 }

@@ -5,8 +5,8 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Era, Finished, Hash, Incident, KernelId, Packet, Problem, Recovery, RequestId,
-    Revision, StreamPosition,
+    ActorId, Era, Finished, Hash, Incident, KernelId, LogbookEntry, Packet, Problem, Recovery,
+    RequestId, Revision, Standing, StreamPosition, Traffic,
 };
 
 /// A question about the state after the last batch.
@@ -50,6 +50,15 @@ pub enum Query {
     Parked,
     /// What did each reopening find?
     Recoveries,
+    /// Where does the fuel go, and what waits?
+    Traffic {
+        /// How many vats, lanes and streams to name, of each.
+        most: u16,
+    },
+    /// What have operators set?
+    Standing,
+    /// What have they done lately?
+    Logbook,
     /// What has been written to the registry?
     Registry {
         /// The version that the asker knows.
@@ -87,6 +96,12 @@ pub enum Answer {
         /// What the asker lacks.
         news: Revision,
     },
+    /// The busiest vats, lanes and streams.
+    Traffic(Traffic),
+    /// The rules, quotas and pauses.
+    Standing(Standing),
+    /// The last directives that took effect, oldest first.
+    Logbook(Vec<LogbookEntry>),
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
 }

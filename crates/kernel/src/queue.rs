@@ -250,6 +250,18 @@ impl Queue {
         self.spread_backlog
     }
 
+    pub fn set_vat_backlog_max(&mut self, most: u64) {
+        self.vat_backlog_max = most;
+        self.spread_backlog = self.vats.iter().map(|(_, vat)| vat.backlog.min(most)).sum();
+    }
+
+    /// Each lane's first message and its length, in no order that means anything.
+    pub fn lanes(&self) -> impl Iterator<Item = (&Message, u64)> {
+        self.lanes.iter().filter_map(|(_, LaneQueue { messages, .. })| {
+            Some((&*messages.front()?.1, messages.len() as u64))
+        })
+    }
+
     pub fn messages(&self) -> impl Iterator<Item = &Message> {
         self.lanes.iter().flat_map(|(_, lane)| lane.messages.iter()).map(|(_, message)| &**message)
     }

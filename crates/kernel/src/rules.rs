@@ -1,10 +1,36 @@
-//! The numbers that decide results. To change one is to make a new [`RULES`] version.
+//! The numbers that decide results.
+//!
+//! A history must replay for ever, so none of them may simply be changed. Make it a field of [`Rules`]
+//! and add a version. A kernel goes on under the version that it has until its log says otherwise, which
+//! an operator has it say once every replica runs a build that knows the new one.
 //!
 //! The kernel's own work is priced in the guest's fuel, at about five units a nanosecond.
 
-/// The version of the scheduler, the fuel costs, the limits and the encodings. It leads every
-/// logged batch and every packet, and is part of every hash and checkpoint.
-pub const RULES: u8 = 1;
+/// The latest version of the rules that this build knows. It knows all earlier ones.
+pub const RULES: u8 = VERSIONS.len() as u8;
+/// The version under which every kernel is born.
+pub const FIRST_RULES: u8 = 1;
+/// How batches and packets are written. It leads each, and is the same under all rules so far.
+pub(crate) const ENCODING: u8 = 1;
+
+/// What differs between versions of the rules.
+pub(crate) struct Rules {
+    /// What a batch pays for moving one timer, sleep or timeout into its lane.
+    pub alarm_fuel: u64,
+}
+
+const VERSIONS: [Rules; 2] = [
+    Rules { alarm_fuel: 0 },
+    // Many timers that fall due together no longer make a batch outlast its budget.
+    Rules { alarm_fuel: 1_000 },
+];
+
+impl Rules {
+    /// One version, if this build knows it.
+    pub fn of(version: u8) -> Option<&'static Self> {
+        VERSIONS.get(usize::from(version.checked_sub(FIRST_RULES)?))
+    }
+}
 
 /// The most that one crank or view may spend: about 100 ms of work.
 pub const CRANK_FUEL: u64 = 500_000_000;
@@ -40,11 +66,17 @@ pub(crate) const TASK_CALLS_MAX: usize = 4096;
 pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 
 /// How many timers, sleeps and timeouts one batch moves into lanes. The rest wait for the next.
-pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
+pub(crate) const ALARMS_PER_BATCH_MAX: u64 = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
 /// How many dead letters a kernel keeps. The oldest make room; replay can find them again.
 pub const DEAD_LETTERS_MAX: usize = 1000;
+/// How many directives its logbook keeps, likewise.
+pub(crate) const LOGBOOK_ENTRIES_MAX: usize = 1000;
+/// The longest note on a directive.
+pub const NOTE_BYTES_MAX: usize = 1024;
+/// The largest argument or result that an operator can give, and that a dead letter keeps.
+pub const REMEDY_BYTES_MAX: usize = 16 << 10;
 
 /// How long the calls that are open when a kernel is found to have lost batches may still take. It is
 /// far beyond an ordinary wait, since those that were not lost should not be given up.

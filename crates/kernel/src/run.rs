@@ -8,8 +8,8 @@ use crate::rules::{ALARMS_PER_BATCH_MAX, BASE_FUEL};
 use crate::state::State;
 use crate::work::Work;
 use crate::{
-    Attempt, Batch, Command, Delivery, DeliveryId, Fault, Glimpse, Input, Notice, Observer,
-    Outputs, Pressure, RULES,
+    Attempt, Batch, Delivery, DeliveryId, Fault, Glimpse, Input, Notice, Observer, Outputs,
+    Pressure,
 };
 
 /// Whoever watches the batch, if anyone does.
@@ -20,7 +20,7 @@ impl State {
         let index = self.head.batch.next();
         let mut work = Work {
             seed: batch.seed,
-            chain: Chain::new(self.head.hash, self.id, index, batch),
+            chain: Chain::new(self.head.version(), self.head.hash, self.id, index, batch),
             notices: Vec::new(),
             events: Vec::new(),
             packets: Vec::new(),
@@ -33,7 +33,7 @@ impl State {
             flooded: None,
         };
         let time = self.head.time.max(batch.time);
-        (self.head.rules, self.head.batch, self.head.time) = (RULES, index, time);
+        (self.head.batch, self.head.time) = (index, time);
 
         for (position, input) in (0..).zip(&batch.inputs) {
             let attempt = Attempt { batch: index, position };
@@ -41,7 +41,7 @@ impl State {
         }
         let fuel = if self.eras.is_reconciling() { 0 } else { batch.fuel };
         if fuel > 0 {
-            self.ring_alarms();
+            work.fuel_used += self.ring_alarms() * self.head.rules()?.alarm_fuel;
         }
         while work.fuel_used < fuel
             && let Some(message) = self.mail.next()
@@ -74,36 +74,26 @@ impl State {
         work: &mut Work,
         observer: &mut Audience<'_>,
     ) -> Result<(), Fault> {
-        let done = match input {
-            Input::Request(request) => return self.take_request(attempt, request, work),
+        match input {
+            Input::Request(request) => self.take_request(attempt, request, work),
             Input::Packet(packet) => match observer {
-                None => return self.take_packet(packet, attempt, work),
-                Some(observer) => return self.take_observed(packet, attempt, work, *observer),
+                None => self.take_packet(packet, attempt, work),
+                Some(observer) => self.take_observed(packet, attempt, work, *observer),
             },
-            Input::Command(Command::Reopen { era }) => Ok(self.reopen(*era, attempt, work)?),
-            Input::Command(Command::Install { module }) => self.apps.install(module)?,
-            Input::Command(Command::Activate { module }) => self.apps.activate(*module),
-            Input::Command(Command::Revise(revision)) => self.registry.revise(revision),
-            Input::Command(Command::Unpark { vat }) => {
-                self.mail.unpark(*vat);
-                Ok(())
-            }
-        };
-        work.notices.push(match done {
-            Ok(()) => Notice::Done(attempt),
-            Err(problem) => Notice::Refused(attempt, problem),
-        });
-        Ok(())
+            Input::Command(command) => self.obey(attempt, command, None, work),
+            Input::Directive(given) => self.obey(attempt, &given.command, Some(given), work),
+        }
     }
 
-    /// Moves the timers, sleeps and timeouts that are due into their lanes.
-    fn ring_alarms(&mut self) {
-        for _ in 0..ALARMS_PER_BATCH_MAX {
+    /// Moves the timers, sleeps and timeouts that are due into their lanes, and counts them.
+    fn ring_alarms(&mut self) -> u64 {
+        for rung in 0..ALARMS_PER_BATCH_MAX {
             let Some(&due) = self.alarms.first().filter(|due| due.0 <= self.head.time) else {
-                break;
+                return rung;
             };
             self.mail.post(self.alarms.remove(&due).expect("just found"));
         }
+        ALARMS_PER_BATCH_MAX
     }
 
     fn crank(
@@ -129,6 +119,9 @@ impl State {
             work.flood_fuel += fuel;
         }
         work.chain.add(Link::Crank, &(vat, message.letter.checksum().to_le_bytes(), fuel));
+        if self.heat.spend(fuel) {
+            self.heat.sample(self.head.time, message, fuel);
+        }
         work.deliveries += 1;
         work.fuel_used += fuel;
         if let (Some(observer), Some(trace)) = (observer, trace) {
@@ -158,6 +151,7 @@ impl State {
         let (index, transcript) = (self.head.batch, chain.finish());
         let hash = transcript.hash();
         self.head.hash = hash;
+        self.logbook.finish_batch(hash);
         self.head.deliveries += deliveries;
         for notice in &mut notices {
             if let Notice::Finished(finished) = notice

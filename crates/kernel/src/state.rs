@@ -10,23 +10,26 @@ use crate::apps::Apps;
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::era::Eras;
+use crate::heat::Heat;
 use crate::id::TaskId;
 use crate::incident::Incidents;
 use crate::keys::Keys;
+use crate::logbook::Logbook;
 use crate::mail::Mail;
 use crate::message::Message;
 use crate::registry::Registry;
+use crate::rules::Rules;
 use crate::slots::Slots;
 use crate::table::{HashedTable, Table};
 use crate::task::{Due, Task};
-use crate::{BatchIndex, Candidate, Fault, Hash, KernelId, RULES, Settings, Time};
+use crate::{BatchIndex, Candidate, FIRST_RULES, Fault, Hash, KernelId, Settings, Time};
 
 /// Where the kernel stands. It is a record like any other, so the state can never be saved apart
 /// from the index of the batch that it reflects.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Head {
-    /// The rules under which the last batch ran.
-    pub rules: u8,
+    /// The last rules that were adopted, or 0.
+    pub adopted: u8,
     pub batch: BatchIndex,
     pub hash: Hash,
     pub time: Time,
@@ -38,6 +41,15 @@ pub(crate) struct Head {
 }
 
 impl Head {
+    /// The version of the rules in force.
+    pub fn version(&self) -> u8 {
+        self.adopted.max(FIRST_RULES)
+    }
+
+    pub fn rules(&self) -> Result<&'static Rules, Fault> {
+        Rules::of(self.version()).ok_or(Fault::UnknownRules(self.version()))
+    }
+
     pub fn next_number(&mut self) -> u64 {
         self.number += 1;
         self.number
@@ -59,8 +71,11 @@ pub(crate) struct State {
     pub keys: Keys,
     pub mail: Mail,
     pub incidents: Incidents,
+    pub logbook: Logbook,
     pub eras: Register<(), Eras>,
     pub registry: Registry,
+    /// Where this replica's fuel has gone lately. It decides nothing, and is not saved.
+    pub heat: Heat,
     /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
     pub diverge: Option<u64>,
     /// A module that is being tried beside the deployed ones. It changes no result. Not saved.
@@ -79,10 +94,7 @@ impl State {
         assert!(id <= settings.control(), "kernel {id} is not among {}", settings.kernels);
         let head = saved.take::<(), Head>(Section::Head)?.remove(&());
         let head = Register::new(Section::Head, (), head);
-        if head.rules > RULES {
-            let rules = head.rules;
-            return Err(Fault::Damaged(format!("the checkpoint needs rules {rules}; upgrade")));
-        }
+        head.rules()?;
         let slots = Slots { epoch: head.epoch, kernels: settings.kernels };
         let state = Self {
             id,
@@ -94,8 +106,10 @@ impl State {
             keys: Keys::restore(settings.key_window_ms, &mut saved)?,
             mail: Mail::restore(id, slots, settings.quotas, &mut saved)?,
             incidents: Incidents::restore(&mut saved)?,
+            logbook: Logbook::restore(&mut saved)?,
             eras: Register::new(Section::Eras, (), saved.take::<(), _>(Section::Eras)?.remove(&())),
             registry: Registry::restore(&mut saved)?,
+            heat: Heat::default(),
             diverge: None,
             candidate: None,
             scrubbing: 0,
@@ -137,6 +151,7 @@ impl Part for State {
         self.keys.checkpoint(delta);
         self.mail.checkpoint(delta);
         self.incidents.checkpoint(delta);
+        self.logbook.checkpoint(delta);
         self.eras.checkpoint(delta);
         self.registry.checkpoint(delta);
     }
@@ -150,6 +165,7 @@ impl Part for State {
         self.keys.list(listing);
         self.mail.list(listing);
         self.incidents.list(listing);
+        self.logbook.list(listing);
         self.eras.list(listing);
         self.registry.list(listing);
     }

@@ -18,8 +18,9 @@ use crate::encoding::encode;
 use crate::era::Tally;
 use crate::message::{Body, Manner, Sender, Start};
 use crate::parcel::{Frame, Parcel};
+use crate::rules::ENCODING;
 use crate::slots::Slots;
-use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, RULES, StreamPosition};
+use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
 
 /// The frames of a packet, which are mostly one or two.
 type Frames = SmallVec<[Frame; 2]>;
@@ -283,7 +284,7 @@ impl Streams {
         parcels: &[&Parcel],
         scratch: &mut Vec<u8>,
     ) -> Result<Packet, Fault> {
-        encode(scratch, &(RULES, self.slots.epoch));
+        encode(scratch, &(ENCODING, self.slots.epoch));
         for parcel in parcels {
             scratch.extend_from_slice(parcel.frames.read()?);
         }
@@ -303,7 +304,7 @@ impl Streams {
                 frames.push(frame);
             }
         }
-        (header == (RULES, self.slots.epoch) && rest.is_empty()).then_some(())
+        (header == (ENCODING, self.slots.epoch) && rest.is_empty()).then_some(())
     }
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame) -> bool {

@@ -44,8 +44,8 @@ pub(crate) enum Phase {
     Waiting { module: Hash, image: Stored },
     /// It has failed, and waits for its open calls: an undo must not overtake what it undoes.
     Draining(Failure),
-    /// It waits for its undo calls.
-    Undoing(Failure),
+    /// It waits for its undo calls. Those that have failed are listed by their place in `undos`.
+    Undoing(Failure, Vec<u32>),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

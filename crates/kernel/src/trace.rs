@@ -36,7 +36,7 @@ pub struct DeliveryId {
 /// What caused a delivery.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Source {
-    /// A client's request, in the log of the same kernel.
+    /// A client's request or an operator's repair, in the log of the same kernel.
     Request(Attempt),
     /// The crank that sent the message, or set the timer or timeout.
     Delivery(DeliveryId),

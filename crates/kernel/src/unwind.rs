@@ -7,7 +7,7 @@
 
 use std::mem;
 
-use crank_abi::{CallId, Envelope, Failure};
+use crank_abi::{CallId, Caller, Envelope, Failure};
 
 use crate::chain::Link;
 use crate::crank::Crank;
@@ -15,7 +15,7 @@ use crate::encoding::decode_own;
 use crate::message::{Handle, Manner, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
-use crate::{Fault, Incident};
+use crate::{ActorId, Fault, Incident, Invocation};
 
 impl Crank<'_> {
     /// Fails a task whose crank has been rolled back.
@@ -33,11 +33,18 @@ impl Crank<'_> {
     }
 
     /// Goes on with a failed task, one of whose calls has ended.
-    pub fn unwind_after(&mut self, mut task: Task, verdict: Verdict<'_>) -> Result<(), Fault> {
-        if let Phase::Undoing(failure) = &mut task.phase
+    pub fn unwind_after(
+        &mut self,
+        mut task: Task,
+        call: CallId,
+        verdict: Verdict<'_>,
+    ) -> Result<(), Fault> {
+        if let Phase::Undoing(failure, failed) = &mut task.phase
             && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
         {
             task.beyond_undo = true;
+            // The last call that the task made is its first undo.
+            failed.push(task.next_call - 1 - call.0);
             if failure.message.len() <= FAILURE_BYTES_MAX {
                 failure.message += &format!("; then an undo call failed: {undo}");
             }
@@ -49,11 +56,13 @@ impl Crank<'_> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
-            task.phase = Phase::Undoing(failure.clone());
+            task.phase = Phase::Undoing(failure.clone(), Vec::new());
             self.send_undos(&mut task)?;
         }
         match &task.phase {
-            Phase::Undoing(failure) if task.calls.is_empty() => self.report(&task, failure.clone()),
+            Phase::Undoing(failure, _) if task.calls.is_empty() => {
+                self.report(&task, failure.clone())
+            }
             _ => {
                 self.keep(task);
                 Ok(())
@@ -94,13 +103,37 @@ impl Crank<'_> {
         let start = task.map(|task| open_start(&task.start)).transpose()?;
         let undos = task.iter().flat_map(|task| &task.undos);
         let undos = undos.map(|undo| Ok(decode_own::<Envelope<'_>>(undo.read()?)?.into()));
+        let undos: Vec<Invocation> = undos.collect::<Result<_, Fault>>()?;
+        let failed = match task.map(|task| &task.phase) {
+            Some(Phase::Undoing(_, failed)) => &failed[..],
+            _ => &[],
+        };
+        let sent = (0..).zip(&undos).filter(|(place, _)| failed.contains(place));
+        let mut failed_undos: Vec<_> = sent.map(|(_, undo)| undo.clone()).collect();
+        failed_undos.reverse();
+        let told = match task.and_then(|task| task.handle) {
+            Some(Handle { waiter: Waiter::Client(key), .. }) => {
+                let known = self.state.keys.find(key, self.state.head.time)?;
+                known.map(|known| (self.state.request_id(key, known.admitted), known.owner))
+            }
+            _ => None,
+        };
         Ok(Incident {
             number: self.state.head.next_number(),
             delivery: self.id,
             time: self.state.head.time,
             invocation: start.map(|start| start.envelope.into()),
             failure,
-            undos: undos.collect::<Result<_, Fault>>()?,
+            undos,
+            failed_undos,
+            sender: start.and_then(|start| match start.caller {
+                Caller::Actor(sender) => Some(ActorId::new(sender.actor_type, sender.id)),
+                Caller::Client(_) => None,
+            }),
+            request: told.map(|(request, _)| request),
+            repairs: Vec::new(),
+            owner: told.map(|(_, owner)| owner).unwrap_or_default(),
+            vat: self.vat,
         })
     }
 }

@@ -1,7 +1,7 @@
 //! What clients ask of a node, and what they get back.
 
 use crank_kernel::{
-    Answer, BatchIndex, Command, Finished, Hash, Problem, Query, Request, RequestId,
+    Answer, BatchIndex, Command, Directive, Finished, Hash, Problem, Query, Request, RequestId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub enum Operation {
     Read(Query, Freshness),
     /// Change the kernel itself.
     Command(Command),
+    /// The same, on an operator's word.
+    Directive(Box<Directive>),
 }
 
 /// How long a call waits.

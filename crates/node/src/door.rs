@@ -99,7 +99,7 @@ impl Door {
             }
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
-                matches!(problem.code, Code::Overloaded | Code::Unavailable)
+                matches!(problem.code, Code::Overloaded | Code::Unavailable | Code::Paused)
                     || pending.give_up(cx, kernel, problem)
             }
             Response::Reply(reply) => pending.end(cx, reply),

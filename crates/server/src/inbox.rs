@@ -7,7 +7,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use crank_kernel::{Command, KernelId, Query};
+use crank_kernel::{KernelId, Query};
 use crank_node::{Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Write};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
@@ -188,8 +188,9 @@ impl Errand {
             Operation::Read(Query::View { argument, actor, view, .. }, _) => {
                 argument.len() + actor.id.len() + view.len()
             }
-            Operation::Command(Command::Install { module }) => module.len(),
-            Operation::Read(..) | Operation::Command(_) => 0,
+            Operation::Command(command) => command.payload_bytes(),
+            Operation::Directive(directive) => directive.command.payload_bytes(),
+            Operation::Read(..) => 0,
         };
         OVERHEAD_BYTES + contents
     }

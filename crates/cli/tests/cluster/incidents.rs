@@ -1,11 +1,10 @@
 //! What fails with nobody there to hear of it can be found through any node.
 
-use crank_client::Method;
 use crank_client::api::Outcome::{Refused, Stalled};
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use crate::stage::{body, post, problem, setup};
+use crate::stage::{CALM, body, crank, post, problem, setup};
 
 fn listed(cluster: &Cluster, node: u64, path: &str) -> Value {
     body(&cluster.get(node, &format!("/v1/kernels/0/{path}")).unwrap(), 200)
@@ -36,11 +35,41 @@ fn dead_letters_and_stalled_tasks_are_listed() {
     assert_eq!(task["delivery"]["batch"], body(&answer, 500)["batch"]);
 
     assert_eq!(listed(&cluster, 2, "parked")["parked"], json!([]));
-    let unpark = |vat| {
-        let path = format!("/v1/kernels/0/parked/{vat}/unpark");
-        cluster.http(2, (Method::POST, &path), &[], "").unwrap()
-    };
-    body(&unpark("00000000000000ff"), 200);
-    problem(&unpark("puppet"), 400, Refused);
     problem(&cluster.get(1, "/v1/kernels/1/stalled").unwrap(), 404, Refused);
+}
+
+#[test]
+fn a_stalled_request_is_finished_by_hand_and_its_client_learns_the_outcome() {
+    let mut cluster = setup(3, 2).flags(CALM).start().unwrap();
+    let probe = std::fs::read(crank_forge::app_path("probe")).unwrap();
+    cluster.with_client(async |client| client.deploy(probe).await).unwrap();
+    let half = r#"[{"Call": ["b", [{"Add": -5}]]}, "Panic"]"#;
+    let request = body(&post(&cluster, 1, "puppet/a/perform", &[], half), 500)["request"].clone();
+
+    let stalled = |cluster: &Cluster| crank(cluster, &["incidents", "list"])["stalled"][0].clone();
+    let task = stalled(&cluster);
+    assert_eq!(task["request"], request);
+    let name = &format!("{}:{}", task["kernel"], task["number"]);
+    for _copy in 0..2 {
+        let owed =
+            ["incidents", "call", name, "puppet/c", "perform", r#"[{"Add": 5}]"#, "--key", "k"];
+        crank(&cluster, &owed);
+    }
+    let mended = |cluster: &Cluster| {
+        (stalled(cluster)["repairs"][0]["ended"]["outcome"] == "returned").then_some(())
+    };
+    cluster.wait_for("the repair", mended).unwrap();
+    crank(&cluster, &["incidents", "succeed", name, r#"["by hand"]"#, "--note", "ticket 41"]);
+
+    assert_eq!(
+        crank(&cluster, &["read", "puppet/c", "peek", r#"["Count"]"#])["result"],
+        json!(["5"])
+    );
+    assert_eq!(stalled(&cluster), Value::Null);
+    let outcome = cluster.get(2, &format!("/v1/requests/{}", request.as_str().unwrap())).unwrap();
+    assert_eq!(body(&outcome, 200)["result"], json!(["by hand"]));
+    let logbook = crank(&cluster, &["logbook"]);
+    let last = logbook["logbook"].as_array().unwrap().last().unwrap();
+    assert_eq!((&last["command"], &last["note"]), (&json!("decide"), &json!("ticket 41")));
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }

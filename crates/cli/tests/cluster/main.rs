@@ -16,6 +16,7 @@ mod failing_disks;
 mod full_size;
 mod http;
 mod incidents;
+mod levers;
 mod lost_disks;
 mod lost_majority;
 mod mishaps;

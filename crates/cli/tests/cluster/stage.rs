@@ -157,3 +157,15 @@ pub fn problem(response: &Response, status: u16, outcome: Outcome) -> Problem {
     assert_eq!(response.headers.contains_key("retry-after"), matches!(status, 429 | 503));
     problem
 }
+
+/// For tests that do not retry: a busy machine must cause no election and no timeout.
+pub const CALM: [&str; 4] = ["--election-ms", "20000", "--request-timeout-ms", "60000"];
+
+/// What a `crank` command that must succeed reports.
+#[track_caller]
+pub fn crank(cluster: &Cluster, words: &[&str]) -> Value {
+    let output = cluster.crank().args(words).args(["--json", "--timeout-ms", "90000"]).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{words:?}: {output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}

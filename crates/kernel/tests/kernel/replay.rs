@@ -35,9 +35,13 @@ static LOGS: LazyLock<Vec<Log>> = LazyLock::new(|| {
         if turn % 40 == 0 {
             start_a_rumour(&mut cluster);
         }
+        if turn % 15 == 0 {
+            cluster.meddle();
+        }
         // Requests come a little faster than the kernels can take them.
         cluster.step();
     }
+    cluster.resume_all();
     // Long enough for every timer to fire, and then for every key to expire.
     for ms in [1000, 1000, 1000, 3_600_000, 3_600_000] {
         cluster.pass_time(ms);

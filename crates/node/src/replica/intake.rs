@@ -152,7 +152,7 @@ fn size(input: &Input) -> usize {
         + match input {
             Input::Request(request) => request.argument.len(),
             Input::Packet(packet) => packet.messages.len(),
-            Input::Command(crank_kernel::Command::Install { module }) => module.len(),
-            Input::Command(_) => 0,
+            Input::Command(command) => command.payload_bytes(),
+            Input::Directive(directive) => directive.command.payload_bytes(),
         }
 }

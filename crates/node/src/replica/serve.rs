@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, Code, Input, Problem};
+use crank_kernel::{BatchIndex, Code, Command, Input, Problem, RULES};
 
 use super::Replica;
 use super::executor::Asker;
@@ -111,7 +111,12 @@ impl Replica {
                 lead.intake.push(Input::Request(request), waiter(until))
             }
             Operation::Command(command) => {
+                check_rules(&command)?;
                 lead.intake.push(Input::Command(command), waiter(Until::Saved))
+            }
+            Operation::Directive(directive) => {
+                check_rules(&directive.command)?;
+                lead.intake.push(Input::Directive(directive), waiter(Until::Saved))
             }
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),
             Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {
@@ -149,5 +154,16 @@ impl Replica {
         let confirming = self.lead.as_ref().map_or(0, |lead| lead.reads.len());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         waiting >= cx.config.limits.queued_requests
+    }
+}
+
+/// Rules that a replica does not know stop it, so a leader logs none that it does not know itself.
+fn check_rules(command: &Command) -> Result<(), Problem> {
+    match command {
+        Command::AdoptRules { rules } if *rules > RULES => {
+            let detail = format!("the leader knows rules up to {RULES}; upgrade every node first");
+            Err(Problem::new(Code::Conflict, detail))
+        }
+        _ => Ok(()),
     }
 }

@@ -149,12 +149,14 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::UnknownType => (StatusCode::NOT_FOUND, "unknown_type"),
         Code::UnknownMethod => (StatusCode::NOT_FOUND, "unknown_method"),
         Code::KeyConflict => (StatusCode::CONFLICT, "key_conflict"),
-        Code::Conflict => (StatusCode::CONFLICT, "conflict"),
         Code::KeyExpired => (StatusCode::CONFLICT, "key_expired"),
         Code::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
         Code::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         Code::WrongKernel => (StatusCode::SERVICE_UNAVAILABLE, "wrong_kernel"),
         Code::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        Code::Paused => (StatusCode::SERVICE_UNAVAILABLE, "paused"),
+        Code::UnknownIncident => (StatusCode::NOT_FOUND, "unknown_incident"),
+        Code::Conflict => (StatusCode::CONFLICT, "conflict"),
         Code::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "timeout"),
     }
 }

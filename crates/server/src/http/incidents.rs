@@ -1,109 +1,171 @@
-//! What has gone wrong inside a kernel with no client there to hear of it, and waits for an operator.
+//! What has gone wrong inside a kernel and waits for an operator, and what an operator can do about it.
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
-use crank_abi::VatId;
-use crank_kernel::{Answer, Command, Incident, Invocation, KernelId, ParkedVat, Query};
-use crank_node::{Freshness, Operation, Reply};
+use bytes::Bytes;
+use crank_abi::{Failure, FailureKind};
+use crank_kernel::{
+    ActorId, Answer, Command, Hash, Incident, Invocation, Outcome, ParkedVat, Query, Remedy,
+    Repair, Vat,
+};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use uuid::Uuid;
 
-use super::answer::turned_away;
+use super::directives::{
+    Answered, InKernel, at_batch, describe_invocation, describe_outcome, noted,
+};
 use super::error::{ApiError, failure_code};
-use super::route::{Route, number, object};
-use super::{Door, Shared};
-use crank_json::write_json;
+use super::route::{Route, number, object, text};
+use super::{Door, Pass, Shared};
+use crank_json::Argument;
 
-type Kernel = Result<Path<u32>, PathRejection>;
 type Paging = Result<extract::Query<Page>, QueryRejection>;
-type Listed = Result<Json<Value>, ApiError>;
 
 #[derive(Deserialize)]
-pub struct Page {
+struct Page {
     /// The number of the last incident that was seen.
     #[serde(default)]
     after: u64,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Resolution {
+    remedy: Wanted,
+    /// The same key again changes nothing.
+    key: Option<String>,
+    #[serde(default)]
+    note: String,
+}
+
+/// A [`Remedy`], as JSON has it.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Wanted {
+    Retry,
+    Discard,
+    Call {
+        r#type: String,
+        id: String,
+        method: String,
+        #[serde(default)]
+        args: Value,
+    },
+    Succeed(Value),
+    Fail(String),
+}
+
 pub fn routes() -> Vec<Route> {
-    let at_batch = || object(json!({"kernel": number(), "batch": number()}));
     let page = "Up to 100 whose number is above `after`, oldest first.";
+    let listing = |name: &str| at_batch(json!({name: {"type": "array"}}));
+    let call = object(json!({"type": text(), "id": text(), "method": text()}));
+    let remedies = json!([
+        {"enum": ["retry", "discard"]},
+        object(json!({"call": call})),
+        object(json!({"succeed": {}})),
+        object(json!({"fail": text()})),
+    ]);
     vec![
         Route::get("/v1/kernels/{kernel}/dead-letters", Need::Watch, dead_letters)
             .named("deadLetters", "Failures that had no caller to hear of them")
             .query("after", number())
-            .answers(page, at_batch()),
+            .answers(page, listing("dead_letters")),
         Route::get("/v1/kernels/{kernel}/stalled", Need::Watch, stalled)
             .named("stalled", "Tasks that failed midway")
             .query("after", number())
-            .answers(page, at_batch()),
+            .answers(page, listing("stalled")),
+        Route::post("/v1/kernels/{kernel}/incidents/{incident}/resolve", Need::Operate, resolve)
+            .named("resolve", "Retry, mend or close a dead letter or a stalled task")
+            .parameter(
+                json!({"name": "incident", "in": "path", "required": true, "schema": number()}),
+            )
+            .takes(noted(json!({"remedy": {"anyOf": remedies}, "key": text()}), &["remedy"]))
+            .answers("It is closed, or its repairs are on their way.", at_batch(json!({}))),
         Route::get("/v1/kernels/{kernel}/parked", Need::Watch, parked)
             .named("parked", "Vats that get no cranks, because they have sent far too much")
-            .answers("The vats.", at_batch()),
-        Route::post("/v1/kernels/{kernel}/parked/{vat}/unpark", Need::Operate, unpark)
-            .named("unpark", "Let a parked vat run again")
-            .answers("It is not parked, as of the batch that is named.", at_batch()),
+            .answers("The vats.", listing("parked")),
         Route::get("/v1/kernels/{kernel}/recoveries", Need::Watch, recoveries)
             .named("recoveries", "What was found each time that an operator reopened a kernel")
-            .answers("The recoveries, oldest first.", at_batch()),
+            .answers("The recoveries, oldest first.", listing("recoveries")),
     ]
 }
 
-async fn dead_letters(State(door): Shared, kernel: Kernel, page: Paging) -> Listed {
+async fn dead_letters(State(door): Shared, kernel: InKernel, page: Paging) -> Answered {
     list(&door, kernel?.0, Query::DeadLetters { after: page?.after }).await
 }
 
-async fn stalled(State(door): Shared, kernel: Kernel, page: Paging) -> Listed {
+async fn stalled(State(door): Shared, kernel: InKernel, page: Paging) -> Answered {
     list(&door, kernel?.0, Query::Stalled { after: page?.after }).await
 }
 
-async fn parked(State(door): Shared, kernel: Kernel) -> Listed {
+async fn parked(State(door): Shared, kernel: InKernel) -> Answered {
     list(&door, kernel?.0, Query::Parked).await
 }
 
-async fn recoveries(State(door): Shared, kernel: Kernel) -> Listed {
+async fn recoveries(State(door): Shared, kernel: InKernel) -> Answered {
     list(&door, kernel?.0, Query::Recoveries).await
 }
 
-async fn unpark(
+async fn resolve(
     State(door): Shared,
-    target: Result<Path<(u32, String)>, PathRejection>,
-) -> Result<Json<Value>, ApiError> {
-    let Path((kernel, vat)) = target?;
-    let misnamed = |_| ApiError::bad_request("name the vat as the list of parked vats does");
-    let vat = VatId(u64::from_str_radix(&vat, 16).map_err(misnamed)?);
-    match perform(&door, kernel, Operation::Command(Command::Unpark { vat })).await? {
-        Reply::Done(batch) => Ok(Json(json!({"kernel": kernel, "batch": batch}))),
-        other => Err(turned_away(other)),
-    }
+    pass: Pass,
+    target: Result<Path<(u32, u64)>, PathRejection>,
+    body: Body,
+) -> Answered {
+    let Resolution { remedy, key, note } = door.read_json(body).await?;
+    let Path((kernel, incident)) = target?;
+    let Hash(key) = Hash::of(key.unwrap_or_else(|| Uuid::new_v4().to_string()).as_bytes());
+    let key = u64::from_le_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
+    let command = Command::Resolve { incident, key, remedy: remedy.try_into()? };
+    door.carry_out(door.kernel_numbered(kernel)?, (&pass, &note), command).await
 }
 
-async fn list(door: &Door, kernel: u32, query: Query) -> Listed {
+async fn list(door: &Door, kernel: u32, query: Query) -> Answered {
     let incidents = |all: Vec<Incident>| all.iter().map(describe_incident).collect();
-    let reply = perform(door, kernel, Operation::Read(query, Freshness::Linearizable)).await?;
-    let (name, members, batch): (_, Value, _) = match reply {
-        Reply::Read(Answer::DeadLetters(all), batch) => ("dead_letters", incidents(all), batch),
-        Reply::Read(Answer::Stalled(all), batch) => ("stalled", incidents(all), batch),
-        Reply::Read(Answer::Parked(all), batch) => {
-            ("parked", all.iter().map(describe_vat).collect(), batch)
-        }
-        Reply::Read(Answer::Recoveries(all), batch) => ("recoveries", json!(all), batch),
-        other => return Err(turned_away(other)),
+    let (answer, batch) = door.ask(door.kernel_numbered(kernel)?, query).await?;
+    let (name, members): (_, Value) = match answer {
+        Answer::DeadLetters(all) => ("dead_letters", incidents(all)),
+        Answer::Stalled(all) => ("stalled", incidents(all)),
+        Answer::Parked(all) => ("parked", all.iter().map(describe_vat).collect()),
+        Answer::Recoveries(all) => ("recoveries", json!(all)),
+        other => unreachable!("the answer to another question: {other:?}"),
     };
     Ok(Json(json!({"kernel": kernel, "batch": batch, name: members})))
 }
 
-async fn perform(door: &Door, kernel: u32, operation: Operation) -> Result<Reply, ApiError> {
-    let kernel = KernelId(kernel);
-    if door.placement.group(kernel).is_empty() {
-        return Err(ApiError::not_found(format!("there is no kernel {kernel}")));
+impl TryFrom<Wanted> for Remedy {
+    type Error = ApiError;
+
+    fn try_from(wanted: Wanted) -> Result<Self, ApiError> {
+        let cbor = |value: Value| -> Result<Bytes, ApiError> {
+            Ok(Argument::parse(value.to_string().as_bytes()).map_err(ApiError::bad_json)?.0)
+        };
+        Ok(match wanted {
+            Wanted::Retry => Self::Retry,
+            Wanted::Discard => Self::Discard,
+            Wanted::Call { r#type, id, method, args } => {
+                let actor = ActorId::new(r#type, id);
+                Self::Call(Invocation { actor, method, argument: cbor(args)? })
+            }
+            Wanted::Succeed(result) => Self::Decide(Outcome::Returned(cbor(result)?)),
+            Wanted::Fail(why) => {
+                Self::Decide(Outcome::Failed(Failure::new(FailureKind::Error, why)))
+            }
+        })
     }
-    Ok(door.inbox.perform(kernel, operation, door.settings.request_timeout).await)
 }
 
 fn describe_incident(incident: &Incident) -> Value {
+    let all = |calls: &[Invocation]| calls.iter().map(describe_invocation).collect::<Value>();
+    let repair = |Repair { principal, invocation, outcome }: &Repair| {
+        let (call, ended) =
+            (describe_invocation(invocation), outcome.as_ref().map(describe_outcome));
+        json!({"principal": principal, "invocation": call, "ended": ended})
+    };
     json!({
         "number": incident.number,
         "delivery": incident.delivery,
@@ -111,23 +173,14 @@ fn describe_incident(incident: &Incident) -> Value {
         "code": failure_code(incident.failure.kind),
         "detail": incident.failure.message,
         "invocation": incident.invocation.as_ref().map(describe_invocation),
-        "undos": incident.undos.iter().map(describe_invocation).collect::<Value>(),
+        "sender": incident.sender.as_ref().map(ToString::to_string),
+        "request": incident.request.map(|request| request.to_string()),
+        "undos": all(&incident.undos),
+        "failed_undos": all(&incident.failed_undos),
+        "repairs": incident.repairs.iter().map(repair).collect::<Value>(),
     })
 }
 
-/// An argument that was too large to keep, or that JSON cannot hold, is left out.
-fn describe_invocation(Invocation { actor, method, argument }: &Invocation) -> Value {
-    let mut described = json!({"type": actor.actor_type, "id": actor.id, "method": method});
-    let mut text = Vec::new();
-    if write_json(&mut text, argument).is_ok()
-        && let Ok(args) = serde_json::from_slice(&text)
-    {
-        described["args"] = args;
-    }
-    described
-}
-
-/// A vat's id is text, since not every client can hold 64 bits in a number.
 fn describe_vat(ParkedVat { vat, sent, waiting }: &ParkedVat) -> Value {
-    json!({"vat": format!("{:016x}", vat.0), "sent": sent, "waiting": waiting})
+    json!({"vat": Vat::nameless(*vat).name, "sent": sent, "waiting": waiting})
 }

@@ -5,16 +5,19 @@ mod answer;
 mod apps;
 mod body;
 mod cluster;
+mod directives;
 mod error;
 mod guard;
 mod history;
 mod incidents;
+mod levers;
 mod lines;
 mod openapi;
 mod probes;
 mod receipt;
 mod route;
 mod stream;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -106,9 +109,11 @@ fn routes() -> impl Iterator<Item = Route> {
         cluster::routes,
         history::routes,
         incidents::routes,
+        levers::routes,
         openapi::routes,
         probes::routes,
         stream::routes,
+        traffic::routes,
     ];
     parts.into_iter().flat_map(|routes| routes())
 }

@@ -169,7 +169,7 @@ impl Judge {
         );
         for input in batch.inputs {
             match input {
-                Input::Request(_) | Input::Command(_) => assert!(
+                Input::Request(_) | Input::Command(_) | Input::Directive(_) => assert!(
                     self.contact.may_have_majority(node, kernel),
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"

@@ -1,0 +1,160 @@
+//! What an operator can do about a dead letter or a stalled task.
+//!
+//! Nothing here writes an actor's state, and a stalled handler is never run again: part of it has
+//! happened. Books are mended the way that they are kept, by calling methods. A *repair* is such a call,
+//! made in the name of the actor that failed to make it, and its outcome is noted on the incident. When
+//! the books balance, the operator closes the incident, and may tell its client how things ended.
+
+use crank_abi::Caller;
+use serde::{Deserialize, Serialize};
+
+use crate::incident::Kind;
+use crate::logbook::Decision;
+use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Waiter};
+use crate::obey::{Objection, require};
+use crate::state::State;
+use crate::work::Work;
+use crate::{
+    ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
+    REMEDY_BYTES_MAX, Repair, Source,
+};
+
+/// A further repair is refused once an incident has had this many.
+const REPAIRS_MAX: usize = 100;
+
+/// One thing to do about an incident.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remedy {
+    /// Deliver a dead letter again, which closes it if that succeeds. For a stalled task, make again
+    /// the undo calls that failed.
+    Retry,
+    /// Make a call in the name of a stalled task's actor, such as a commit that it still owes.
+    Call(Invocation),
+    /// Close a stalled task, and give this outcome to whoever asks after its request from now on.
+    Decide(Outcome),
+    /// Close it, and do nothing more.
+    Discard,
+}
+
+impl Remedy {
+    pub(crate) fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Call(call) => call.argument.len(),
+            Self::Decide(Outcome::Returned(result)) => result.len(),
+            Self::Decide(Outcome::Failed(why) | Outcome::Stalled(why)) => why.message.len(),
+            Self::Retry | Self::Discard => 0,
+        }
+    }
+}
+
+impl State {
+    pub fn resolve(
+        &mut self,
+        attempt: Attempt,
+        number: u64,
+        remedy: &Remedy,
+        principal: &str,
+        work: &mut Work,
+    ) -> Result<Option<Decision>, Objection> {
+        self.eras.obstacle().map_or(Ok(()), Err)?;
+        let too_large = format!("a remedy may have at most {REMEDY_BYTES_MAX} bytes");
+        require(remedy.payload_bytes() <= REMEDY_BYTES_MAX, Code::TooLarge, too_large)?;
+        let (kind, mut incident) = self.incidents.find(number).ok_or_else(|| {
+            let detail = format!("kernel {} has no open incident {number}", self.id);
+            Problem::new(Code::UnknownIncident, detail)
+        })?;
+        // A repair whose reply was lost with a kernel's batches must not keep its incident for ever.
+        let is_quiet = incident.repairs.iter().all(|repair| repair.outcome.is_some());
+        let advice = "a repair is still under way; wait for its outcome, or discard the incident";
+        require(is_quiet || *remedy == Remedy::Discard, Code::Conflict, advice)?;
+
+        if let Remedy::Decide(_) | Remedy::Discard = remedy {
+            let decision = self.decide(&incident, remedy)?;
+            self.incidents.set(kind, number, None);
+            return Ok(decision);
+        }
+        let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
+        require(incident.repairs.len() < REPAIRS_MAX, Code::Conflict, advice)?;
+        let (sender, calls) = calls_for(kind, &incident, remedy)?;
+        let caller = Caller::Actor(sender.address());
+        let vats = calls.iter().map(|call| {
+            let target = self.apps.resolve(Some(caller), call.actor.address(), &call.method);
+            target.map(|target| target.vat).map_err(Problem::unresolved)
+        });
+        let vats = vats.collect::<Result<Vec<_>, _>>()?;
+
+        for (to, invocation) in vats.into_iter().zip(calls) {
+            let waiter = Waiter::Repair(number, incident.repairs.len() as u32);
+            let manner = Manner::Call(Handle { vat: incident.vat, waiter });
+            let envelope = invocation.envelope();
+            let body = Body::Start(Start { caller, envelope, manner, after_effects: false });
+            let letter = Letter { source: Source::Request(attempt), body };
+            let lane = Lane { to, from: Sender::Vat(incident.vat) };
+            self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+            incident.repairs.push(Repair {
+                principal: principal.into(),
+                invocation,
+                outcome: None,
+            });
+        }
+        self.incidents.set(kind, number, Some(incident));
+        Ok(None)
+    }
+
+    /// Notes how a repair has ended, unless its incident was closed meanwhile.
+    pub fn end_repair(&mut self, number: u64, place: u32, mut outcome: Outcome) {
+        let Some((kind, mut incident)) = self.incidents.find(number) else { return };
+        let Some(repair) = incident.repairs.get_mut(place as usize) else { return };
+        if let Outcome::Returned(result) = &mut outcome {
+            if kind == Kind::DeadLetter {
+                return self.incidents.set(kind, number, None);
+            }
+            if result.len() > REMEDY_BYTES_MAX {
+                *result = Default::default();
+            }
+            let mended = incident.failed_undos.iter().position(|undo| *undo == repair.invocation);
+            if let Some(place) = mended {
+                incident.failed_undos.remove(place);
+            }
+        }
+        repair.outcome = Some(outcome);
+        self.incidents.set(kind, number, Some(incident));
+    }
+
+    fn decide(&self, incident: &Incident, remedy: &Remedy) -> Result<Option<Decision>, Problem> {
+        let Remedy::Decide(outcome) = remedy else { return Ok(None) };
+        let request = incident.request.ok_or_else(|| {
+            Problem::new(
+                Code::Conflict,
+                "no request of this kernel heard of it; discard it instead",
+            )
+        })?;
+        let (batch, hash, outcome) = (self.head.batch, Hash::default(), outcome.clone());
+        let finished = Finished { request, batch, hash, outcome };
+        Ok(Some(Decision { owner: incident.owner, finished }))
+    }
+}
+
+/// The calls that a remedy makes, and in whose name.
+fn calls_for(
+    kind: Kind,
+    incident: &Incident,
+    remedy: &Remedy,
+) -> Result<(ActorId, Vec<Invocation>), Problem> {
+    let conflict = |advice| Problem::new(Code::Conflict, advice);
+    let not_kept = || conflict("the message was not kept, so it can only be discarded");
+    let failed = incident.invocation.clone().ok_or_else(not_kept)?;
+    match (kind, remedy) {
+        (Kind::DeadLetter, Remedy::Retry) => {
+            let sender = incident.sender.clone().filter(|_| !failed.argument.is_empty());
+            Ok((sender.ok_or_else(not_kept)?, vec![failed]))
+        }
+        (Kind::DeadLetter, _) => Err(conflict("a dead letter left nothing to mend")),
+        (Kind::Stalled, Remedy::Call(call)) => Ok((failed.actor, vec![call.clone()])),
+        (Kind::Stalled, _) if incident.failed_undos.is_empty() => Err(conflict(
+            "it has no failed undo call to make again, and its handler cannot be run twice; \
+             make the calls that it owes, one by one",
+        )),
+        (Kind::Stalled, _) => Ok((failed.actor, incident.failed_undos.clone())),
+    }
+}

@@ -1,0 +1,116 @@
+//! Dead letters and stalled tasks can be seen to their end.
+
+use crank_abi::{Failure, FailureKind};
+use crank_kernel::{
+    Answer, Code, Command, Incident, Invocation, Outcome, Query, Remedy, RequestState,
+};
+use probe_actors::Step::{self, *};
+
+use crate::cluster::{Cluster, actor, encode};
+use crate::fate::Fate;
+use crate::network::Weather::{Calm, Stormy};
+use crate::puppets::stage;
+
+/// Fails by overflow while the puppet's count is above zero, and otherwise leaves it one lower.
+fn fragile() -> Vec<Step> {
+    vec![Add(i64::MAX), Add(-i64::MAX), Add(-1)]
+}
+
+fn perform(id: &str, script: &[Step]) -> Invocation {
+    let actor = actor(&format!("puppet/{id}"));
+    Invocation { actor, method: "perform".into(), argument: encode(&script) }
+}
+
+fn only(cluster: &mut Cluster, kernel: usize) -> Incident {
+    cluster.drain();
+    let [incident] = cluster.incidents(kernel).try_into().unwrap();
+    incident
+}
+
+#[test]
+fn a_dead_letter_is_retried_in_its_senders_name_until_it_is_delivered_once() {
+    let (mut cluster, [a, b, _]) = stage(Stormy, 3);
+    cluster.tell(&b, &[Add(1)]);
+    cluster.tell(&a, &[Send(b.clone(), fragile())]);
+    let letter = only(&mut cluster, 1);
+    assert_eq!(letter.sender, Some(actor(&format!("puppet/{a}"))));
+
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry), Fate::Done);
+    let [repair] = only(&mut cluster, 1).repairs.try_into().unwrap();
+    assert!(matches!(repair.outcome, Some(Outcome::Failed(_))) && repair.principal == "olga");
+
+    cluster.tell(&b, &[Add(-1)]);
+    let retry = Command::Resolve { incident: letter.number, key: 7, remedy: Remedy::Retry };
+    for _copy in 0..2 {
+        assert_eq!(cluster.direct(1, retry.clone()), Fate::Done);
+        cluster.drain();
+    }
+    assert_eq!((cluster.count(&b), cluster.incidents(1)), (-1, vec![]));
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry).refusal().code, Code::UnknownIncident);
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn a_retry_makes_only_the_undo_calls_that_failed_and_one_repair_runs_at_a_time() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    let undos = [Undo(b.clone(), fragile()), Undo(c.clone(), vec![Add(-1)]), Sleep(1), Panic];
+    cluster.perform(&a, &undos).stall();
+    let task = only(&mut cluster, 0);
+    assert_eq!(task.failed_undos, [perform(&b, &fragile())]);
+
+    cluster.tell(&b, &[Add(-1)]);
+    cluster.pull(&format!("puppet/{b}"), Command::Pause);
+    assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
+    assert_eq!(cluster.resolve(&task, Remedy::Retry).refusal().code, Code::Conflict);
+    cluster.pull(&format!("puppet/{b}"), Command::Resume);
+    assert_eq!(only(&mut cluster, 0).failed_undos, []);
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [-1, -1]);
+
+    assert_eq!(cluster.resolve(&task, Remedy::Retry).refusal().code, Code::Conflict);
+    assert_eq!(cluster.resolve(&task, Remedy::Discard), Fate::Done);
+    assert_eq!(cluster.incidents(0), []);
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn an_operator_finishes_a_stalled_tasks_work_and_gives_its_request_a_final_outcome() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let half = [Call(b.clone(), vec![Add(-5)]), Panic, Call(c.clone(), vec![Add(5)])];
+    let request = cluster.request(&format!("puppet/{a}"), "perform", encode(&half));
+    let first = cluster.send(request.clone());
+    first.stall();
+    let task = only(&mut cluster, 0);
+
+    let confide = Invocation { method: "confide".into(), ..perform(&c, &[]) };
+    assert_eq!(cluster.resolve(&task, Remedy::Call(confide)).refusal().code, Code::Forbidden);
+    cluster.resolve(&task, Remedy::Call(perform(&c, &[Add(5), Caller])));
+    let heard = Outcome::Returned(encode(&[format!("puppet/{a}")]));
+    assert_eq!(only(&mut cluster, 0).repairs[0].outcome, Some(heard));
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [-5, 5]);
+
+    let outcome = Outcome::Returned(encode(&"settled by hand"));
+    assert_eq!(cluster.resolve(&task, Remedy::Decide(outcome.clone())), Fate::Done);
+    let receipt = cluster.members[0].log.last().map(|(_, end)| (end.batch, end.hash)).unwrap();
+    assert_eq!(cluster.send(request), first, "a key always gets its first answer");
+
+    cluster.time.0 += 86_400_000;
+    cluster.tell(&a, &[]);
+    let ask = |who: &str| cluster.query(0, &Query::Request(task.request.unwrap(), who.into()));
+    let Answer::Request(RequestState::Finished(end)) = ask("alice") else { panic!("forgotten") };
+    assert_eq!((end.outcome, (end.batch, end.hash)), (outcome, receipt));
+    assert_eq!(ask("mallory"), Answer::Request(RequestState::Absent));
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn only_a_task_that_a_request_heard_of_can_be_given_an_outcome() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&a, &[Send(b.clone(), vec![Add(1), Sleep(1), Panic])]);
+    cluster.drain();
+    cluster.pass_time(10);
+    let task = only(&mut cluster, 1);
+    let failed = Outcome::Failed(Failure::new(FailureKind::Error, "undone by hand"));
+    assert_eq!(cluster.resolve(&task, Remedy::Decide(failed)).refusal().code, Code::Conflict);
+    assert_eq!(only(&mut cluster, 1), task);
+}

@@ -1,0 +1,118 @@
+//! What operators' routes have in common: asking one kernel a question, and giving it a command.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
+use crank_kernel::{Answer, BatchIndex, Command, Directive, Invocation, KernelId, Outcome, Query};
+use crank_node::{Freshness, Operation, Reply};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::answer::turned_away;
+use super::error::{ApiError, failure_code};
+use super::route::{number, object, text};
+use super::{Door, Pass, body};
+use crank_json::write_json;
+
+const BODY_BYTES_MAX: usize = 64 << 10;
+
+/// The `{kernel}` of a path.
+pub type InKernel = Result<Path<u32>, PathRejection>;
+pub type Answered = Result<Json<Value>, ApiError>;
+
+impl Door {
+    pub(super) fn kernel_numbered(&self, kernel: u32) -> Result<KernelId, ApiError> {
+        let missing = || ApiError::not_found(format!("there is no kernel {kernel}"));
+        (kernel < self.settings.kernel.kernels).then_some(KernelId(kernel)).ok_or_else(missing)
+    }
+
+    /// A linearizable answer, and the batch that it reflects.
+    pub(super) async fn ask(
+        &self,
+        kernel: KernelId,
+        query: Query,
+    ) -> Result<(Answer, BatchIndex), ApiError> {
+        let read = Operation::Read(query, Freshness::Linearizable);
+        match self.inbox.perform(kernel, read, self.settings.request_timeout).await {
+            Reply::Read(answer, batch) if !matches!(answer, Answer::Refused(_)) => {
+                Ok((answer, batch))
+            }
+            other => Err(turned_away(other)),
+        }
+    }
+
+    /// Logs a command in the name of whoever holds the pass, and waits until it has taken effect.
+    pub(super) async fn direct(
+        &self,
+        kernel: KernelId,
+        (pass, note): (&Pass, &str),
+        command: Command,
+    ) -> Result<BatchIndex, Reply> {
+        let directive =
+            Directive { principal: pass.principal().into(), note: note.into(), command };
+        let operation = Operation::Directive(Box::new(directive));
+        match self.inbox.perform(kernel, operation, self.settings.request_timeout).await {
+            Reply::Done(batch) => Ok(batch),
+            other => Err(other),
+        }
+    }
+
+    /// The same, as a route's whole answer.
+    pub(super) async fn carry_out(
+        &self,
+        kernel: KernelId,
+        by: (&Pass, &str),
+        command: Command,
+    ) -> Answered {
+        let batch = self.direct(kernel, by, command).await.map_err(turned_away)?;
+        Ok(Json(json!({"kernel": kernel, "batch": batch})))
+    }
+
+    /// Reads a small body of JSON. No body at all is an empty object.
+    pub(super) async fn read_json<T: DeserializeOwned>(&self, body: Body) -> Result<T, ApiError> {
+        let deadline = Instant::now() + self.settings.request_timeout;
+        let json = body::read(body, BODY_BYTES_MAX, deadline).await?;
+        let json = if json.is_empty() { b"{}" } else { &json[..] };
+        serde_json::from_slice(json).map_err(ApiError::bad_json)
+    }
+}
+
+/// The schema of an answer that names its kernel and batch, and has these members besides.
+pub fn at_batch(mut members: Value) -> Value {
+    (members["kernel"], members["batch"]) = (number(), number());
+    object(members)
+}
+
+/// The schema of a command's body, which may always have a `note`.
+pub fn noted(mut members: Value, required: &[&str]) -> Value {
+    members["note"] = text();
+    json!({"type": "object", "properties": members, "required": required, "additionalProperties": false})
+}
+
+/// A stored value as JSON, unless JSON cannot hold it or it was too large to keep.
+pub fn as_json(cbor: &[u8]) -> Option<Value> {
+    let mut text = Vec::new();
+    write_json(&mut text, cbor).ok()?;
+    serde_json::from_slice(&text).ok()
+}
+
+pub fn describe_invocation(Invocation { actor, method, argument }: &Invocation) -> Value {
+    let mut described = json!({"type": actor.actor_type, "id": actor.id, "method": method});
+    if let Some(args) = as_json(argument) {
+        described["args"] = args;
+    }
+    described
+}
+
+pub fn describe_outcome(outcome: &Outcome) -> Value {
+    let (outcome, failure) = match outcome {
+        Outcome::Returned(result) => {
+            return json!({"outcome": "returned", "result": as_json(result)});
+        }
+        Outcome::Failed(failure) => ("failed", failure),
+        Outcome::Stalled(failure) => ("stalled", failure),
+    };
+    json!({"outcome": outcome, "code": failure_code(failure.kind), "detail": failure.message})
+}

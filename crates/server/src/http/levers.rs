@@ -1,0 +1,240 @@
+//! How kernels are set, and how an operator sets them: pauses, quotas and rules.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use crank_abi::{Address, VatId};
+use crank_kernel::{
+    Answer, BatchIndex, Code, Command, KernelId, LogbookEntry, Pause, Problem, Query, RULES,
+    Remedy, Standing, Vat,
+};
+use crank_node::Reply;
+use crank_trust::Need;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::answer::turned_away;
+use super::directives::{
+    Answered, InKernel, at_batch, describe_invocation, describe_outcome, noted,
+};
+use super::error::ApiError;
+use super::route::{Route, list_of, number, object, text};
+use super::{Door, Pass, Shared};
+
+const KERNELS_AT_ONCE: usize = 32;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OfVat {
+    vat: String,
+    #[serde(default)]
+    note: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewLimit {
+    vat: String,
+    backlog: Option<u64>,
+    #[serde(default)]
+    note: String,
+}
+
+/// What is left out stays as it is.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewQuotas {
+    vat_backlog: Option<u64>,
+    kernel_backlog: Option<u64>,
+    runaway_backlog: Option<u64>,
+    window_messages: Option<u64>,
+    window_bytes: Option<u64>,
+    #[serde(default)]
+    note: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewRules {
+    rules: u8,
+    #[serde(default)]
+    note: String,
+}
+
+pub fn routes() -> Vec<Route> {
+    let (done, any) =
+        ("It has taken effect, as of the batch that is named.", json!({"type": "object"}));
+    let of_vat = || noted(json!({"vat": text()}), &["vat"]);
+    let quotas = json!({
+        "vat_backlog": number(), "kernel_backlog": number(), "runaway_backlog": number(),
+        "window_messages": number(), "window_bytes": number(),
+    });
+    let standing = json!({
+        "rules": number(),
+        "quotas": object(quotas.clone()),
+        "limits": list_of(object(json!({"vat": text(), "backlog": number()}))),
+        "paused": list_of(any.clone()),
+    });
+    vec![
+        Route::get("/v1/kernels/{kernel}/standing", Need::Watch, show_standing)
+            .named("standing", "A kernel's rules, quotas and paused vats")
+            .answers("How it is set.", at_batch(standing)),
+        Route::get("/v1/kernels/{kernel}/logbook", Need::Watch, logbook)
+            .named("logbook", "What operators have done to a kernel")
+            .answers("The last 1,000, oldest first.", at_batch(json!({"logbook": list_of(any)}))),
+        Route::post("/v1/kernels/{kernel}/quotas", Need::Operate, set_quotas)
+            .named("setQuotas", "Change some of a kernel's quotas")
+            .takes(noted(quotas, &[]))
+            .answers(done, at_batch(json!({}))),
+        Route::post("/v1/vats/pause", Need::Operate, pause)
+            .named("pauseVat", "Give a vat no more cranks")
+            .takes(of_vat())
+            .answers(done, at_batch(json!({}))),
+        Route::post("/v1/vats/resume", Need::Operate, resume)
+            .named("resumeVat", "Let a paused or parked vat run again")
+            .takes(of_vat())
+            .answers(done, at_batch(json!({}))),
+        Route::post("/v1/vats/limit", Need::Operate, limit)
+            .named("limitVat", "Give a vat a backlog limit of its own, or take that away")
+            .takes(noted(json!({"vat": text(), "backlog": number()}), &["vat"]))
+            .answers(done, at_batch(json!({}))),
+        Route::post("/v1/rules", Need::Administer, adopt_rules)
+            .named("adoptRules", "Switch every kernel to a later version of the rules")
+            .takes(noted(json!({"rules": number()}), &["rules"]))
+            .answers("Every kernel runs under these or later.", object(json!({"rules": number()}))),
+    ]
+}
+
+async fn show_standing(State(door): Shared, kernel: InKernel) -> Answered {
+    let kernel = door.kernel_numbered(kernel?.0)?;
+    let (Standing { rules, quotas, limits, paused }, batch) = standing(&door, kernel).await?;
+    let limit = |(vat, backlog): &(Vat, u64)| json!({"vat": vat.name, "backlog": backlog});
+    let pause = |(Pause { vat, time, principal, note }, waiting): &(Pause, u64)| {
+        json!({
+            "vat": vat.name, "time_ms": time, "principal": principal, "note": note, "waiting": waiting,
+        })
+    };
+    Ok(Json(json!({
+        "kernel": kernel, "batch": batch, "rules": rules, "quotas": quotas,
+        "limits": limits.iter().map(limit).collect::<Value>(),
+        "paused": paused.iter().map(pause).collect::<Value>(),
+    })))
+}
+
+async fn logbook(State(door): Shared, kernel: InKernel) -> Answered {
+    let kernel = door.kernel_numbered(kernel?.0)?;
+    let (Answer::Logbook(entries), batch) = door.ask(kernel, Query::Logbook).await? else {
+        unreachable!("the answer to another question")
+    };
+    let entries: Value = entries.into_iter().map(describe_entry).collect();
+    Ok(Json(json!({"kernel": kernel, "batch": batch, "logbook": entries})))
+}
+
+async fn set_quotas(State(door): Shared, pass: Pass, kernel: InKernel, body: Body) -> Answered {
+    let new: NewQuotas = door.read_json(body).await?;
+    let kernel = door.kernel_numbered(kernel?.0)?;
+    let mut quotas = standing(&door, kernel).await?.0.quotas;
+    for (quota, wanted) in [
+        (&mut quotas.vat_backlog, new.vat_backlog),
+        (&mut quotas.kernel_backlog, new.kernel_backlog),
+        (&mut quotas.runaway_backlog, new.runaway_backlog),
+        (&mut quotas.window_messages, new.window_messages),
+        (&mut quotas.window_bytes, new.window_bytes),
+    ] {
+        *quota = wanted.unwrap_or(*quota);
+    }
+    door.carry_out(kernel, (&pass, &new.note), Command::SetQuotas(quotas)).await
+}
+
+async fn pause(State(door): Shared, pass: Pass, body: Body) -> Answered {
+    let OfVat { vat, note } = door.read_json(body).await?;
+    let (kernel, vat) = find_vat(&door, &vat).await?;
+    door.carry_out(kernel, (&pass, &note), Command::Pause(vat)).await
+}
+
+async fn resume(State(door): Shared, pass: Pass, body: Body) -> Answered {
+    let OfVat { vat, note } = door.read_json(body).await?;
+    let (kernel, vat) = find_vat(&door, &vat).await?;
+    door.carry_out(kernel, (&pass, &note), Command::Resume(vat)).await
+}
+
+async fn limit(State(door): Shared, pass: Pass, body: Body) -> Answered {
+    let NewLimit { vat, backlog, note } = door.read_json(body).await?;
+    let (kernel, vat) = find_vat(&door, &vat).await?;
+    door.carry_out(kernel, (&pass, &note), Command::LimitVat(vat, backlog)).await
+}
+
+/// Kernels under different rules work together, so this needs no moment at which all switch.
+async fn adopt_rules(State(door): Shared, pass: Pass, body: Body) -> Answered {
+    let NewRules { rules, note } = door.read_json(body).await?;
+    if rules > RULES {
+        let detail = format!("this node knows rules up to {RULES}; upgrade every node first");
+        return Err(Problem::new(Code::Conflict, detail).into());
+    }
+    let adopt =
+        |kernel| door.direct(KernelId(kernel), (&pass, &note), Command::AdoptRules { rules });
+    adopt(0).await.map_err(turned_away)?;
+    let rest = stream::iter(1..door.settings.kernel.kernels).map(adopt);
+    rest.buffer_unordered(KERNELS_AT_ONCE).try_collect::<Vec<_>>().await.map_err(|reply| {
+        let (Reply::Refused(problem) | Reply::Unknown(problem)) = reply else {
+            return turned_away(reply);
+        };
+        let detail = format!("only some kernels may have switched; ask again ({problem})");
+        ApiError::unknown(Problem { detail, ..problem })
+    })?;
+    Ok(Json(json!({"rules": rules})))
+}
+
+async fn standing(door: &Door, kernel: KernelId) -> Result<(Standing, BatchIndex), ApiError> {
+    match door.ask(kernel, Query::Standing).await? {
+        (Answer::Standing(standing), batch) => Ok((standing, batch)),
+        other => unreachable!("the answer to another question: {other:?}"),
+    }
+}
+
+/// Reads a vat's name, or that of any of its actors.
+async fn find_vat(door: &Door, name: &str) -> Result<(KernelId, Vat), ApiError> {
+    let misnamed =
+        || ApiError::bad_request("a vat is TYPE/ID, TYPE#PLACE in a pool, or 16 hex digits");
+    let vat = if let Some((actor_type, id)) = name.split_once('/') {
+        let (vats, actor) =
+            (door.catalog.vats(actor_type, Instant::now()).await?, Address { actor_type, id });
+        Vat { id: vats.vat_of(actor), name: vats.vat_name(actor) }
+    } else if let Some((actor_type, place)) = name.rsplit_once('#') {
+        let vats = door.catalog.vats(actor_type, Instant::now()).await?;
+        let id = place.parse().ok().and_then(|place| vats.in_pool(actor_type, place));
+        Vat { id: id.ok_or_else(misnamed)?, name: name.into() }
+    } else {
+        let id = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
+        Vat::nameless(VatId(id.ok_or_else(misnamed)?))
+    };
+    Ok((KernelId(vat.id.slot().home(door.settings.kernel.kernels)), vat))
+}
+
+fn describe_entry(LogbookEntry { attempt, time, principal, note, command }: LogbookEntry) -> Value {
+    let (name, of) = match command {
+        Command::Activate { module } => ("activate", json!({"module": module.to_string()})),
+        Command::Pause(vat) => ("pause", json!({"vat": vat.name})),
+        Command::Resume(vat) => ("resume", json!({"vat": vat.name})),
+        Command::SetQuotas(quotas) => ("set_quotas", json!(quotas)),
+        Command::LimitVat(vat, backlog) => ("limit", json!({"vat": vat.name, "backlog": backlog})),
+        Command::AdoptRules { rules } => ("adopt_rules", json!({"rules": rules})),
+        Command::Resolve { incident, remedy, .. } => match remedy {
+            Remedy::Retry => ("retry", json!({"incident": incident})),
+            Remedy::Discard => ("discard", json!({"incident": incident})),
+            Remedy::Call(call) => {
+                ("call", json!({"incident": incident, "invocation": describe_invocation(&call)}))
+            }
+            Remedy::Decide(outcome) => {
+                ("decide", json!({"incident": incident, "ended": describe_outcome(&outcome)}))
+            }
+        },
+        _ => ("other", json!({})),
+    };
+    json!({
+        "batch": attempt.batch, "time_ms": time, "principal": principal, "note": note,
+        "command": name, "of": of,
+    })
+}
