@@ -22,6 +22,8 @@ pub struct New {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Language {
     Rust,
+    #[value(name = "typescript", alias = "ts")]
+    TypeScript,
 }
 
 #[derive(clap::Args)]
@@ -35,6 +37,7 @@ impl New {
     pub fn run(self, report: Report) -> Result<()> {
         let (language, source) = match self.lang {
             Language::Rust => (crank_project::Language::Rust, "src/lib.rs"),
+            Language::TypeScript => (crank_project::Language::TypeScript, "src/counter.ts"),
         };
         let project = Project::create(&self.name, language).map_err(|error| match error {
             Error::BadName(_) => anyhow::Error::new(Usage(error.to_string())),

@@ -24,6 +24,9 @@ pub enum Error {
         /// What is wrong with it.
         reason: String,
     },
+    /// A TypeScript project did not build.
+    #[error(transparent)]
+    TypeScript(#[from] crank_typescript::Error),
     /// A tool or a file let us down, or the source has mistakes.
     #[error(transparent)]
     Build(#[from] crank_forge::Error),

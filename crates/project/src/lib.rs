@@ -16,6 +16,7 @@ mod repository;
 mod rust;
 mod sources;
 mod template;
+mod typescript;
 
 pub use error::Error;
 pub use project::{Built, Language, Project};

@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 
 use crank_forge::At;
 
-use crate::{Error, Sources, rust, template};
+use crate::{Error, Sources, rust, template, typescript};
 
 /// What a project is written in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Language {
     /// A library crate that depends on `crankworks`.
     Rust,
+    /// Classes in `src/`, beside a `package.json`.
+    TypeScript,
 }
 
 /// A folder with the source of one app.
@@ -47,6 +49,7 @@ impl Project {
         // An editor needs the SDK before the first build.
         match language {
             Language::Rust => rust::lay_sdk(&folder)?,
+            Language::TypeScript => crank_typescript::lay_sdk(&folder)?,
         }
         Ok(Self { folder, language })
     }
@@ -57,6 +60,9 @@ impl Project {
         for folder in start.ancestors() {
             if rust::Package::read(folder)?.is_some() {
                 return Ok(Self { folder: folder.to_owned(), language: Language::Rust });
+            }
+            if typescript::is_in(folder)? {
+                return Ok(Self { folder: folder.to_owned(), language: Language::TypeScript });
             }
         }
         Err(Error::NoProject(start))
@@ -77,6 +83,9 @@ impl Project {
     pub fn build(&self, show_progress: bool) -> Result<Built, Error> {
         match self.language {
             Language::Rust => rust::build(&self.folder, show_progress),
+            Language::TypeScript => {
+                Ok(Built { module: crank_typescript::build(&self.folder)?, warnings: Vec::new() })
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ use include_dir::{Dir, include_dir};
 use crate::{Error, Language};
 
 static RUST: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/templates/rust");
+static TYPESCRIPT: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/templates/typescript");
 
 /// The versions that the SDK is tested with. Cargo drops the rest at the first build.
 const RUST_LOCK: &[u8] = include_bytes!("../../../Cargo.lock");
@@ -18,6 +19,7 @@ pub fn write(folder: &Path, name: &str, language: Language) -> Result<(), Error>
             lay::file(&folder.join("Cargo.lock"), RUST_LOCK)?;
             &RUST
         }
+        Language::TypeScript => &TYPESCRIPT,
     };
     for file in lay::files(template) {
         // The suffix keeps Cargo and Git from taking a template's files for this repository's own.

@@ -1,0 +1,183 @@
+// Finds the marked classes, and reads from their types all that the manifest and the SDK need to know.
+
+import ts from "typescript";
+import { Mistake, SDK } from "./complaints.mjs";
+import { docsOf, keySchemaOf, schemaOf, schemaOfFields, UNDEFINED } from "./schema.mjs";
+
+const { ModifierFlags, SymbolFlags } = ts;
+
+/** Each has its class's `node`, its `fields`, the SDK's `description` of it, and its part of the `manifest`. */
+export function describeActors(checker, files, complaints) {
+  const classes = files.flatMap((file) => file.statements.filter(ts.isClassDeclaration));
+  const actors = classes.map((node) => complaints.about(node, () => describeClass(checker, node, complaints)));
+  const names = new Set();
+  for (const { node, description } of actors.filter(Boolean)) {
+    if (names.has(description.name)) complaints.add(node, `another actor type is named \`${description.name}\` too`);
+    names.add(description.name);
+  }
+  return actors.filter(Boolean);
+}
+
+/** `crank_abi::Manifest`, as serde reads it. */
+export function manifestOf(name, version, actors) {
+  return { name, version, types: actors.filter((actor) => !actor.description.isForeign).map((actor) => actor.manifest) };
+}
+
+/** Whether a symbol is the SDK's of that name, and not something of the author's that is named alike. */
+export function isOurs(symbol, name) {
+  return symbol?.name === name && symbol.declarations?.[0].getSourceFile().fileName.startsWith(SDK);
+}
+
+/** The arguments of the mark of that name on a declaration, if it has one. */
+function markOn(checker, node, name) {
+  for (const { expression } of ts.getDecorators(node) ?? []) {
+    const [callee, given] = ts.isCallExpression(expression) ? [expression.expression, expression.arguments] : [expression, []];
+    const symbol = checker.getSymbolAtLocation(callee);
+    if (isOurs(symbol?.flags & SymbolFlags.Alias ? checker.getAliasedSymbol(symbol) : symbol, name)) return [...given];
+  }
+}
+
+/** The value of an expression that is a constant, or an array or object of those. */
+function constant(checker, node) {
+  if (ts.isArrayLiteralExpression(node)) return node.elements.map((element) => constant(checker, element));
+  if (ts.isObjectLiteralExpression(node)) {
+    return Object.fromEntries(node.properties.map((it) => [it.name?.text, constant(checker, it.initializer ?? it.name ?? it)]));
+  }
+  const type = checker.getTypeAtLocation(node);
+  if (type.isLiteral()) return type.value;
+  throw new Mistake(`a mark is read when the app is built, so write \`${node.getText()}\` as a literal`);
+}
+
+function has(node, flags) {
+  return (ts.getCombinedModifierFlags(node) & flags) !== 0;
+}
+
+function describeClass(checker, node, complaints) {
+  const isForeign = markOn(checker, node, "foreign") !== undefined;
+  const given = markOn(checker, node, isForeign ? "foreign" : "actor");
+  if (given === undefined) {
+    const isMarked = (member) => ["method", "internal", "view"].some((name) => markOn(checker, member, name));
+    if (node.members.some(isMarked)) throw new Mistake("this class has marked methods: mark it `@actor`");
+    return undefined;
+  }
+  if (!node.name || !has(node, ModifierFlags.Export)) throw new Mistake("an actor's class must be named and exported");
+  if (node.typeParameters) throw new Mistake("an actor has one schema, so its class cannot be generic");
+  if (node.heritageClauses?.some((clause) => clause.token === ts.SyntaxKind.ExtendsKeyword)) {
+    throw new Mistake("an actor's class cannot extend another: share code through functions");
+  }
+  const options = given.length > 0 ? constant(checker, given[0]) : {};
+  const name = options.name ?? node.name.text.replace(/(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])/g, "_").toLowerCase();
+  if (options.vats !== undefined && !(Number.isInteger(options.vats) && options.vats > 0 && options.vats < 2 ** 32)) {
+    throw new Mistake("`vats` is how many there are in the pool: a whole number from 1 up");
+  }
+
+  const symbol = checker.getSymbolAtLocation(node.name);
+  const type = checker.getDeclaredTypeOfSymbol(symbol);
+  const { fields, tables, migrations } = describeState(checker, node, type, complaints);
+  const describe = (member) => complaints.about(member, () => describeMethod(checker, member, type, isForeign));
+  const methods = node.members.filter(ts.isMethodDeclaration).map(describe).filter(Boolean);
+  const needsArguments = node.members.find(ts.isConstructorDeclaration)?.parameters.some((it) => !checker.isOptionalParameter(it));
+  if (needsArguments && !isForeign && !methods.some((method) => method.use === "creates")) {
+    throw new Mistake(
+      "nothing says how such an actor begins: give each field a first value, " +
+        `or write a constructor: \`@method static open(..): ${node.name.text}\``,
+    );
+  }
+
+  const state = schemaOfFields(checker, fields);
+  const text = JSON.stringify;
+  return {
+    node,
+    fields: new Set(fields.map((field) => field.name)),
+    exportedAs: has(node, ModifierFlags.Default) ? "default" : node.name.text,
+    methods,
+    description: {
+      name,
+      isForeign,
+      state,
+      tables,
+      migrations,
+      methods: methods.map(({ name, use, takesArgument, argument, result }) => ({ name, use, takesArgument, argument, result })),
+    },
+    manifest: {
+      name,
+      docs: docsOf(checker, symbol),
+      vats: options.vats === undefined ? "OneEach" : { Pool: options.vats },
+      state_schema: text(state),
+      methods: methods.map((method) => method.manifest),
+      maps: tables.map(({ name, key, value }) => ({ name, key_schema: text(key), value_schema: text(value) })),
+      migrations: migrations.map(({ table, before }) => ({ map: table ?? null, before_schema: text(before) })),
+      retired: options.retired ?? [],
+    },
+  };
+}
+
+function describeState(checker, node, type, complaints) {
+  const [fields, tables, migrations] = [[], [], describeMigrations(checker, node, undefined)];
+  for (const field of type.getProperties().filter((member) => member.flags & SymbolFlags.Property)) {
+    const declaration = field.valueDeclaration;
+    complaints.about(declaration, () => {
+      if (ts.isPrivateIdentifier(declaration.name)) throw new Mistake("a `#` field cannot be stored: use `private`");
+      const fieldType = checker.getTypeOfSymbol(field);
+      if (!isOurs(fieldType.symbol, "Table")) {
+        // Alone first, so that a mistake is laid at this field.
+        schemaOf(checker, [fieldType]);
+        return fields.push(field);
+      }
+      const [key, value] = checker.getTypeArguments(fieldType);
+      tables.push({ name: field.name, key: keySchemaOf(checker, key), value: schemaOf(checker, [value]) });
+      migrations.push(...describeMigrations(checker, declaration, field.name));
+    });
+  }
+  return { fields, tables, migrations };
+}
+
+function describeMigrations(checker, node, table) {
+  return (markOn(checker, node, "migrations") ?? []).map((expression, step) => {
+    const [up] = checker.getTypeOfSymbol(checker.getTypeAtLocation(expression).getProperty("up")).getCallSignatures();
+    const before = schemaOf(checker, [up.getTypeParameterAtPosition(0)]);
+    return { table, step, before, after: schemaOf(checker, [up.getReturnType()]) };
+  });
+}
+
+function describeMethod(checker, node, actorType, isForeign) {
+  const [open, internal, view, grants] = ["method", "internal", "view", "grant"].map((name) => markOn(checker, node, name));
+  if (!isForeign && !open && !internal && !view) {
+    if (grants) throw new Mistake("`@grant` adds to who may call a method: mark this `@method`, `@internal` or `@view` too");
+    return undefined;
+  }
+  const name = node.name.text;
+  if (open && internal) throw new Mistake("a method is either `@method` or `@internal`");
+  if (name === "then" || !ts.isIdentifier(node.name)) throw new Mistake("a method needs a plain name, other than `then`");
+  if (node.typeParameters) throw new Mistake("a method has one schema, so it cannot be generic");
+  if (node.parameters.length > 1 || node.parameters[0]?.dotDotDotToken) {
+    throw new Mistake("a method takes at most one argument: gather several in an object, as in `{ item, count }: Stock`");
+  }
+
+  const signature = checker.getSignatureFromDeclaration(node);
+  const returned = signature.getReturnType();
+  const awaited = checker.getAwaitedType(returned);
+  const outcomes = awaited.isUnion() ? awaited.types : [awaited];
+  const isForward = (outcome) => isOurs(outcome.symbol, "Forward");
+  const answersLater = awaited !== returned || outcomes.some(isForward);
+  const isStatic = has(node, ModifierFlags.Static);
+  const use = isStatic ? (awaited === actorType ? "creates" : "none") : view ? "reads" : "writes";
+  if (view && (answersLater || use === "creates")) throw new Mistake("a view answers at once, from its own actor's state");
+  if (use === "creates" && answersLater) throw new Mistake("a constructor makes the state in one crank: it cannot be `async`");
+
+  const takesArgument = node.parameters.length > 0;
+  const argument = takesArgument ? schemaOf(checker, [signature.getTypeParameterAtPosition(0)]) : UNDEFINED;
+  const answers = outcomes.some(isForward) ? outcomes.map((it) => (isForward(it) ? checker.getTypeArguments(it)[0] : it)) : [awaited];
+  const result = use === "creates" ? UNDEFINED : schemaOf(checker, answers);
+  const callers = internal?.map((type) => constant(checker, type));
+  const manifest = {
+    name,
+    docs: docsOf(checker, checker.getSymbolAtLocation(node.name)),
+    kind: view ? "View" : "Update",
+    access: callers === undefined ? "Public" : callers.length === 0 ? "Internal" : { Only: callers },
+    grants: grants?.map((app) => constant(checker, app)) ?? [],
+    argument_schema: JSON.stringify(argument),
+    result_schema: JSON.stringify(result),
+  };
+  return { node, name, use, takesArgument, argument, result, manifest };
+}

@@ -1,0 +1,22 @@
+// TypeScript's own messages, where we know better what to do instead.
+
+/** What actors lack, by the names under which authors look for it. */
+const MISSING = [
+  [/^(performance|hrtime|perf_hooks)$/, "the system clock differs between replicas: use `Date.now()`, which is the batch's time"],
+  [/^(set|clear)(Timeout|Interval|Immediate)$|^timers/, "use `await ctx.sleep(ms)`, or a durable timer: `ctx.after(ms, ctx.me(..).method())`"],
+  [/^crypto$/, "use `Math.random()`, which draws from the batch's logged seed"],
+  [/^(fetch|XMLHttpRequest|WebSocket|https?|net)$/, "actors have no sockets: `ctx.emit` an event for a client to act on"],
+  [/^(fs|localStorage)/, "actors have no files: keep data in fields and tables"],
+  [/^(process|require|Buffer|window|document|os|child_process)$/, "actors run in neither Node.js nor a browser: there is only the language, and `ctx`"],
+];
+
+export function advise(words) {
+  const missing = /^Cannot find (?:name|module) '(?:node:)?([^']+)'/.exec(words)?.[1];
+  const instead = missing && MISSING.find(([pattern]) => pattern.test(missing));
+  if (instead) return `actors have no \`${missing}\`; ${instead[1]}`;
+  if (/'number'/.test(words) && /'(bigint|u64|i64)'/.test(words)) {
+    return `${words}\n  A 64-bit integer is a \`bigint\`: write \`5n\`, or convert with \`BigInt(..)\` or \`Number(..)\`.`;
+  }
+  if (/'Call<.*>'/.test(words)) return `${words}\n  A call has no result until it is awaited.`;
+  return words;
+}

@@ -1,0 +1,59 @@
+// The app, the SDK and whatever they import, as the one script that the engine runs.
+
+import { SourceMap } from "node:module";
+import { join, relative } from "node:path";
+import * as esbuild from "esbuild";
+import { quit, SDK } from "./complaints.mjs";
+
+/** A function of what the glue hands over, which returns what the glue is to call. See `sdk/runtime/engine.ts`. */
+const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks; try {\n`;
+const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n`;
+
+export async function bundle(actors) {
+  const [sdk, quote] = [`./${relative(".", SDK)}/runtime`, JSON.stringify];
+  const file = (actor) => `./${relative(".", actor.node.getSourceFile().fileName)}`;
+  const entry = [
+    `import "${sdk}/prelude.ts";`,
+    `import { boot } from "${sdk}/boot.ts";`,
+    `import { register } from "${sdk}/registry.ts";`,
+    ...actors.map((actor, index) => `import { ${actor.exportedAs} as actor${index} } from ${quote(file(actor))};`),
+    ...actors.map((actor, index) => `register(actor${index}, JSON.parse(${quote(quote(actor.description))}));`),
+    "__hooks = boot();",
+  ];
+  const { outputFiles } = await esbuild
+    .build({
+      stdin: { contents: entry.join("\n"), resolveDir: process.cwd() },
+      tsconfig: join(SDK, "tsconfig.json"),
+      alias: { crankworks: join(SDK, "index.ts") },
+      bundle: true,
+      format: "iife",
+      platform: "neutral",
+      mainFields: ["module", "main"],
+      // A path that leaves the project would make the script depend on where the project lies.
+      preserveSymlinks: true,
+      target: "es2023",
+      outfile: "script.js",
+      sourcemap: "external",
+      sourcesContent: false,
+      write: false,
+      logLevel: "error",
+    })
+    .catch(() => quit("the app cannot be bundled"));
+  const [map, script] = [".map", ".js"].map((ending) => outputFiles.find((it) => it.path.endsWith(ending)).text);
+  const lines = `\n${sourceLines(script, new SourceMap(JSON.parse(map)))}`;
+  return `${OPENING}${script}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
+}
+
+/** For each line of the script, the columns at which it passes to another line of the app's own source. */
+function sourceLines(script, map) {
+  const partsOf = (text, line) => {
+    const parts = new Map();
+    for (const { index } of text.matchAll(/\w+/g)) {
+      const { generatedLine, originalSource, originalLine } = map.findEntry(line, index);
+      const place = `${originalSource}:${originalLine + 1}`;
+      if (generatedLine === line && !/^(\.crankworks|<stdin>)/.test(place) && !parts.has(place)) parts.set(place, index);
+    }
+    return [...parts].map(([place, column]) => `${column}:${place}`).join("\t");
+  };
+  return script.split("\n").map(partsOf).join("\n");
+}

@@ -1,0 +1,40 @@
+// Checks the project in the current folder, and writes its manifest and its script to the folder given.
+
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import ts from "typescript";
+import { describeActors, manifestOf } from "./actors.mjs";
+import { advise } from "./advice.mjs";
+import { bundle } from "./bundle.mjs";
+import { Complaints, quit, SDK } from "./complaints.mjs";
+import { findMistakes } from "./mistakes.mjs";
+
+const scratch = process.argv[2];
+const { name, version = "0.0.0" } = JSON.parse(readFileSync("package.json", "utf8"));
+if (!/^[a-z][a-z0-9_-]*$/.test(name ?? "")) {
+  quit("package.json: the app takes its `name` from here, which must be lower-case letters, digits, `-` and `_`");
+}
+
+// The options are the SDK's and not the project's, so that every app is built alike.
+const settings = JSON.parse(readFileSync(join(SDK, "tsconfig.json"), "utf8"));
+const { options } = ts.convertCompilerOptionsFromJson(settings.compilerOptions, SDK);
+const sources = existsSync("src") ? ts.sys.readDirectory(resolve("src"), [".ts"], ["**/*.test.ts"]).sort() : [];
+const program = ts.createProgram([...sources, ...["prelude", "boot"].map((it) => join(SDK, `runtime/${it}.ts`))], { ...options, pathsBasePath: SDK });
+
+const complaints = new Complaints();
+for (const diagnostic of ts.getPreEmitDiagnostics(program)) {
+  const words = ts.flattenDiagnosticMessageText(diagnostic.messageText, "\n");
+  complaints.addAt(diagnostic.file, diagnostic.start, diagnostic.length, advise(words));
+}
+complaints.quitIfAny();
+
+const files = sources.map((source) => program.getSourceFile(source));
+const actors = describeActors(program.getTypeChecker(), files, complaints);
+findMistakes(program.getTypeChecker(), files, actors, complaints);
+complaints.quitIfAny();
+if (actors.every((actor) => actor.description.isForeign)) {
+  quit("there is no actor in src/: export a class, and mark it `@actor`");
+}
+
+writeFileSync(join(scratch, "manifest.json"), JSON.stringify(manifestOf(name, version, actors)));
+writeFileSync(join(scratch, "script.js"), await bundle(actors));

@@ -1,0 +1,121 @@
+// What type-checks, but would lose a write or a message.
+//
+// These look at the text of one method, so they can be evaded. What gets past them with an object of the
+// state still meets `sdk/runtime/state.ts`, which freezes it.
+
+import ts from "typescript";
+import { isOurs } from "./actors.mjs";
+
+const { SyntaxKind } = ts;
+
+const STALE = "other deliveries change the state during an `await`";
+
+export function findMistakes(checker, files, actors, complaints) {
+  for (const statement of files.flatMap((file) => within(file, ts.isExpressionStatement, true))) {
+    findDropped(checker, statement.expression, complaints);
+  }
+  for (const { node, fields, methods, description } of actors) {
+    const state = { checker, fields, tables: new Set(description.tables.map((table) => table.name)) };
+    for (const member of node.members.filter((member) => member.body !== undefined)) {
+      findStaleWrites(state, member.body, complaints);
+      findStaleAliases(state, member.body, complaints);
+    }
+    for (const view of methods.filter((method) => method.use === "reads")) {
+      for (const write of within(view.node.body, (node) => memberOf(targetOf(node)) !== undefined, true)) {
+        complaints.add(write, "a view only reads, so this change would be lost: make it a `@method`");
+      }
+    }
+  }
+}
+
+/** The nodes under one that pass a test; those in nested functions only if asked for. */
+function within(root, test, entersFunctions = false) {
+  const found = [];
+  const visit = (node) => {
+    if (test(node)) found.push(node);
+    if (entersFunctions || node === root || !ts.isFunctionLike(node)) ts.forEachChild(node, visit);
+  };
+  visit(root);
+  return found;
+}
+
+/** For `this.a.b[c]`, the node `this.a`. */
+function memberOf(node) {
+  if (node === undefined) return undefined;
+  if (ts.isPropertyAccessExpression(node) && node.expression.kind === SyntaxKind.ThisKeyword) return node;
+  const steps = [ts.isPropertyAccessExpression, ts.isElementAccessExpression, ts.isNonNullExpression, ts.isParenthesizedExpression];
+  return steps.some((is) => is(node)) ? memberOf(node.expression) : undefined;
+}
+
+/** What an assignment or an increment writes to. */
+function targetOf(node) {
+  if (ts.isBinaryExpression(node)) {
+    const { kind } = node.operatorToken;
+    return kind >= SyntaxKind.FirstAssignment && kind <= SyntaxKind.LastAssignment ? node.left : undefined;
+  }
+  const isStep = ts.isPrefixUnaryExpression(node) || ts.isPostfixUnaryExpression(node);
+  return isStep && [SyntaxKind.PlusPlusToken, SyntaxKind.MinusMinusToken].includes(node.operator) ? node.operand : undefined;
+}
+
+function findDropped(checker, expression, complaints) {
+  if (!ts.isCallExpression(expression)) return;
+  const { symbol } = checker.getTypeAtLocation(expression);
+  if (isOurs(symbol, "Call")) {
+    complaints.add(expression, "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`");
+  } else if (isOurs(symbol, "Forward")) {
+    complaints.add(expression, "a forward does nothing until it is returned");
+  } else if (symbol?.name === "Promise") {
+    complaints.add(expression, "this would be cut short when the handler ends: `await` it");
+  }
+}
+
+/** `this.total += await ..` reads the total first, and `this.list.push(await ..)` the list. */
+function findStaleWrites({ fields, tables }, body, complaints) {
+  const changed = (node) => memberOf(targetOf(node) ?? (ts.isCallExpression(node) ? node.expression : undefined));
+  const isState = (member) => fields.has(member?.name.text) || tables.has(member?.name.text);
+  for (const change of within(body, (node) => isState(changed(node)), true)) {
+    const waits = within(change, ts.isAwaitExpression);
+    const isPlainTarget = (member) => change.left === member && change.operatorToken.kind === SyntaxKind.EqualsToken;
+    const isStale = (member) =>
+      memberOf(member) === member &&
+      isState(member) &&
+      !isPlainTarget(member) &&
+      !(member === changed(change) && tables.has(member.name.text)) &&
+      waits.some((wait) => member.end <= wait.pos) &&
+      !waits.some((wait) => wait.pos <= member.pos && member.end <= wait.end);
+    const [stale] = within(change, isStale);
+    if (stale) {
+      complaints.add(stale, `${STALE}, and \`${stale.getText()}\` is read before this one: await into a \`const\` first`);
+    }
+  }
+}
+
+/** A variable that holds an object of the state, and is used after an await. */
+function findStaleAliases({ checker, fields }, body, complaints) {
+  const isPicked = (node) => ts.isCallExpression(node) && ["find", "findLast", "at"].includes(node.expression.name?.text);
+  const isOfState = (node) =>
+    ts.isNonNullExpression(node) ? isOfState(node.expression) : fields.has(memberOf(isPicked(node) ? node.expression : node)?.name.text);
+  const isObject = (type) => (type.isUnion() ? type.types.some(isObject) : (type.flags & ts.TypeFlags.Object) !== 0);
+  const waits = within(body, ts.isAwaitExpression);
+  const contains = (outer, inner) => outer.pos <= inner.pos && inner.end <= outer.end;
+
+  for (const loop of within(body, ts.isForOfStatement)) {
+    if (isOfState(loop.expression) && waits.some((wait) => contains(loop.statement, wait))) {
+      complaints.add(loop.expression, `${STALE}: if this loop is meant to see it as it was, use \`[...${loop.expression.getText()}]\``);
+    }
+  }
+  for (const alias of within(body, ts.isVariableDeclaration)) {
+    if (!alias.initializer || !ts.isIdentifier(alias.name) || !isOfState(alias.initializer)) continue;
+    if (!isObject(checker.getTypeAtLocation(alias.name))) continue;
+    const symbol = checker.getSymbolAtLocation(alias.name);
+    const inOneLoop = (use, wait) =>
+      ts.findAncestor(use, (node) => ts.isIterationStatement(node, false) && contains(node, wait) && !contains(node, alias));
+    const isLate = (use) => waits.some((wait) => wait.pos >= alias.end && (wait.end <= use.pos || inOneLoop(use, wait)));
+    const uses = within(body, (node) => ts.isIdentifier(node) && node !== alias.name && checker.getSymbolAtLocation(node) === symbol, true);
+    const late = uses.find(isLate);
+    if (late) {
+      const source = alias.initializer.getText();
+      complaints.add(late, `${STALE}, so \`${late.text}\` is stale here: read \`${source}\` again, or keep a copy of what you need`);
+    }
+  }
+}

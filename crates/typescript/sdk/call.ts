@@ -1,0 +1,150 @@
+// A message to an actor, and the ways to send it.
+
+import { type Codec, writeValue } from "./runtime/codec.ts";
+import { awaitReply } from "./runtime/task.ts";
+import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
+
+/** Any class. */
+export type Class = abstract new (...parameters: any[]) => object;
+
+/** What a caller gets from a method that returns `R`. */
+type Result<R> = R extends Forward<infer T> ? T : R;
+
+type Methods<Owner, Made> = {
+  readonly [Name in keyof Owner]: Owner[Name] extends (...argument: infer A) => infer R
+    ? (...argument: A) => Call<[R] extends [Made] ? void : Result<Awaited<R>>>
+    : never;
+};
+
+/** An actor to be called: it has each of its class's methods, and each of them writes a {@link Call}. */
+export type Ref<C extends Class> = Methods<InstanceType<C>, never> & Methods<Omit<C, "prototype">, InstanceType<C>>;
+
+/** What a call needs to know of the method that it is for. */
+export interface Target {
+  readonly actorType: string;
+  readonly name: string;
+  readonly argument: Codec;
+  readonly result: Codec;
+}
+
+/** The result of a handler that leaves the answering to another: see {@link Call.forward}. */
+export class Forward<T> {
+  declare private readonly __forwarded: T;
+  constructor(readonly call: Call<T>) {}
+}
+
+/**
+ * A message that is written but not yet sent, to a method that answers with a `T`.
+ *
+ * Await it for the answer, {@link send} it one way, or {@link forward} it. To have several under way at
+ * once, await them together with `Promise.all`, which sends them in the order written.
+ */
+export class Call<T> implements PromiseLike<T> {
+  /** Encoded at once, so that a later change to the value does not reach it. Gone once it is sent. */
+  private argument: Uint8Array | undefined;
+  private timeoutMs: number | undefined;
+  private undo: Call<unknown> | undefined;
+  private reply: Promise<T> | undefined;
+
+  constructor(private readonly target: Target, private readonly id: string, argument: unknown) {
+    const start = begin();
+    writeValue(target.argument, argument, "argument");
+    this.argument = cut(start);
+  }
+
+  /** Sends the message and forgets it. If its delivery fails it becomes a dead letter. */
+  send(): void {
+    if (this.timeoutMs !== undefined) throw new TypeError("only a call that is awaited can have a timeout");
+    tell(this.dispatch(Ask.Send));
+  }
+
+  /** Return this from a handler, and the receiver's result goes straight to our caller. */
+  forward(): Forward<T> {
+    return new Forward(this);
+  }
+
+  /** Stops waiting after this much batch time, with a failure of kind `"timeout"`. The call may still take effect. */
+  timeout(limitMs: number): this {
+    this.timeoutMs = milliseconds(limitMs);
+    return this;
+  }
+
+  /**
+   * Names the call that takes this one back, should the handler fail in a later crank. The undo is made
+   * whether or not this call succeeded, and must succeed in either case.
+   */
+  undoWith(undo: Call<unknown>): this {
+    this.undo = undo;
+    return this;
+  }
+
+  then<A = T, B = never>(
+    answered?: ((value: T) => A | PromiseLike<A>) | null,
+    failed?: ((reason: any) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    if (this.reply === undefined) {
+      const start = this.dispatch(Ask.Call);
+      writeByte(this.timeoutMs === undefined ? 0 : 1);
+      if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
+      this.reply = awaitReply(start, this.target.result);
+    }
+    return this.reply.then(answered, failed);
+  }
+
+  /** Sends it, and handles its failure. */
+  catch<B>(failed: (reason: any) => B | PromiseLike<B>): Promise<T | B> {
+    return this.then(undefined, failed);
+  }
+
+  /** Writes the bare message, for the uses in which nobody here waits for its reply. */
+  static writeEnvelope(call: Call<unknown>): void {
+    writeString(call.target.actorType);
+    writeString(call.id);
+    Call.writeMethod(call);
+  }
+
+  /** The same without its address, which must be this one. */
+  static writeTimer(call: Call<unknown>, actorType: string, id: string): void {
+    if (call.target.actorType !== actorType || call.id !== id) {
+      throw new TypeError("a timer's message goes to the actor that sets it: use `ctx.me(..)`");
+    }
+    Call.writeMethod(call);
+  }
+
+  private static writeMethod(call: Call<unknown>): void {
+    if (call.timeoutMs !== undefined || call.undo !== undefined) {
+      throw new TypeError("a forward, an undo or a timer takes a new call, with no timeout or undo");
+    }
+    call.spend();
+  }
+
+  /** Registers the undo, and begins the ask that sends this. */
+  private dispatch(ask: Ask): number {
+    if (this.argument !== undefined && this.undo !== undefined) registerUndo(this.undo);
+    this.undo = undefined;
+    const start = begin(ask);
+    writeString(this.target.actorType);
+    writeString(this.id);
+    this.spend();
+    return start;
+  }
+
+  private spend(): void {
+    if (this.argument === undefined) throw new TypeError("the call was already sent: write a new one");
+    writeString(this.target.name);
+    paste(this.argument);
+    this.argument = undefined;
+  }
+}
+
+export function registerUndo(undo: Call<unknown>): void {
+  const start = begin(Ask.Undo);
+  Call.writeEnvelope(undo);
+  tell(start);
+}
+
+/** Rounds up, so that nothing happens earlier than was asked. */
+export function milliseconds(value: number): number {
+  if (!(value >= 0)) throw new RangeError(`${value} is not a number of milliseconds from 0 up`);
+  return Math.min(Math.ceil(value), Number.MAX_SAFE_INTEGER);
+}

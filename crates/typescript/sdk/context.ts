@@ -1,0 +1,116 @@
+// A handler's view of the world.
+
+import { Call, type Class, milliseconds, type Ref, registerUndo } from "./call.ts";
+import type { u64 } from "./integers.ts";
+import { ANYTHING, writeValue } from "./runtime/codec.ts";
+import { refer } from "./runtime/registry.ts";
+import { current } from "./runtime/scene.ts";
+import * as state from "./runtime/state.ts";
+import { awaitReply } from "./runtime/task.ts";
+import { Ask, ask, begin, readByte, readVarint, seek, tell, writeString, writeVarint } from "./runtime/wire.ts";
+
+/** Who sent a message. The kernel stamps it, so it cannot be forged. */
+export type Caller =
+  /** A client, by whose token it showed. The principal is empty where the cluster has no tokens. */
+  | { kind: "client"; principal: string }
+  /** Another actor, or this one through a timer. */
+  | { kind: "actor"; type: string; id: string };
+
+/** A timer that was set. Keep it in the actor's state to cancel it later. */
+export type Timer = u64;
+
+/**
+ * Everything that a handler can reach besides its own state.
+ *
+ * Each effect is provisional: it happens only if the crank ends well. In a view, any effect fails the view.
+ * The time, chance and logging are where they always are: `Date.now()`, `Math.random()` and `console`.
+ */
+export const ctx = {
+  /** This actor's id. */
+  get id(): string {
+    return current().id;
+  },
+
+  /** Who sent the message that started this handler. */
+  get caller(): Caller {
+    const { callerType, callerName } = current();
+    return callerType === undefined
+      ? { kind: "client", principal: callerName }
+      : { kind: "actor", type: callerType, id: callerName };
+  },
+
+  /** Whether the actor has state: it was constructed, or its type needs no constructor. */
+  get exists(): boolean {
+    return state.isStored() || !current().type.isConstructed;
+  },
+
+  /** Removes the actor's state, tables and timers. Its name can be used again. */
+  destroy(): void {
+    state.destroy();
+  },
+
+  /** The actor of that type with this id, to be called. */
+  actor<C extends Class>(type: C, id: string): Ref<C> {
+    return refer(type, id);
+  },
+
+  /** This actor, to be called in a later crank. Name its class. */
+  me<C extends Class>(type: C): Ref<C> {
+    if (type !== current().type.class) throw new TypeError(`this is a ${current().type.name}: name its own class`);
+    return refer(type, current().id);
+  },
+
+  /**
+   * Registers a call to be made should this handler fail in a later crank. This is for undoing a change
+   * to our own state. For another's, see {@link Call.undoWith}.
+   */
+  undo(undo: Call<unknown>): void {
+    registerUndo(undo);
+  },
+
+  /** Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator. */
+  pointOfNoReturn(): void {
+    tell(begin(Ask.ClearUndo));
+  },
+
+  /** Ends the crank, and goes on after this much batch time. With 0, as soon as others have had a turn. */
+  sleep(durationMs: number): Promise<void> {
+    const start = begin(Ask.Sleep);
+    writeVarint(milliseconds(durationMs));
+    return awaitReply(start, undefined);
+  },
+
+  /** Sends this actor a one-way message after a while: `ctx.after(5000, ctx.me(Auction).close())`. */
+  after(delayMs: number, message: Call<unknown>): Timer {
+    return ctx.at(current().nowMs + milliseconds(delayMs), message);
+  },
+
+  /** Sends this actor a one-way message once `Date.now()` reaches `atMs`. */
+  at(atMs: number, message: Call<unknown>): Timer {
+    const start = begin(Ask.SetTimer);
+    writeVarint(milliseconds(atMs));
+    Call.writeTimer(message, current().type.name, current().id);
+    ask(start);
+    const timer = BigInt(readVarint());
+    seek(start);
+    return timer;
+  },
+
+  /** Cancels one of this actor's timers, and says whether it was still to be delivered. */
+  cancel(timer: Timer): boolean {
+    const start = begin(Ask.CancelTimer);
+    writeVarint(Number(BigInt.asUintN(53, timer)));
+    ask(start);
+    const wasPending = readByte() === 1;
+    seek(start);
+    return wasPending;
+  },
+
+  /** Publishes an event to the world outside. */
+  emit(topic: string, data: unknown): void {
+    const start = begin(Ask.Emit);
+    writeString(topic);
+    writeValue(ANYTHING, data, "event");
+    tell(start);
+  },
+};

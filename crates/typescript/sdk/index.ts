@@ -1,0 +1,17 @@
+/**
+ * Write actors whose every delivery happens in one recorded order.
+ *
+ * An actor is an exported class marked {@link actor}. Its fields are its state, and {@link ctx} is
+ * everything else that it can reach. `docs/typescript.md` in the repository is the guide.
+ *
+ * @module
+ */
+
+export type { Call, Forward, Ref } from "./call.ts";
+export { type Caller, ctx, type Timer } from "./context.ts";
+export { ensure, Failure, type FailureKind } from "./failure.ts";
+export type { i32, i64, u16, u32, u64, u8 } from "./integers.ts";
+export { actor, type ActorOptions, foreign, grant, internal, method, view } from "./marks.ts";
+export { type Migration, migrations } from "./migration.ts";
+export { type Key, type Range, Table } from "./table.ts";
+export type {} from "./runtime/ambient.ts";

@@ -1,0 +1,42 @@
+// The marks on classes and methods. `crank build` reads them in the source; at run time they do nothing.
+
+type Class = abstract new (...parameters: any[]) => object;
+type ClassMark = (marked: Class) => void;
+type MethodMark = (owner: object, name: string, method: PropertyDescriptor) => void;
+
+/** What may be said of an actor type. Write each value as a literal. */
+export interface ActorOptions {
+  /** The `type` of `type/id`. By default the class's name, in snake case. */
+  name?: string;
+  /** Hash the actors into a pool of this many vats. By default each is a vat. */
+  vats?: number;
+  /** Methods and tables that earlier versions had. An upgrade may drop no others. */
+  retired?: string[];
+}
+
+/** Serves both as `@mark` and as `@mark(options)`. */
+function mark(first: unknown, name?: unknown): any {
+  const isApplied = typeof first === "function" || typeof first === "object" && name !== undefined;
+  return isApplied ? undefined : () => {};
+}
+
+/** Makes an exported class an actor type. Its fields are the state of each actor. */
+export const actor: ClassMark & ((options: ActorOptions) => ClassMark) = mark;
+
+/**
+ * Describes an actor type of another app, in any language, so that it can be called. Make the class and
+ * its methods `abstract`. The other app must grant each call.
+ */
+export const foreign: ClassMark & ((options: { name: string }) => ClassMark) = mark;
+
+/** Clients and the app's actors may call this. If `static` and it returns its class, it is a constructor. */
+export const method: MethodMark = mark;
+
+/** Only the app's actors may call this; with `@internal("trip")`, only those of the types named. */
+export const internal: MethodMark & ((...types: string[]) => MethodMark) = mark;
+
+/** This only reads, so clients can run it without a batch. */
+export const view: MethodMark = mark;
+
+/** The actors of these other apps may call this too. */
+export const grant: (...apps: string[]) => MethodMark = mark;

@@ -1,0 +1,49 @@
+// The time, chance and the console, as every replica and every replay must see them.
+//
+// It runs before the app does, so no library can get hold of the engine's own.
+
+import { bytes } from "./engine.ts";
+import { current } from "./scene.ts";
+import { Ask, ask, at, begin, CLOCK_READ, seek, tell, view, writeByte, writeString } from "./wire.ts";
+
+declare global {
+  /** Leaves lines for whoever traces this crank. */
+  var console: Record<"debug" | "log" | "info" | "warn" | "error", (...values: unknown[]) => void>;
+}
+
+// `new Date()` asks the glue, which reads the same time from the wire.
+Date.now = () => current("`Date.now()`, which is the batch's time,").nowMs;
+bytes[CLOCK_READ] = 0;
+
+Math.random = () => {
+  current("`Math.random()`, which draws from the batch's seed,");
+  const start = begin(Ask.Random);
+  ask(start);
+  const fraction = ((view.getUint32(start) >>> 11) * 2 ** 32 + view.getUint32(start + 4)) / 2 ** 53;
+  seek(start);
+  return fraction;
+};
+
+/** `level` is the place in `crank_abi::LogLevel`. */
+const logger = (level: number) => (...values: unknown[]) => {
+  if (at === 0) return;
+  const text = values.map(show).join(" ").toWellFormed();
+  const start = begin(Ask.Log);
+  writeByte(level);
+  writeString(text);
+  tell(start);
+};
+
+globalThis.console = { debug: logger(0), log: logger(1), info: logger(1), warn: logger(2), error: logger(3) };
+
+// It would count from when the app was built.
+delete (globalThis as { performance?: unknown }).performance;
+
+function show(value: unknown): string {
+  if (typeof value !== "object" || value instanceof Error) return String(value);
+  try {
+    return JSON.stringify(value, (_, member) => (typeof member === "bigint" ? `${member}n` : member));
+  } catch {
+    return String(value);
+  }
+}

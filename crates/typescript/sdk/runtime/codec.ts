@@ -1,0 +1,362 @@
+// Between values and CBOR, as a JSON Schema says.
+//
+// The schemas are the manifest's own, so what an app publishes is exactly what it enforces, on the way in
+// and on the way out. Each becomes a tree of closures when the app is built.
+
+import * as cbor from "./cbor.ts";
+import { Major, Marker, Misfit } from "./cbor.ts";
+import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
+
+/** As much of JSON Schema as `compiler/schema.mjs` writes. */
+export type Schema = true | {
+  $defs?: Record<string, Schema>;
+  $ref?: string;
+  anyOf?: Schema[];
+  enum?: unknown[];
+  type?: "null" | "boolean" | "string" | "number" | "integer" | "array" | "object";
+  title?: string;
+  format?: string;
+  items?: Schema;
+  prefixItems?: Schema[];
+  properties?: Record<string, Schema>;
+  required?: string[];
+  additionalProperties?: Schema;
+};
+
+/** Reads and writes values of one type at the cursor, or throws a {@link Misfit}. */
+export interface Codec {
+  /** An object's members are put `into` one that exists, if it is given. */
+  read(depth: number, into?: any): any;
+  write(value: any, depth: number): void;
+  /** What a member of this type becomes when it is left out, if not `undefined`. */
+  absent?: null;
+}
+
+/** It binds the writer too, or an actor could store a state that it can never read. */
+const DEPTH_MAX = 64;
+
+/** Reads a value that has its length before it. */
+export function readValue(codec: Codec, into?: object): any {
+  const end = readVarint() + at;
+  const value = codec.read(0, into);
+  if (at !== end) throw new Misfit("the encoding is malformed");
+  return value;
+}
+
+/** Reads what this actor stored, which only a change to its types can make fail. */
+export function readStored(codec: Codec, what: string, into?: object): any {
+  try {
+    return readValue(codec, into);
+  } catch (error) {
+    throw error instanceof Misfit ? new TypeError(`the stored ${what} does not fit its type: ${error}`) : error;
+  }
+}
+
+/** Writes a value with its length before it. */
+export function writeValue(codec: Codec, value: unknown, what: string): void {
+  const start = openLength();
+  try {
+    codec.write(value, 0);
+    if (at - start > VALUE_BYTES_MAX) throw new Misfit("it is over 1 MiB; keep what grows in a table");
+  } catch (error) {
+    seek(start);
+    throw error instanceof Misfit ? new TypeError(`the ${what} does not fit its type: ${error}`) : error;
+  }
+  closeLength(start);
+}
+
+export function compile(root: Schema): Codec {
+  const definitions = Object.entries(root === true ? {} : root.$defs ?? {});
+  // They refer to each other, so each is there before any is filled in.
+  const named = new Map(definitions.map(([name]) => [`#/$defs/${name}`, {} as Codec]));
+  const build = (schema: Schema): Codec => {
+    if (schema === true) return ANYTHING;
+    if (schema.$ref) return named.get(schema.$ref)!;
+    if (schema.enum) return oneOf(schema.enum);
+    if (schema.anyOf) return union(schema.anyOf.toSorted((a, b) => demands(b) - demands(a)).map(build));
+    if (schema.prefixItems) return tuple(schema.prefixItems.map(build));
+    if (schema.items) return array(build(schema.items));
+    if (schema.additionalProperties) return record(build(schema.additionalProperties));
+    if (schema.type === "object") {
+      const member = ([name, type]: [string, Schema]) => ({ name, codec: build(type), isRequired: !!schema.required?.includes(name) });
+      return object(Object.entries(schema.properties ?? {}).map(member));
+    }
+    if (schema.type === "integer") return integer(schema.format);
+    if (schema.type === "null") return schema.title === "undefined" ? UNDEFINED : NULL;
+    return schema.type === "string" ? STRING : schema.type === "number" ? NUMBER : BOOLEAN;
+  };
+  /** A member of a union that fits whatever another does is tried after it, or it would drop what the other keeps. */
+  const demands = (schema: Schema): number => {
+    if (schema === true) return 0;
+    if (schema.$ref) return demands((root as Exclude<Schema, true>).$defs![schema.$ref.slice("#/$defs/".length)]);
+    return schema.type === "null" ? Infinity : schema.type === "integer" ? 1 : (schema.required?.length ?? 0);
+  };
+  for (const [name, schema] of definitions) Object.assign(named.get(`#/$defs/${name}`)!, build(schema));
+  return build(root);
+}
+
+function unfit(value: unknown, expected: string): Misfit {
+  const kind = value === null ? "null" : Array.isArray(value) ? "an array" : `\`${typeof value}\``;
+  return new Misfit(`expected ${expected}, found ${kind}`);
+}
+
+function within(error: unknown, step: string | number): unknown {
+  if (error instanceof Misfit) error.path.push(step);
+  return error;
+}
+
+function deeper(depth: number): number {
+  if (depth >= DEPTH_MAX) throw new Misfit(`nested more than ${DEPTH_MAX} deep`);
+  return depth + 1;
+}
+
+const NULL: Codec = {
+  read() {
+    const first = readByte();
+    if (first !== Marker.Null) throw wrongTag(cbor.unexpected(first, "null"));
+    return null;
+  },
+  write(value) {
+    if (value != null) throw wrongTag(unfit(value, "nothing"));
+    writeByte(Marker.Null);
+  },
+  absent: null,
+};
+
+const UNDEFINED: Codec = { read: () => void NULL.read(0), write: NULL.write };
+
+const BOOLEAN: Codec = {
+  read() {
+    const first = readByte();
+    if (first !== Marker.True && first !== Marker.False) throw cbor.unexpected(first, "a boolean");
+    return first === Marker.True;
+  },
+  write(value) {
+    if (typeof value !== "boolean") throw unfit(value, "a boolean");
+    writeByte(value ? Marker.True : Marker.False);
+  },
+};
+
+const STRING: Codec = {
+  read: cbor.readString,
+  write(value) {
+    if (typeof value !== "string") throw unfit(value, "a string");
+    cbor.writeString(value);
+  },
+};
+
+const NUMBER: Codec = {
+  read: cbor.readNumber,
+  write(value) {
+    if (typeof value !== "number") throw unfit(value, "a number");
+    cbor.writeNumber(value);
+  },
+};
+
+/** An integer's width and sign, by its format. Those of 64 bits are `bigint`s. With no format, either sign will do. */
+export function rangeOf(format: string | undefined): { bits: number; least: bigint; check(value: any): void } {
+  const bits = Number(format?.replace(/\D/g, "") ?? 64);
+  const half = 1n << BigInt(bits - 1);
+  const [least, most] = [format?.startsWith("u") ? 0n : -half, format?.startsWith("i") ? half - 1n : 2n * half - 1n];
+  const [low, high, type] = bits === 64 ? [least, most, "bigint"] : [Number(least), Number(most), "number"];
+  const check = (value: any) => {
+    if (typeof value !== type) throw unfit(value, `a \`${type}\``);
+    if (value >= low && value <= high && (bits === 64 || value % 1 === 0)) return;
+    throw new Misfit(`${value} is not an integer from ${low} to ${high}`);
+  };
+  return { bits, least, check };
+}
+
+function integer(format: string | undefined): Codec {
+  const { bits, check } = rangeOf(format);
+  const [read, write]: [() => any, (value: any) => void] =
+    bits === 64 ? [cbor.readBigInt, cbor.writeBigInt] : [cbor.readNumber, cbor.writeNumber];
+  return {
+    read() {
+      const value = read();
+      check(value);
+      return value;
+    },
+    write(value) {
+      check(value);
+      write(value);
+    },
+  };
+}
+
+function wrongTag(misfit: Misfit): Misfit {
+  return new Misfit(misfit.message, true);
+}
+
+function oneOf(values: unknown[]): Codec {
+  const expected = `expected ${values.map((value) => JSON.stringify(value)).join(" or ")}`;
+  const check = (value: unknown) => {
+    if (values.includes(value)) return value;
+    throw new Misfit(expected, true);
+  };
+  return { read: (depth) => check(ANYTHING.read(depth)), write: (value, depth) => ANYTHING.write(check(value), depth) };
+}
+
+/** Tries each member in turn. If none fits, it complains as the one that came nearest did. */
+function union(members: Codec[]): Codec {
+  const nearness = (misfit: Misfit) => (misfit.isWrongTag ? -1 : 1 + misfit.path.length);
+  const tryEach = (isRead: boolean, value: unknown, depth: number) => {
+    const start = at;
+    let nearest: Misfit | undefined;
+    for (let index = 0; index < members.length; index++) {
+      const member = members[index];
+      // Null comes first, and most unions are only this and one more.
+      if ((member === NULL || member === UNDEFINED) && (isRead ? cbor.peek() !== Marker.Null : value != null)) continue;
+      try {
+        return isRead ? member.read(depth) : member.write(value, depth);
+      } catch (error) {
+        if (!(error instanceof Misfit)) throw error;
+        if (nearest === undefined || nearness(error) >= nearness(nearest)) nearest = error;
+        seek(start);
+      }
+    }
+    throw nearest;
+  };
+  return {
+    read: tryEach.bind(undefined, true, undefined),
+    write: tryEach.bind(undefined, false),
+    absent: members.includes(NULL) ? null : undefined,
+  };
+}
+
+function list(itemAt: (index: number) => Codec, fixedLength?: number): Codec {
+  const checkLength = (length: number) => {
+    if (fixedLength !== undefined && length !== fixedLength) throw new Misfit(`expected ${fixedLength} items, found ${length}`);
+  };
+  return {
+    read(depth) {
+      const length = cbor.readLength(Major.Array, "an array"), inner = deeper(depth), items: unknown[] = [];
+      checkLength(length);
+      try {
+        for (let index = 0; index < length; index++) items[index] = itemAt(index).read(inner);
+      } catch (error) {
+        throw within(error, items.length);
+      }
+      return items;
+    },
+    write(items, depth) {
+      if (!Array.isArray(items)) throw unfit(items, "an array");
+      const length = items.length, inner = deeper(depth);
+      checkLength(length);
+      cbor.writeHead(Major.Array, length);
+      let index = 0;
+      try {
+        for (; index < length; index++) itemAt(index).write(items[index], inner);
+      } catch (error) {
+        throw within(error, index);
+      }
+    },
+  };
+}
+
+function array(item: Codec): Codec {
+  return list(() => item);
+}
+
+function tuple(items: Codec[]): Codec {
+  return list((index) => items[index], items.length);
+}
+
+function record(member: Codec): Codec {
+  return {
+    read(depth) {
+      const inner = deeper(depth), into = {};
+      for (let left = cbor.readLength(Major.Map, "an object"); left > 0; left--) {
+        const name = cbor.readString();
+        try {
+          // Not an assignment, which would let a member named `__proto__` be lost.
+          Object.defineProperty(into, name, { value: member.read(inner), writable: true, enumerable: true, configurable: true });
+        } catch (error) {
+          throw within(error, name);
+        }
+      }
+      return into;
+    },
+    write(value, depth) {
+      if (Object.prototype.toString.call(value) !== "[object Object]") throw unfit(value, "plain data");
+      const names = Object.keys(value).filter((name) => value[name] !== undefined), inner = deeper(depth);
+      cbor.writeHead(Major.Map, names.length);
+      for (const name of names) {
+        cbor.writeString(name);
+        try {
+          member.write(value[name], inner);
+        } catch (error) {
+          throw within(error, name);
+        }
+      }
+    },
+  };
+}
+
+/** As in Rust, members that the type does not have are passed over. */
+function object(members: { name: string; codec: Codec; isRequired: boolean }[]): Codec {
+  const named = new Map(members.map((member) => [member.name, member.codec]));
+  const optional = members.filter((member) => !member.isRequired);
+  const count = members.length;
+  return {
+    read(depth, into = {}) {
+      const inner = deeper(depth);
+      for (let left = cbor.readLength(Major.Map, "an object"); left > 0; left--) {
+        const name = cbor.readString(), codec = named.get(name);
+        try {
+          const value = (codec ?? ANYTHING).read(inner);
+          if (codec !== undefined && value !== undefined) into[name] = value;
+        } catch (error) {
+          throw within(error, name);
+        }
+      }
+      for (let index = 0; index < count; index++) {
+        const member = members[index];
+        if (into[member.name] !== undefined) continue;
+        if (member.isRequired) throw new Misfit(`missing field \`${member.name}\``);
+        if (member.codec.absent === null) into[member.name] = null;
+      }
+      return into;
+    },
+    write(value, depth) {
+      if (typeof value !== "object" || value === null || Array.isArray(value)) throw unfit(value, "an object");
+      const inner = deeper(depth);
+      let present = count, index = 0;
+      for (let each = 0; each < optional.length; each++) if (value[optional[each].name] === undefined) present--;
+      cbor.writeHead(Major.Map, present);
+      try {
+        for (; index < count; index++) {
+          const member = members[index], item = value[member.name];
+          if (item === undefined && !member.isRequired) continue;
+          cbor.writeString(member.name);
+          member.codec.write(item, inner);
+        }
+      } catch (error) {
+        throw within(error, members[index].name);
+      }
+    },
+  };
+}
+
+/** Whatever JSON can say. An integer is a `bigint` only if a `number` would round it. */
+export const ANYTHING: Codec = {
+  read(depth) {
+    const first = cbor.peek();
+    if (first < 0x40) {
+      const value = cbor.readBigInt();
+      return Number.isSafeInteger(Number(value)) ? Number(value) : value;
+    }
+    const major = first & Major.Mask;
+    if (major === Major.Text) return cbor.readString();
+    if (major === Major.Array || major === Major.Map) return (major === Major.Map ? ANY_OBJECT : ANY_ARRAY).read(depth);
+    return (first === Marker.Null ? NULL : first <= Marker.True ? BOOLEAN : NUMBER).read(depth);
+  },
+  write(value, depth) {
+    const codec = value == null ? NULL : Array.isArray(value) ? ANY_ARRAY : (BY_TYPE[typeof value] ?? ANY_OBJECT);
+    codec.write(value, depth);
+  },
+};
+
+const ANY_ARRAY = array(ANYTHING);
+const ANY_OBJECT = record(ANYTHING);
+const BY_TYPE: Record<string, Codec> = { boolean: BOOLEAN, string: STRING, number: NUMBER, bigint: integer(undefined) };

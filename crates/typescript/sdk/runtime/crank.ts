@@ -1,0 +1,139 @@
+// One crank: from the host's entry to a handler, and from its result to the host.
+
+import { Call, Forward } from "../call.ts";
+import { fail, failWith } from "./blame.ts";
+import { Marker, Major, Misfit } from "./cbor.ts";
+import { readStored, readValue, writeValue } from "./codec.ts";
+import { drain } from "./engine.ts";
+import { type Method, types } from "./registry.ts";
+import { scene } from "./scene.ts";
+import * as state from "./state.ts";
+import { deliver, isWaiting } from "./task.ts";
+import { Ask, begin, ENTRY, readByte, readString, readVarint, seek, tell, view, wipe } from "./wire.ts";
+
+const enum Entry {
+  Deliver = 1,
+  Migrate = 2,
+}
+
+const enum Status {
+  Done = 0,
+  Waiting = 1,
+}
+
+let method: Method;
+let hasEnded = false;
+let result: unknown;
+
+/** Promises that were rejected with nobody to see it, and why. */
+const unhandled = new Map<object, unknown>();
+
+export function onRejection(promise: object, reason: unknown, isHandled: boolean): void {
+  if (isHandled) unhandled.delete(promise);
+  else unhandled.set(promise, reason);
+}
+
+export function onCrank(entryLength: number): Status {
+  try {
+    seek(ENTRY);
+    const end = ENTRY + entryLength;
+    const entry = readByte();
+    if (entry === Entry.Migrate) return migrate(end);
+    if (entry !== Entry.Deliver) fail("violation", "this app was built by an older `crank`: build it again");
+
+    scene.type = typeNamed(readString());
+    scene.id = readString();
+    view.setFloat64(0, (scene.nowMs = readVarint()), true);
+    state.notice();
+    if (readByte() === 0) {
+      start(end);
+    } else {
+      deliver();
+      seek(end);
+      state.reload();
+    }
+    drain();
+    return finish();
+  } catch (thrown) {
+    failWith(thrown);
+  }
+}
+
+function typeNamed(name: string) {
+  return types.get(name) ?? fail("unknown_type", `this app has no type \`${name}\``);
+}
+
+function start(end: number): void {
+  if (readByte() === 1) scene.callerType = readString();
+  scene.callerName = readString();
+  const name = readString();
+  method = scene.type.methods.get(name) ?? fail("unknown_method", `${scene.type.name} has no method \`${name}\``);
+  const argument = readArgument();
+  seek(end);
+
+  const { use, handler } = method;
+  if (use === "creates") {
+    state.create(construct.bind(undefined, argument));
+  } else {
+    result = handler.call(use === "none" ? scene.type.class : state.load(), argument);
+  }
+  if (result instanceof Promise || result instanceof Call) result.then(settle, failWith);
+  else hasEnded = true;
+}
+
+function construct(argument: unknown): object {
+  return method.handler.call(scene.type.class, argument);
+}
+
+function settle(value: unknown): void {
+  hasEnded = true;
+  result = value;
+}
+
+function readArgument(): unknown {
+  if (!method.takesArgument) {
+    const first = readVarint() === 1 ? readByte() : undefined;
+    if (first !== Marker.Null && first !== Major.Map) fail("bad_argument", "this method takes no argument");
+    return undefined;
+  }
+  try {
+    return readValue(method.argument);
+  } catch (error) {
+    if (error instanceof Misfit) fail("bad_argument", `the argument does not fit: ${error}`);
+    throw error;
+  }
+}
+
+function finish(): Status {
+  // Work that failed unseen would leave the rest of this crank half done.
+  if (unhandled.size > 0) failWith(unhandled.values().next().value);
+  if (method.use !== "reads") state.save();
+  if (!hasEnded) {
+    if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");
+    state.release();
+    wipe();
+    return Status.Waiting;
+  }
+  const start = begin(result instanceof Forward ? Ask.Forward : Ask.Return);
+  if (result instanceof Forward) Call.writeEnvelope(result.call);
+  else writeValue(method.result, result, "result");
+  tell(start);
+  return Status.Done;
+}
+
+/** See `crank_abi::Conversion`. The value comes before the direction that says what its type is. */
+function migrate(end: number): Status {
+  const { migration, before, after } = typeNamed(readString()).migrations[readVarint()];
+  const valueAt = begin();
+  seek(readVarint() + begin());
+  const isUp = readByte() === 0;
+  const replaced = isUp && readByte() === 1 ? readStored(after, "value") : undefined;
+  seek(valueAt);
+  const value = readStored(isUp ? before : after, "value");
+  seek(end);
+  const converted = isUp ? migration.up(value, replaced) : migration.down(value);
+  const start = begin(Ask.Return);
+  writeValue(isUp ? after : before, converted, "migrated value");
+  tell(start);
+  return Status.Done;
+}

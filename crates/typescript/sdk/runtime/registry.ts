@@ -1,0 +1,91 @@
+// The app's actor types: each class, joined to what the compiler found out about it.
+
+import { Call, type Class, type Target } from "../call.ts";
+import { declared, type Migration } from "../migration.ts";
+import { Table } from "../table.ts";
+import { type Codec, compile, type Schema } from "./codec.ts";
+import { compileKey } from "./key.ts";
+
+/** What a method does with its actor's fields. */
+export type Use = "writes" | "reads" | "creates" | "none";
+
+/** What `compiler/actors.mjs` writes for each class. */
+export interface Description {
+  name: string;
+  isForeign: boolean;
+  state: Exclude<Schema, true>;
+  tables: { name: string; key: Schema; value: Schema }[];
+  methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema }[];
+  migrations: { table?: string; step: number; before: Schema; after: Schema }[];
+}
+
+export interface ActorType {
+  readonly name: string;
+  readonly class: Class;
+  /** Whether its actors exist only once a constructor has been called. */
+  readonly isConstructed: boolean;
+  readonly state: Codec;
+  readonly fields: string[];
+  readonly tables: string[];
+  readonly methods: Map<string, Method>;
+  readonly migrations: { migration: Migration<unknown, unknown>; before: Codec; after: Codec }[];
+}
+
+export interface Method extends Target {
+  readonly use: Use;
+  readonly takesArgument: boolean;
+  readonly handler: Function;
+}
+
+export const types = new Map<string, ActorType>();
+
+/** For each class, the prototype of references to its actors. */
+const references = new Map<Class, object>();
+const ID = Symbol("id");
+
+export function register(actorClass: Class, description: Description): void {
+  const { name, state, tables } = description;
+  const prototype = actorClass.prototype;
+  const methods = new Map<string, Method>();
+  const reference: Record<string, Function> = {};
+  for (const each of description.methods) {
+    const owner = each.use === "creates" || each.use === "none" ? actorClass : prototype;
+    const codecs = { argument: compile(each.argument), result: compile(each.result) };
+    const method = { ...each, ...codecs, actorType: name, handler: owner[each.name] };
+    methods.set(each.name, method);
+    reference[each.name] = function (this: { [ID]: string }, argument: unknown) {
+      return new Call(method, this[ID], argument);
+    };
+  }
+  references.set(actorClass, reference);
+  if (description.isForeign) return;
+
+  for (const { name, key, value } of tables) {
+    const table = Object.assign(new Table(), { name, keyCodec: compileKey(key), valueCodec: compile(value) });
+    // A table holds nothing, so all actors share one. The setter drops the one that the field is given.
+    Object.defineProperty(prototype, name, { get: () => table, set() {} });
+  }
+  types.set(name, {
+    name,
+    class: actorClass,
+    isConstructed: description.methods.some((method) => method.use === "creates"),
+    state: compile(state),
+    fields: Object.keys(state.properties ?? {}),
+    tables: tables.map((table) => table.name),
+    methods,
+    migrations: description.migrations.map(({ table, step, before, after }) => ({
+      migration: declared.get(prototype)!.get(table)![step],
+      before: compile(before),
+      after: compile(after),
+    })),
+  });
+}
+
+export function refer(actorClass: Class, id: string): any {
+  const prototype = references.get(actorClass);
+  if (prototype === undefined) throw new TypeError(`${actorClass.name} is not an actor: mark it \`@actor\``);
+  if (typeof id !== "string") throw new TypeError(`an actor's id is a string, not a \`${typeof id}\``);
+  const reference = Object.create(prototype);
+  reference[ID] = id;
+  return reference;
+}

@@ -1,0 +1,18 @@
+// What the host said about the crank that is running.
+
+import type { ActorType } from "./registry.ts";
+import { outsideDelivery } from "./wire.ts";
+
+export const scene = {
+  type: undefined as unknown as ActorType,
+  id: "",
+  nowMs: 0,
+  /** The caller's type if it is an actor, and its id or its principal. */
+  callerType: undefined as string | undefined,
+  callerName: "",
+};
+
+export function current(what = "`ctx`"): typeof scene {
+  if (scene.type === undefined) throw outsideDelivery(what);
+  return scene;
+}

@@ -1,0 +1,130 @@
+// An actor's fields: read when a crank begins, and written back, if they changed, when it ends.
+//
+// Other deliveries change them while a task waits. So the task's `this` is emptied as it starts to wait and
+// filled again as it resumes, and whatever objects were in it are frozen. A write through an old reference
+// then throws, where it would otherwise be lost.
+
+import { Failure } from "../failure.ts";
+import { readStored, writeValue } from "./codec.ts";
+import { same } from "./engine.ts";
+import { scene } from "./scene.ts";
+import { Ask, at, begin, readByte, readVarint, seek, skip, tell } from "./wire.ts";
+
+/** Where the stored value's length is in the wire, or zero if there is none. */
+let stored = 0;
+/** The bytes that need no writing: those stored, or else those of an actor that is still as it began. */
+let unchangedStart = 0;
+let unchangedLength = -1;
+
+/** The `this` of the handler. */
+let self: any;
+/** Whether the actor has been destroyed under the handler, whose fields must then not be written back. */
+let isVoid = false;
+
+/** Goes up whenever a table may have changed. */
+export let changes = 0;
+
+export function noteChange(): void {
+  changes++;
+}
+
+/** Passes over the root value in the entry. */
+export function notice(): void {
+  stored = readByte() === 1 ? at : 0;
+  unchangedLength = stored === 0 ? -1 : readVarint();
+  if (stored !== 0) unchangedStart = skip(unchangedLength);
+}
+
+export function isStored(): boolean {
+  return stored !== 0;
+}
+
+/** The actor, for a handler that is starting. */
+export function load(): object {
+  const { type } = scene;
+  if (stored !== 0) return (self = read(Object.create(type.class.prototype)));
+  if (type.isConstructed) throw missing();
+  return (self = initial());
+}
+
+/** Fills the handler's `this` again. */
+export function reload(): void {
+  changes++;
+  if (self === undefined) return;
+  const { type } = scene;
+  const names = () => [...type.fields, ...type.tables];
+  if (isVoid) for (const name of names()) delete self[name];
+  isVoid = stored === 0 && type.isConstructed;
+  if (isVoid) {
+    // It may well finish without them.
+    const refuse = () => {
+      throw missing();
+    };
+    for (const name of names()) Object.defineProperty(self, name, { get: refuse, set: refuse, configurable: true });
+  } else if (stored === 0) {
+    Object.assign(self, initial());
+  } else {
+    read(self);
+  }
+}
+
+/** Runs a constructor, whose result becomes the actor. */
+export function create(construct: () => object): void {
+  if (stored !== 0) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
+  self = construct();
+}
+
+export function save(): void {
+  if (self === undefined || isVoid) return;
+  const start = begin(Ask.SetRoot);
+  writeValue(scene.type.state, self, "state");
+  const value = start + 4;
+  if (at - value === unchangedLength && same(value, unchangedStart, unchangedLength)) seek(start);
+  else tell(start);
+}
+
+/** Lets go of the fields, as the handler starts to wait. */
+export function release(): void {
+  if (self === undefined) return;
+  const { fields } = scene.type;
+  for (let index = 0; index < fields.length; index++) {
+    if (isVoid && Object.getOwnPropertyDescriptor(self, fields[index])?.get) continue;
+    freeze(self[fields[index]]);
+    self[fields[index]] = undefined;
+  }
+}
+
+export function destroy(): void {
+  tell(begin(Ask.Destroy));
+  stored = 0;
+  isVoid = true;
+  changes++;
+}
+
+function read(into: object): object {
+  const resume = at;
+  seek(stored);
+  try {
+    return readStored(scene.type.state, "state", into);
+  } finally {
+    seek(resume);
+  }
+}
+
+/** Its bytes stay in the wire for the rest of the crank. */
+function initial(): object {
+  const made = new (scene.type.class as new () => object)();
+  unchangedStart = at + 3;
+  writeValue(scene.type.state, made, "state");
+  unchangedLength = at - unchangedStart;
+  return made;
+}
+
+function freeze(value: any): void {
+  if (typeof value !== "object" || value === null || Object.isFrozen(value)) return;
+  Object.values(Object.freeze(value)).forEach(freeze);
+}
+
+function missing(): Failure {
+  return new Failure(`${scene.type.name}/${scene.id} does not exist`);
+}

@@ -1,0 +1,169 @@
+// The bytes that cross to the host, in postcard, as `crates/abi` defines them.
+//
+//     | time | whether it was read | the entry | an ask, and then its answer in the same place |
+//
+// One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
+// so a getter that asks while a value is being written does no harm.
+
+import { askHost, bytes, readText, writeText } from "./engine.ts";
+
+/** In the order of `crank_abi::Ask`. */
+export const enum Ask {
+  SetRoot,
+  Get,
+  Put,
+  Range,
+  Destroy,
+  Send,
+  Call,
+  Sleep,
+  Undo,
+  ClearUndo,
+  SetTimer,
+  CancelTimer,
+  Random,
+  Emit,
+  Log,
+  Return,
+  Forward,
+  Fail,
+}
+
+export const CLOCK_READ = 8;
+export const ENTRY = 16;
+export const VALUE_BYTES_MAX = 1 << 20;
+
+export const view = new DataView(bytes.buffer);
+
+/** The cursor. It is zero while the app is being built, when there is no host to ask. */
+export let at = 0;
+/** How far this crank has written. */
+let reached = 0;
+
+export function seek(to: number): void {
+  if (at > reached) reached = at;
+  at = to;
+}
+
+/** Zeroes what this crank wrote, or it would be saved with the task. */
+export function wipe(): void {
+  seek(0);
+  bytes.fill(0, 0, reached);
+  reached = 0;
+}
+
+export function readByte(): number {
+  return bytes[at++];
+}
+
+export function writeByte(byte: number): void {
+  bytes[at++] = byte;
+}
+
+/** Moves past some bytes, and returns where they start. */
+export function skip(length: number): number {
+  const start = at;
+  at += length;
+  return start;
+}
+
+export function readVarint(): number {
+  let byte = bytes[at++];
+  if (byte < 0x80) return byte;
+  let value = byte & 0x7f;
+  for (let scale = 0x80; byte >= 0x80; scale *= 0x80) {
+    byte = bytes[at++];
+    value += (byte & 0x7f) * scale;
+  }
+  // The natives take only what the engine holds as an integer.
+  return value < 0x8000_0000 ? value | 0 : value;
+}
+
+export function writeVarint(value: number): void {
+  for (; value >= 0x80; value = Math.floor(value / 0x80)) bytes[at++] = value % 0x80 | 0x80;
+  bytes[at++] = value;
+}
+
+export function readString(): string {
+  const length = readVarint();
+  at += length;
+  return readText(at - length, length);
+}
+
+export function writeString(text: string): void {
+  const length = writeTextAfterByte(text);
+  if (length < 0x80) {
+    bytes[at] = length;
+    at += 1 + length;
+  } else {
+    writeVarint(length);
+    writeText(skip(length), text);
+  }
+}
+
+/** Most texts are short, so we guess that one byte will hold the length. It leaves the cursor alone. */
+export function writeTextAfterByte(text: string): number {
+  const length = writeText(at + 1, text);
+  if (length !== text.length && !text.isWellFormed()) {
+    throw new TypeError("a string with half of a surrogate pair cannot be stored or sent");
+  }
+  return length;
+}
+
+export function writeBytes(list: number[]): void {
+  writeVarint(list.length);
+  bytes.set(list, skip(list.length));
+}
+
+/** Leaves room for the length of what is about to be written. Postcard lets a varint be padded. */
+export function openLength(): number {
+  at += 3;
+  return at;
+}
+
+export function closeLength(start: number): void {
+  const length = at - start;
+  bytes[start - 3] = length | 0x80;
+  bytes[start - 2] = (length >> 7) | 0x80;
+  bytes[start - 1] = length >> 14;
+}
+
+/** Takes a copy of what was written since `start`, and goes back there. */
+export function cut(start: number): Uint8Array {
+  const copy = bytes.slice(start, at);
+  seek(start);
+  return copy;
+}
+
+export function paste(copy: Uint8Array): void {
+  bytes.set(copy, skip(copy.length));
+}
+
+/** Starts to write an ask, or with none something that will be cut, and returns where. */
+export function begin(ask?: Ask): number {
+  if (at === 0) throw outsideDelivery("an actor's context or table");
+  if (ask === undefined) return at;
+  bytes[at] = ask;
+  return at++;
+}
+
+/** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
+export function ask(start: number): void {
+  const end = start + askHost(start, at - start);
+  seek(end);
+  seek(start);
+}
+
+/** Puts an ask that has no answer. */
+export function tell(start: number): void {
+  askHost(start, at - start);
+  if (at > reached) reached = at;
+  at = start;
+}
+
+export function outsideDelivery(what: string): Error {
+  return new TypeError(
+    `${what} can be used only during a delivery: code at the top of a file runs once, when the app is built. ` +
+      "Move this into a method",
+  );
+}

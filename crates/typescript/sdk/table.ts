@@ -1,0 +1,151 @@
+// Ordered maps that live on the host, so that a crank costs only the rows that it touches.
+
+import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
+import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
+import { changes, noteChange } from "./runtime/state.ts";
+import * as wire from "./runtime/wire.ts";
+
+type KeyPart = string | number | bigint | boolean;
+
+/** A table's key: a string, a boolean, an integer with a range such as `u64`, or a tuple of those. */
+export type Key = KeyPart | readonly KeyPart[];
+
+/** Which rows to read. By default all of them, in the order of their keys. */
+export interface Range<K> {
+  /** The first key. */
+  from?: K;
+  /** The key to stop before. */
+  until?: K;
+  /** Where keys are tuples, only those with this first part. */
+  under?: K extends readonly [infer First, ...unknown[]] ? First : never;
+  /** Start from the last row. */
+  reverse?: boolean;
+}
+
+/** Pages start small, for those who want one row, and double, for those who want them all. */
+const FIRST_PAGE_ROWS = 4;
+const LARGEST_PAGE_ROWS = 256;
+
+/**
+ * An ordered map, as a field of an actor: `items = new Table<string, u64>()`.
+ *
+ * The field holds nothing. Rows are read and written one at a time and by value, so a table of a million
+ * costs a crank no more than an empty one.
+ */
+export class Table<K extends Key, V> {
+  declare private readonly name: string;
+  declare private readonly keyCodec: KeyCodec;
+  declare private readonly valueCodec: Codec;
+
+  /** A copy of the value under a key. To change the row, `set` it again. */
+  get(key: K): V | undefined {
+    const start = this.begin(wire.Ask.Get, key);
+    wire.ask(start);
+    const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
+    wire.seek(start);
+    return value;
+  }
+
+  /** Whether there is a row with this key. */
+  has(key: K): boolean {
+    const start = this.begin(wire.Ask.Get, key);
+    wire.ask(start);
+    const isThere = wire.readByte() === 1;
+    wire.seek(start);
+    return isThere;
+  }
+
+  /** Writes a row, over any that has the same key. */
+  set(key: K, value: V): void {
+    const start = this.begin(wire.Ask.Put, key);
+    wire.writeByte(1);
+    writeValue(this.valueCodec, value, "row");
+    wire.tell(start);
+    noteChange();
+  }
+
+  /** Removes a row, if it is there. */
+  delete(key: K): void {
+    const start = this.begin(wire.Ask.Put, key);
+    wire.writeByte(0);
+    wire.tell(start);
+    noteChange();
+  }
+
+  /** Removes a row and returns its value. */
+  take(key: K): V | undefined {
+    const value = this.get(key);
+    this.delete(key);
+    return value;
+  }
+
+  /** The rows in a range. Each is as it stands when it is reached, whatever was written or awaited before. */
+  *entries(range: Range<K> = {}): Generator<[K, V], void, undefined> {
+    const codec = this.keyCodec;
+    const prefix = range.under === undefined ? undefined : keyBytes(codec, [range.under], 1);
+    let from = range.from === undefined ? (prefix ?? []) : keyBytes(codec, range.from);
+    let until = range.until === undefined ? prefix && after(prefix) : keyBytes(codec, range.until);
+    if (prefix !== undefined && (range.from !== undefined || range.until !== undefined)) {
+      throw new TypeError("give a range either `under`, or `from` and `until`");
+    }
+    const reverse = range.reverse ?? false;
+    for (let limit = FIRST_PAGE_ROWS, more = true; more; ) {
+      const rows: [K, V][] = [];
+      more = this.readPage(from, until, reverse, limit, rows);
+      limit = Math.min(limit * 2, LARGEST_PAGE_ROWS);
+      const readAt = changes;
+      let last: number[] = [];
+      for (const row of rows) {
+        last = keyBytes(codec, row[0]);
+        yield row;
+        if (changes !== readAt) {
+          [more, limit] = [true, 1];
+          break;
+        }
+      }
+      if (reverse) until = last;
+      else from = [...last, 0];
+    }
+  }
+
+  /** The keys in a range. */
+  keys(range?: Range<K>): IteratorObject<K, undefined> {
+    return this.entries(range).map(([key]) => key);
+  }
+
+  /** The values in a range. */
+  values(range?: Range<K>): IteratorObject<V, undefined> {
+    return this.entries(range).map(([, value]) => value);
+  }
+
+  [Symbol.iterator](): Generator<[K, V], void, undefined> {
+    return this.entries();
+  }
+
+  /** Says whether the range holds further rows. */
+  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V][]) {
+    const start = wire.begin(wire.Ask.Range);
+    wire.writeString(this.name);
+    wire.writeBytes(from);
+    wire.writeByte(until === undefined ? 0 : 1);
+    if (until !== undefined) wire.writeBytes(until);
+    wire.writeByte(reverse ? 1 : 0);
+    wire.writeVarint(limit);
+    wire.ask(start);
+    for (let count = wire.readVarint(); count > 0; count--) {
+      wire.readVarint();
+      rows.push([this.keyCodec.read(), readStored(this.valueCodec, this.name)]);
+    }
+    const more = wire.readByte() === 1;
+    wire.seek(start);
+    return more;
+  }
+
+  private begin(ask: wire.Ask, key: K): number {
+    if (this.name === undefined) throw new TypeError("a table works only as a field of an actor's class");
+    const start = wire.begin(ask);
+    wire.writeString(this.name);
+    writeKey(this.keyCodec, key);
+    return start;
+  }
+}

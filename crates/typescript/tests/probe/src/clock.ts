@@ -1,0 +1,36 @@
+// Time and chance.
+
+import { actor, ctx, internal, method, type Timer, view } from "crankworks";
+
+@actor
+export class Clock {
+  timer?: Timer;
+  rung: string[] = [];
+
+  @method now() {
+    console.log("asked at", new Date(), { by: ctx.caller, large: 1n });
+    ctx.emit("asked", { at: Date.now() });
+    return { ms: Date.now(), date: new Date().getTime(), zone: new Date().getTimezoneOffset(), drawn: [Math.random(), Math.random()] };
+  }
+
+  @method async nap(durationMs: number): Promise<number> {
+    const before = Date.now();
+    await ctx.sleep(durationMs);
+    return new Date().getTime() - before;
+  }
+
+  /** Says whether it took the place of another. */
+  @method alarm({ afterMs, label }: { afterMs: number; label: string }): boolean {
+    const replaced = this.timer !== undefined && ctx.cancel(this.timer);
+    this.timer = ctx.after(afterMs, ctx.me(Clock).ring(label));
+    return replaced;
+  }
+
+  @internal ring(label: string): void {
+    this.rung.push(label);
+  }
+
+  @view rings(): string[] {
+    return this.rung;
+  }
+}

@@ -1,0 +1,62 @@
+// Values of every kind, and tables with keys of every kind.
+
+import { actor, type i32, type i64, method, type Range, Table, type u64, type u8, view } from "crankworks";
+
+type Figure = { kind: "circle"; radius: number } | { kind: "path"; points: [i32, i32][] } | "nothing";
+
+interface Tree {
+  children: Tree[];
+}
+
+interface Everything {
+  large: u64;
+  least: i64;
+  byte: u8;
+  fraction: number;
+  text: string;
+  flag: boolean;
+  optional?: string;
+  nullable: u64 | null;
+  figures: Figure[];
+  counts: Record<string, bigint>;
+  tree: Tree;
+  anything: unknown;
+}
+
+type Place = [string, i64];
+
+@actor
+export class Shapes {
+  kept?: Everything;
+  rows = new Table<Place, string>();
+
+  @method keep(everything: Everything): void {
+    this.kept = everything;
+  }
+
+  @view recall(): Everything | undefined {
+    return this.kept;
+  }
+
+  @view length(text: string): number {
+    return text.length;
+  }
+
+  @method fill(places: Place[]): void {
+    for (const place of places) this.rows.set(place, place.join());
+  }
+
+  @view list(range: Range<Place>): Place[] {
+    return [...this.rows.keys(range)];
+  }
+
+  /** Removes the row after each one that it comes to, so it must see only every other. */
+  @method thin(): string[] {
+    const seen = [];
+    for (const [[name, number], value] of this.rows) {
+      seen.push(value);
+      this.rows.delete([name, number + 1n]);
+    }
+    return seen;
+  }
+}
