@@ -33,9 +33,8 @@ def wire(cluster, victim):
     before = leaders()
     for node in cluster.nodes:
         node.kill()
-        host = lambda peer: WIRE if victim in (node, peer) else "127.0.0.1"
-        peers = ",".join(f"{peer.id}={host(peer)}:{port(peer)}" for peer in cluster.nodes)
-        node.command[node.command.index("--peers") + 1] = peers
+        far = [peer for peer in cluster.nodes if peer is not node and victim in (node, peer)]
+        node.command += ["--via", ",".join(f"{peer.peer}={WIRE}:{port(peer)}" for peer in far)]
         node.command += ["--peer-listen", f"0.0.0.0:{port(node)}"]
     for node in cluster.nodes:
         node.start()

@@ -54,8 +54,7 @@ class Cluster:
         self.start(*self.ids)
 
     def command(self, id):
-        command = list(self.nodes[id]["command"])
-        command[command.index("--peers") + 1] = self.network.peers_of(id)
+        command = self.nodes[id]["command"] + ["--via", self.network.detours_of(id)]
         return command + ["--request-timeout-ms", str(REQUEST_TIMEOUT_MS)]
 
     def start(self, *ids):

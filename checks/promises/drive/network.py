@@ -28,11 +28,10 @@ class Network:
             self._ports[link] = listener.getsockname()[1]
             _spawn(self._accept, listener, link)
 
-    def peers_of(self, node):
-        """That node's `--peers`."""
+    def detours_of(self, node):
+        """That node's `--via`."""
         return ",".join(
-            f"{other}={address if other == node else f'127.0.0.1:{self._ports[node, other]}'}"
-            for other, address in self._peers.items()
+            f"{address}=127.0.0.1:{self._ports[node, other]}" for other, address in self._peers.items() if other != node
         )
 
     def cut(self, senders, receivers, breaking=False, one_way=False):

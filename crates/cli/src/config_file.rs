@@ -56,7 +56,6 @@ fn as_flag(value: &Value) -> String {
 #[cfg(test)]
 mod tests {
     use clap::{CommandFactory, FromArgMatches};
-    use crank_node::NodeId;
 
     use super::*;
     use crate::Crank;
@@ -64,21 +63,22 @@ mod tests {
     #[test]
     fn a_file_stands_in_for_flags_and_yields_to_them() {
         let file = r#"
-            id = 1
+            zone = "east"
             kernels = 8
             cluster = "clearing"
             data-dir = "data"
             allow_faults = true
             election-ms = 1234
-            peers = { 1 = "a:7501", 2 = "b:7501", 3 = "c:7501" }
+            seeds = ["a:7501", "b:7501", "c:7501"]
+            via = { "b:7501" = "proxy:1" }
         "#;
         let parser = with_defaults(Crank::command(), file).unwrap();
-        let matches = parser.get_matches_from(["crank", "node", "--id", "2"]);
+        let matches = parser.get_matches_from(["crank", "node", "--zone", "west"]);
         let crate::Command::Node(node) = Crank::from_arg_matches(&matches).unwrap().command else {
             panic!("another command")
         };
         let settings = node.settings().unwrap();
-        assert_eq!((settings.me, settings.peer_listen.as_str()), (NodeId(2), "b:7501"));
+        assert_eq!((&*settings.zone, &*settings.via["b:7501"]), ("west", "proxy:1"));
         assert_eq!((settings.kernel.kernels, settings.replicas), (8, 3));
         assert_eq!(settings.timing.election.as_millis(), 1234);
         assert!(settings.allow_faults);

@@ -1,11 +1,9 @@
 //! `crank node`: one node, from flags, the environment or a file.
 
-use std::collections::BTreeMap;
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use crank_node::NodeId;
 use crank_server::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::Targets;
@@ -17,28 +15,30 @@ use crate::tuning::Tuning;
 /// Set by `crank dev` for its children, so that they stop even if it is killed outright.
 pub const STOP_WITH_PARENT: &str = "CRANK_STOP_WITH_PARENT";
 
-type ByNode = BTreeMap<NodeId, String>;
-
 #[derive(clap::Args)]
 pub struct Options {
     /// A TOML file whose keys are the names of these flags. Flags and the environment win over it
     #[arg(long, env = "CRANK_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// This node's number, from 1
-    #[arg(long, env = "CRANK_ID", value_name = "N")]
-    id: u64,
-    /// Every node, this one included, and where this node dials it
-    #[arg(long, env = "CRANK_PEERS", value_name = "ID=HOST:PORT,..", value_parser = addresses)]
-    peers: ByNode,
-    /// How many kernels the cluster has. Fixed at the first start
+    /// A few nodes' peer addresses, the same for every node. The first founds the cluster
+    #[arg(long, env = "CRANK_SEEDS", value_name = "HOST:PORT,..", required = true)]
+    #[arg(value_delimiter = ',', value_parser = address)]
+    seeds: Vec<String>,
+    /// How many kernels the cluster has. Fixed at its founding
     #[arg(long, env = "CRANK_KERNELS", value_name = "K")]
     kernels: u32,
-    /// Replicas of each kernel: 1, 3 or 5. Fixed at the first start [default: 3, or 1 on fewer nodes]
+    /// How many nodes to wait for before founding the cluster [default: the seeds]
+    #[arg(long, env = "CRANK_NODES", value_name = "N")]
+    nodes: Option<usize>,
+    /// Replicas that each kernel is founded with: 1, 3 or 5 [default: 3, or 1 on fewer nodes]
     #[arg(long, env = "CRANK_REPLICAS", value_name = "R")]
     replicas: Option<usize>,
-    /// A name that no other cluster has had. Nodes and data folders of another name are refused
-    #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME")]
+    /// The cluster's name. Nodes and data folders of another name are refused
+    #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME", default_value = "crankworks")]
     cluster: String,
+    /// What this node may fail together with, such as its rack. Replicas are spread over zones
+    #[arg(long, env = "CRANK_ZONE", value_name = "NAME")]
+    zone: Option<String>,
     /// The folder for the log, checkpoints and history
     #[arg(long, env = "CRANK_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
@@ -46,15 +46,19 @@ pub struct Options {
     #[arg(long, env = "CRANK_HTTP", value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
     #[arg(value_parser = address)]
     http: String,
-    /// Where to listen for peers [default: this node's entry in --peers]
+    /// Where to listen for peers [default: --advertise, or 127.0.0.1:7501]
     #[arg(long, env = "CRANK_PEER_LISTEN", value_name = "HOST:PORT", value_parser = address)]
     peer_listen: Option<String>,
+    /// Where peers dial this node, and so who it is if its disk is lost [default: found out]
+    #[arg(long, env = "CRANK_ADVERTISE", value_name = "HOST:PORT", value_parser = address)]
+    advertise: Option<String>,
+    /// Dial the second address to reach the node at the first, as through a proxy
+    #[arg(long, env = "CRANK_VIA", value_name = "HOST:PORT=HOST:PORT,..")]
+    #[arg(value_delimiter = ',', value_parser = detour)]
+    via: Vec<(String, String)>,
     /// Where clients are told to find this node [default: from --http]
     #[arg(long, env = "CRANK_NODE_URL")]
     url: Option<String>,
-    /// Where clients are told to find other nodes that have not yet said so themselves
-    #[arg(long, env = "CRANK_URLS", value_name = "ID=URL,..", value_parser = by_node)]
-    urls: Option<ByNode>,
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,
@@ -85,18 +89,18 @@ impl Options {
     }
 
     pub fn settings(self) -> Result<Settings, Usage> {
-        let me = NodeId(self.id);
-        let absent = || Usage(format!("--peers must list this node too, as {me}=HOST:PORT"));
-        let own_address = self.peers.get(&me).ok_or_else(absent)?.clone();
-        let mut urls = self.urls.unwrap_or_default();
-        urls.extend(self.url.map(|url| (me, url)));
+        let founders = self.nodes.unwrap_or(self.seeds.len());
+        let peer_listen = self.peer_listen.or(self.advertise.clone());
         let settings = Settings {
-            me,
             cluster: self.cluster,
-            replicas: self.replicas.unwrap_or(default_replicas(self.peers.len())),
-            peers: self.peers,
-            urls,
-            peer_listen: self.peer_listen.unwrap_or(own_address),
+            seeds: self.seeds,
+            founders,
+            replicas: self.replicas.unwrap_or(default_replicas(founders)),
+            advertise: self.advertise,
+            via: self.via.into_iter().collect(),
+            url: self.url,
+            zone: self.zone.unwrap_or_default(),
+            peer_listen: peer_listen.unwrap_or_else(|| "127.0.0.1:7501".to_owned()),
             http_listen: self.http,
             data_dir: self.data_dir,
             kernel: self.tuning.kernel(self.kernels),
@@ -125,18 +129,7 @@ fn address(text: &str) -> Result<String, String> {
     }
 }
 
-fn addresses(list: &str) -> Result<ByNode, String> {
-    by_node(list)?.into_iter().map(|(node, text)| Ok((node, address(&text)?))).collect()
-}
-
-fn by_node(list: &str) -> Result<ByNode, String> {
-    let mut values = ByNode::new();
-    for pair in list.split(',').map(str::trim) {
-        let parsed = pair.split_once('=').and_then(|(id, value)| Some((id.parse().ok()?, value)));
-        let (id, value) = parsed.ok_or_else(|| format!("`{pair}` does not begin with `ID=`"))?;
-        if values.insert(NodeId(id), value.to_owned()).is_some() {
-            return Err(format!("node {id} is listed twice"));
-        }
-    }
-    Ok(values)
+fn detour(text: &str) -> Result<(String, String), String> {
+    let (to, by) = text.split_once('=').ok_or_else(|| format!("`{text}` has no `=`"))?;
+    Ok((address(to)?, address(by)?))
 }

@@ -42,8 +42,7 @@ impl Map {
     /// If there are fewer founders than replicas.
     pub fn found(charter: Charter, founders: Vec<Profile>, replicas: usize) -> Self {
         let (mut map, control) = (Self::empty(charter.clone()), charter.kernel.control());
-        let rules = founders.iter().map(|profile| profile.rules).min().unwrap_or_default();
-        let mut facts = vec![Fact::Policy(Policy { rules, ..Policy::default() })];
+        let mut facts = vec![Fact::Policy(Policy::default())];
         for kernel in (0..=control.0).map(KernelId) {
             let size = if kernel == control { control_size(founders.len()) } else { replicas };
             facts.push(Fact::Group(kernel, Group { size, ..Group::default() }));

@@ -33,7 +33,8 @@ impl Default for Policy {
             balance: true,
             // A halt is a bug or bad hardware, and someone should look.
             repair_halted: false,
-            rules: 0,
+            // Those that kernels are born under.
+            rules: 1,
         }
     }
 }

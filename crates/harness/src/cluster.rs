@@ -149,11 +149,13 @@ impl Cluster {
         Ok(())
     }
 
-    /// Changes the value of a flag in a node's command, from its next start on.
+    /// Gives a flag in a node's command this value, from its next start on.
     pub fn set_flag(&mut self, id: u64, flag: &str, value: &str) -> Result<()> {
         let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;
-        let mut words = command.iter_mut().skip_while(|word| *word != flag);
-        *words.nth(1).with_context(|| format!("node {id} has no {flag}"))? = value.to_owned();
+        match command.iter().position(|word| word == flag) {
+            Some(at) => command[at + 1] = value.to_owned(),
+            None => command.extend([flag, value].map(str::to_owned)),
+        }
         Ok(())
     }
 

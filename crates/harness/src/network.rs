@@ -36,13 +36,12 @@ impl Cluster {
         let (network, nodes) = (Network::new()?, self.all());
         self.terminate(&nodes)?;
         for &from in &nodes {
-            let mut peers = Vec::new();
-            for &to in &nodes {
-                let own = self.node(to).peer.parse()?;
-                let address = if from == to { own } else { network.proxy((from, to), own)? };
-                peers.push(format!("{to}={address}"));
+            let mut detours = Vec::new();
+            for &to in nodes.iter().filter(|&&to| to != from) {
+                let own = &self.node(to).peer;
+                detours.push(format!("{own}={}", network.proxy((from, to), own.parse()?)?));
             }
-            self.set_flag(from, "--peers", &peers.join(","))?;
+            self.set_flag(from, "--via", &detours.join(","))?;
         }
         self.restart(&nodes)?;
         Ok(network)

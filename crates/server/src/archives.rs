@@ -47,6 +47,7 @@ impl Archives {
     /// Starts the threads. Also returns a reader of each history, for any thread to use.
     pub fn start(
         settings: &Settings,
+        me: crank_node::NodeId,
         placement: &Placement,
         folder: &Folder,
         sandbox: &Sandbox,
@@ -54,7 +55,7 @@ impl Archives {
         metrics: &Arc<Metrics>,
     ) -> Result<(Self, BTreeMap<KernelId, Reader>), StartError> {
         let (mut seats, mut readers) = (BTreeMap::new(), BTreeMap::new());
-        for kernel in placement.hosted_by(settings.me) {
+        for kernel in placement.hosted_by(me) {
             let store: Arc<dyn Store> =
                 Arc::new(folder.store(kernel).map_err(StartError::storage)?);
             readers
@@ -64,7 +65,7 @@ impl Archives {
                 kernel,
                 settings: settings.kernel.clone(),
                 sandbox: sandbox.clone(),
-                peers: group.filter(|&node| node != settings.me).collect(),
+                peers: group.filter(|&node| node != me).collect(),
                 tuning: Tuning::default(),
             };
             let idle = Some(Box::new(Archive::new(config, store)));

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use crank_abi::Vats;
 use crank_kernel::{Answer, App, BatchIndex, Code, KernelId, Problem, Query};
-use crank_node::{Freshness, Operation, Placement, Reply};
+use crank_node::{Freshness, NodeId, Operation, Placement, Reply};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -54,9 +54,9 @@ struct Read {
 
 impl Catalog {
     /// A catalog that knows nothing yet.
-    pub fn new(settings: &Settings, placement: &Placement, inbox: Inbox) -> Self {
-        let mut sources: Vec<KernelId> = placement.kernels().collect();
-        let seat = |&kernel: &_| placement.group(kernel).iter().position(|&id| id == settings.me);
+    pub fn new(settings: &Settings, me: NodeId, placement: &Placement, inbox: Inbox) -> Self {
+        let mut sources: Vec<KernelId> = (0..settings.kernel.kernels).map(KernelId).collect();
+        let seat = |&kernel: &_| placement.group(kernel).iter().position(|&id| id == me);
         sources.sort_by_key(|kernel| seat(kernel).unwrap_or(usize::MAX));
         let patience = PATIENCE_MAX.min(settings.request_timeout / 4);
         Self { inbox, sources, patience, known: RwLock::default(), last_read: Default::default() }

@@ -1,18 +1,29 @@
-//! Where a node answers operators' questions, whether they come through its own door or a peer's.
+//! Where a node answers questions about itself, whether they come through its own door or a peer's.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::{Delta, Version};
 use crank_kernel::KernelId;
-use crank_node::{Event, Intervention, ReplicaState, ReplicaStatus};
+use crank_node::{Event, Intervention, NodeId, ReplicaState};
+use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::Settings;
+use crate::control::Control;
 use crate::inbox::Inbox;
+use crate::peer::Peers;
+use crate::survey::{NodeStatus, Survey, Surveyor};
 
-/// For one node.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+/// For one node. A version is that of the asker's map.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Question {
     /// How are your replicas?
-    Status,
-    /// Do this to one of them.
+    Status(Version),
+    /// How are these nodes? Wait no longer than this for them.
+    Squad(Version, Vec<NodeId>, Duration),
+    /// What does your map say that mine does not?
+    News(Version),
+    /// Do this to one of your replicas.
     Intervene(KernelId, Intervention),
 }
 
@@ -20,6 +31,8 @@ pub enum Question {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Response {
     Status(NodeStatus),
+    Squad(Survey),
+    News(Delta),
     /// The node has taken the intervention in. Its effects may still be to come.
     Done,
     /// The node does not run with `--allow-faults`.
@@ -30,59 +43,68 @@ pub enum Response {
     LeftOut,
 }
 
-/// One node's view of itself.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct NodeStatus {
-    pub url: String,
-    pub replicas: Vec<ReplicaStatus>,
-}
-
 /// Answers [`Question`]s.
 pub struct Desk {
-    url: String,
-    allow_faults: bool,
-    inbox: Inbox,
+    pub me: NodeId,
+    pub allow_faults: bool,
+    pub inbox: Inbox,
+    pub control: Arc<Control>,
+    pub surveyor: Arc<Surveyor>,
 }
 
 impl Desk {
-    /// A desk for the node behind `inbox`.
-    pub fn new(settings: &Settings, inbox: Inbox) -> Self {
-        let url = settings.urls[&settings.me].clone();
-        Self { url, allow_faults: settings.allow_faults, inbox }
+    /// Answers one question. That may take questions of its own, which is why the future is boxed.
+    pub fn respond<'a>(
+        &'a self,
+        peers: &'a Arc<Peers>,
+        asker: NodeId,
+        question: Question,
+    ) -> BoxFuture<'a, Response> {
+        Box::pin(async move {
+            match question {
+                Question::Status(theirs) => {
+                    Response::Status(self.status(peers, asker, theirs).await)
+                }
+                Question::Squad(theirs, squad, patience) => {
+                    self.surveyor.note_asked();
+                    self.surveyor.catch_up(peers, asker, theirs).await;
+                    Response::Squad(self.surveyor.relay(peers, squad, patience).await)
+                }
+                Question::News(theirs) => Response::News(self.control.map().since(theirs)),
+                Question::Intervene(kernel, intervention) => {
+                    self.intervene(kernel, intervention).await
+                }
+            }
+        })
     }
 
-    /// Answers one question.
-    pub async fn respond(&self, question: Question) -> Response {
+    async fn status(&self, peers: &Arc<Peers>, asker: NodeId, theirs: Version) -> NodeStatus {
+        let version = self.control.map().version();
+        if asker != self.me {
+            self.surveyor.note_asked();
+        }
+        if theirs > version {
+            let (surveyor, peers) = (Arc::clone(&self.surveyor), Arc::clone(peers));
+            tokio::spawn(async move { surveyor.catch_up(&peers, asker, theirs).await });
+        }
+        NodeStatus { version, replicas: self.inbox.status().await }
+    }
+
+    async fn intervene(&self, kernel: KernelId, intervention: Intervention) -> Response {
         let replicas = self.inbox.status().await;
-        let halted = |kernel| {
-            let replica = replicas.iter().find(|replica| replica.kernel == kernel);
-            replica.is_some_and(|replica| replica.state == ReplicaState::Halted)
-        };
-        let left_out = |kernel| replicas.iter().any(|it| it.kernel == kernel && it.left_out);
-        match question {
-            Question::Status => Response::Status(NodeStatus { url: self.url.clone(), replicas }),
-            Question::Intervene(_, Intervention::Diverge) if !self.allow_faults => {
-                Response::FaultsNotAllowed
-            }
-            Question::Intervene(kernel, Intervention::Repair) if !halted(kernel) => {
+        let replica = replicas.iter().find(|replica| replica.kernel == kernel);
+        match intervention {
+            Intervention::Diverge if !self.allow_faults => Response::FaultsNotAllowed,
+            Intervention::Repair if replica.is_none_or(|it| it.state != ReplicaState::Halted) => {
                 Response::NotHalted
             }
-            Question::Intervene(kernel, Intervention::Repair) if left_out(kernel) => {
-                Response::LeftOut
-            }
-            Question::Intervene(kernel, intervention) => {
+            Intervention::Repair if replica.is_some_and(|it| it.left_out) => Response::LeftOut,
+            _ => {
                 tracing::warn!(%kernel, "an operator intervenes: {intervention:?}");
                 // Mail is read in order, so whatever the operator does next comes after this.
                 self.inbox.report(kernel, Event::Intervene(kernel, intervention));
                 Response::Done
             }
         }
-    }
-}
-
-impl NodeStatus {
-    /// Its replica of a kernel.
-    pub fn replica(&self, kernel: KernelId) -> Option<&ReplicaStatus> {
-        self.replicas.iter().find(|replica| replica.kernel == kernel)
     }
 }

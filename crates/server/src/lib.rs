@@ -11,6 +11,8 @@
 //!                           └── what the three on the right have done
 //! ```
 //!
+//! Before any of that, `join` gets the node its number and the cluster map, and `control` keeps the map.
+//!
 //! Sockets are read on a Tokio runtime. Nothing on the driver's thread ever blocks but its sleep.
 //!
 //! The process is crash-only: a panic on any thread, or a disk that fails, ends it at once, since a
@@ -19,11 +21,13 @@
 
 mod archives;
 mod catalog;
+mod control;
 mod crash;
 mod desk;
 mod driver;
 mod http;
 mod inbox;
+mod join;
 mod listen;
 mod log_writer;
 mod metrics;
@@ -32,6 +36,7 @@ mod pool;
 mod runs;
 mod server;
 mod settings;
+mod survey;
 mod trial;
 
 #[doc(hidden)]

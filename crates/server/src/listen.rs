@@ -10,22 +10,26 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 const BACKLOG: u32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Listens on `host:port`, on the first of the host's addresses that will do.
-pub async fn bind(address: &str) -> io::Result<TcpListener> {
-    let mut listener = Err(io::Error::other("the host name has no address"));
+/// Takes `host:port`, at the first of the host's addresses that will do. Callers are still refused.
+pub async fn bind(address: &str) -> io::Result<TcpSocket> {
+    let mut bound = Err(io::Error::other("the host name has no address"));
     for address in lookup_host(address).await? {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
-        listener = socket.and_then(|socket| {
+        bound = socket.and_then(|socket| {
             // Lets a restarted node have its port while the last run's connections linger.
             socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(BACKLOG)
+            socket.bind(address).map(|()| socket)
         });
-        if !matches!(&listener, Err(error) if error.kind() != io::ErrorKind::AddrInUse) {
+        if !matches!(&bound, Err(error) if error.kind() != io::ErrorKind::AddrInUse) {
             break;
         }
     }
-    listener
+    bound
+}
+
+/// Begins to take connections.
+pub fn open(socket: TcpSocket) -> io::Result<TcpListener> {
+    socket.listen(BACKLOG)
 }
 
 /// The next connection. A failure, such as running out of descriptors, is waited out.

@@ -1,13 +1,13 @@
 //! A server's life: starting its parts in order, and stopping in a way that costs clients least.
 
 use std::io;
-use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Optimize, Sandbox};
 use crank_node::{Config, Event, ReplicaStatus, Shards};
-use crank_storage::{Folder, Identity, OnDamage};
+use crank_storage::{Claim, Folder, OnDamage};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -15,15 +15,18 @@ use tokio::time::{sleep, timeout};
 
 use crate::archives::Archives;
 use crate::catalog::Catalog;
+use crate::control::{self, Control, Rounds};
 use crate::crash::abort_on_panic;
 use crate::desk::Desk;
 use crate::driver::{Driver, Hands};
 use crate::http::{self, Door, Guard, Phase};
 use crate::inbox::Inbox;
+use crate::join::{Membership, profile};
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::runs::Runs;
+use crate::survey::Surveyor;
 use crate::{Settings, listen};
 
 /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
@@ -51,6 +54,12 @@ pub enum StartError {
     /// The data folder is held by another process, belongs to another node, or cannot be read.
     #[error(transparent)]
     Storage(Box<dyn std::error::Error + Send + Sync>),
+    /// Every seed has turned this node away.
+    #[error("cannot join the cluster:{0}")]
+    Refused(String),
+    /// The node was removed from its cluster, or is too old for it. It may have been serving.
+    #[error("{0}")]
+    Dismissed(String),
     /// This machine cannot run WebAssembly.
     #[error("{0}")]
     Sandbox(String),
@@ -64,9 +73,6 @@ pub enum StartError {
 /// It takes over the process: any panic aborts it, and it should exit once this returns.
 pub fn serve(settings: Settings) -> Result<(), StartError> {
     settings.shape().check().map_err(StartError::Settings)?;
-    if !settings.peers.contains_key(&settings.me) {
-        return Err(StartError::Settings(format!("node {} is not among the peers", settings.me)));
-    }
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(settings.threads.io).thread_name("io").enable_all();
     let runtime = runtime.build()?;
@@ -75,28 +81,40 @@ pub fn serve(settings: Settings) -> Result<(), StartError> {
     served
 }
 
-async fn live(mut settings: Settings) -> Result<(), StartError> {
-    let (me, shape) = (settings.me, settings.shape());
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+async fn live(settings: Settings) -> Result<(), StartError> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut stop = pin!(async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    });
 
     // The folder comes before the ports: of two copies of one node, it is what the second is told.
-    let identity =
-        Identity { cluster: shape.membership(), node: me, settings: shape.kernel.clone() };
-    let folder = Folder::open(&settings.data_dir, &identity).map_err(StartError::storage)?;
-    let peer_listener = bind("peers", &settings.peer_listen).await?;
-    let http_listener = bind("clients", &settings.http_listen).await?;
-    let url = default_url(http_listener.local_addr()?, &settings.peers[&me]);
-    let url = settings.urls.entry(me).or_insert(url).clone();
+    let claim = Claim::new(&settings.data_dir).map_err(StartError::storage)?;
+    let (peer_at, http_at) = (settings.peer_listen.clone(), settings.http_listen.clone());
+    let peer_listener = listen::bind(&peer_at).await.and_then(listen::open);
+    let peer_listener = peer_listener.map_err(cannot_listen("peers", &peer_at))?;
+    // Until the node has joined, clients had better find it closed and try another.
+    let http_socket = listen::bind(&http_at).await.map_err(cannot_listen("clients", &http_at))?;
+    let profile =
+        profile(&settings, peer_listener.local_addr()?, http_socket.local_addr()?).await?;
+    let (membership, folder) = tokio::select! {
+        enrolled = Membership::establish(&settings, profile, claim, &peer_listener) => enrolled?,
+        () = &mut stop => return Ok(()),
+    };
+    let http_listener = listen::open(http_socket).map_err(cannot_listen("clients", &http_at))?;
 
-    let (door, log) = start(settings, &folder, peer_listener)?;
-    tracing::info!("node {me} of {shape} serves clients at {url}");
+    let (door, log, rounds) = start(settings, membership, &folder, peer_listener)?;
+    let charter = door.control.map().charter().clone();
+    tracing::info!("node {} of {charter} serves clients at {}", door.me, rounds.profile.url);
     let clients = tokio::spawn(http::serve(http_listener, Arc::clone(&door)));
 
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    let ended = tokio::select! {
+        () = stop => Ok(()),
+        why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
+    };
     tracing::info!("stopping: handing over");
     door.phase.send_replace(Phase::Draining);
     let _ = timeout(HANDOVER_LIMIT, hand_over(&door)).await;
@@ -106,19 +124,21 @@ async fn live(mut settings: Settings) -> Result<(), StartError> {
     tracing::info!("stopped");
     // Other threads use the folder until the process ends, so its lock must last as long.
     std::mem::forget(folder);
-    Ok(())
+    ended
 }
 
 /// Reads the log, and starts the node and all that works for it.
 fn start(
     settings: Settings,
+    Membership { me, profile, map, memo }: Membership,
     folder: &Folder,
     peer_listener: TcpListener,
-) -> Result<(Arc<Door>, LogWriter), StartError> {
-    let (me, boot, placement) = (settings.me, rand::random(), settings.shape().placement());
-    let hosted: Vec<KernelId> = placement.hosted_by(me).collect();
+) -> Result<(Arc<Door>, LogWriter, Rounds), StartError> {
+    let (boot, placement) = (rand::random(), control::placement(&map));
+    let hosted: Vec<KernelId> = map.held_by(me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.
-    let on_damage = if settings.replicas > 1 { OnDamage::SetAside } else { OnDamage::Refuse };
+    let is_lone = hosted.iter().any(|&kernel| placement.group(kernel) == [me]);
+    let on_damage = if is_lone { OnDamage::Refuse } else { OnDamage::SetAside };
     let (log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
@@ -129,12 +149,22 @@ fn start(
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
     let (archives, histories) =
-        Archives::start(&settings, &placement, folder, &sandbox, &inbox, &metrics)?;
+        Archives::start(&settings, me, &placement, folder, &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
     let runs = Runs::start(&hosted, settings.threads.runs, &inbox)?;
-    let desk = Arc::new(Desk::new(&settings, inbox.clone()));
-    let peers =
-        Peers::start(&settings, boot, peer_listener, inbox.clone(), desk, Arc::clone(&metrics));
+    let saved_version = map.version();
+    let control = Arc::new(Control::new(map, inbox.clone(), settings.request_timeout));
+    tokio::spawn(Arc::clone(&control).keep(memo, me, saved_version));
+    let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
+    let desk = Desk {
+        me,
+        allow_faults: settings.allow_faults,
+        inbox: inbox.clone(),
+        control: Arc::clone(&control),
+        surveyor: Arc::clone(&surveyor),
+    };
+    let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
+    let peers = Peers::start(&settings, (address, boot), peer_listener, desk, counters);
 
     let hands = Arc::new(Hands {
         log: log.clone(),
@@ -152,49 +182,46 @@ fn start(
         Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
     }
 
+    let rounds = Rounds {
+        me,
+        profile,
+        control: Arc::clone(&control),
+        surveyor: Arc::clone(&surveyor),
+        peers: Arc::clone(&peers),
+    };
     let door = Door {
         guard: Guard::default(),
-        catalog: Catalog::new(&settings, &placement, inbox.clone()),
-        urls: settings.urls.clone().into(),
+        catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
         phase: watch::Sender::new(Phase::Open),
         deploying: tokio::sync::Mutex::default(),
         settings,
-        placement,
+        me,
+        control,
+        surveyor,
         inbox,
         peers,
         histories,
         metrics,
     };
-    Ok((Arc::new(door), log))
+    Ok((Arc::new(door), log, rounds))
 }
 
 /// Returns once other nodes lead all that this one did.
 async fn hand_over(door: &Door) {
-    let me = door.settings.me;
     door.inbox.announce(|| Event::Drain);
-    if door.settings.replicas == 1 {
-        return;
-    }
+    let (me, map) = (door.me, door.control.map());
     // A successor may need this node's vote, so it is not enough to have stepped down.
-    let led_elsewhere = |replica: &ReplicaStatus| replica.leader.is_some_and(|id| id != me);
-    while !door.inbox.status().await.iter().all(led_elsewhere) {
+    let is_done = |replica: &ReplicaStatus| {
+        let is_lone = map.group(replica.kernel).is_some_and(|group| group.holders().eq([me]));
+        is_lone || replica.leader.is_some_and(|id| id != me)
+    };
+    while !door.inbox.status().await.iter().all(is_done) {
         sleep(Duration::from_millis(10)).await;
     }
 }
 
-async fn bind(whom: &'static str, address: &str) -> Result<TcpListener, StartError> {
-    let failed = |error| StartError::Listen { whom, address: address.to_owned(), error };
-    listen::bind(address).await.map_err(failed)
-}
-
-/// A node that listens on every address is taken to be known to clients as it is to its peers.
-fn default_url(listening: SocketAddr, peer_address: &str) -> String {
-    match peer_address.rsplit_once(':') {
-        Some((host, _)) if listening.ip().is_unspecified() => {
-            format!("http://{host}:{}", listening.port())
-        }
-        _ => format!("http://{listening}"),
-    }
+fn cannot_listen(whom: &'static str, address: &str) -> impl FnOnce(io::Error) -> StartError {
+    move |error| StartError::Listen { whom, address: address.to_owned(), error }
 }
 
 impl StartError {

@@ -5,27 +5,33 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crank_node::{Limits, NodeId, Placement, Timing};
+use crank_node::{Limits, Timing};
 use serde::{Deserialize, Serialize};
 
 /// Everything that a server needs besides its disk.
 #[derive(Debug, Clone)]
 pub struct Settings {
-    /// This node.
-    pub me: NodeId,
-    /// The cluster's name, which keeps one cluster's nodes and disks out of another.
+    /// The cluster's name, which keeps a node from joining another by mistake.
     pub cluster: String,
-    /// Every node, this one included, and the `host:port` at which this node dials it.
-    pub peers: BTreeMap<NodeId, String>,
-    /// Where nodes serve clients, as far as is known before they say so themselves.
-    pub urls: BTreeMap<NodeId, String>,
+    /// The `host:port` of a few nodes, the same for all. The first founds the cluster.
+    pub seeds: Vec<String>,
+    /// How many nodes must be ready before the cluster is founded.
+    pub founders: usize,
+    /// The `host:port` at which peers dial this node, unless it is to find that out itself.
+    pub advertise: Option<String>,
+    /// Addresses that this node dials instead of others, as behind a proxy.
+    pub via: BTreeMap<String, String>,
+    /// Where clients are told to find this node, unless that follows from `http_listen`.
+    pub url: Option<String>,
+    /// Nodes of one zone may fail together.
+    pub zone: String,
     /// The `host:port` on which to listen for peers.
     pub peer_listen: String,
     /// The `host:port` on which to listen for clients.
     pub http_listen: String,
     /// The folder for the log, checkpoints and history.
     pub data_dir: PathBuf,
-    /// How many replicas each kernel has.
+    /// How many replicas each kernel is founded with.
     pub replicas: usize,
     /// What every kernel is born with.
     pub kernel: crank_kernel::Settings,
@@ -56,13 +62,15 @@ pub struct Threads {
     pub archives: usize,
 }
 
-/// What all nodes of a cluster must agree on, since placement and every hash follow from it.
+/// What the founders of a cluster must agree on. Later, only `name` and `kernel` count.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     /// The cluster's name.
     pub name: String,
-    /// Its nodes, in order.
-    pub nodes: Vec<NodeId>,
+    /// Its seeds, in order.
+    pub seeds: Vec<String>,
+    /// How many nodes it takes to found it.
+    pub founders: usize,
     /// How many replicas each kernel has.
     pub replicas: usize,
     /// What every kernel is born with.
@@ -74,10 +82,16 @@ impl Settings {
     pub fn shape(&self) -> Shape {
         Shape {
             name: self.cluster.clone(),
-            nodes: self.peers.keys().copied().collect(),
+            seeds: self.seeds.clone(),
+            founders: self.founders,
             replicas: self.replicas,
             kernel: self.kernel.clone(),
         }
+    }
+
+    /// What to dial, to reach an address.
+    pub(crate) fn dial<'a>(&'a self, address: &'a str) -> &'a str {
+        self.via.get(address).map_or(address, String::as_str)
     }
 }
 
@@ -98,40 +112,20 @@ impl Default for Threads {
 impl Shape {
     /// Why no cluster can have this shape, if none can.
     pub fn check(&self) -> Result<(), String> {
-        let (nodes, replicas) = (self.nodes.len(), self.replicas);
-        if self.nodes.contains(&NodeId(0)) {
-            Err("nodes are numbered from 1".to_owned())
-        } else if ![1, 3, 5].contains(&replicas) {
-            Err(format!("a kernel has 1, 3 or 5 replicas, not {replicas}"))
-        } else if replicas > nodes {
-            Err(format!("{replicas} replicas need as many nodes, and there are {nodes}"))
+        if !(1..=self.founders).contains(&self.seeds.len()) {
+            Err("a cluster needs a seed, and at least as many nodes as seeds".to_owned())
         } else if !(1..=crank_abi::SLOTS).contains(&self.kernel.kernels) {
             Err(format!("a cluster has 1 to {} kernels", crank_abi::SLOTS))
         } else {
-            Ok(())
+            crank_control::check_replicas(self.replicas, self.founders)
         }
-    }
-
-    pub(crate) fn placement(&self) -> Placement {
-        Placement::spread(&self.nodes, self.kernel.kernels, self.replicas)
-    }
-
-    /// All but the kernels' settings, in words. Data folders are stamped with this text.
-    pub(crate) fn membership(&self) -> String {
-        let run = |run: &[NodeId]| match run {
-            [first, .., last] => format!("{first}-{last}"),
-            _ => run[0].to_string(),
-        };
-        let runs = self.nodes.chunk_by(|node, next| next.0.checked_sub(node.0) == Some(1));
-        let nodes = runs.map(run).collect::<Vec<_>>().join(",");
-        format!("{} (nodes {nodes}, replicas {})", self.name, self.replicas)
     }
 }
 
 impl fmt::Display for Shape {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (kernels, window_ms) = (self.kernel.kernels, self.kernel.key_window_ms);
-        let cluster = self.membership();
+        let cluster = &self.name;
         write!(formatter, "{cluster} with {kernels} kernels and keys kept for {window_ms} ms")
     }
 }

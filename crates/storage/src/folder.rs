@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use crank_kernel::{KernelId, Settings};
@@ -10,9 +10,10 @@ use crank_node::{NodeId, SavedLog};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{self, Salt};
-use crate::{Log, LogError, LogSizes, ObjectStore, OnDamage, Space, StoreError, envelope};
+use crate::memo::{read_either, write_both};
+use crate::{Log, LogError, LogSizes, Memo, ObjectStore, OnDamage, Space, StoreError, envelope};
 
-/// No peer can say whose a folder is, so this is the one file that is written twice.
+/// No peer can say whose a folder is, so this is written twice.
 const IDENTITY_FILES: [&str; 2] = ["identity.json", "identity.copy.json"];
 
 const KERNELS: &str = "kernels";
@@ -33,6 +34,13 @@ struct IdentityFile {
     format: u16,
     identity: Identity,
     salt: Salt,
+}
+
+/// A data folder that is locked, for a node that may not know yet who it is.
+pub struct Claim {
+    path: PathBuf,
+    found: Option<IdentityFile>,
+    lock: File,
 }
 
 /// An open data folder. It is locked until this is dropped.
@@ -63,9 +71,9 @@ pub enum FolderError {
     Io(PathBuf, io::Error),
 }
 
-impl Folder {
-    /// Locks a data folder and checks its identity, or makes a new one.
-    pub fn open(path: impl AsRef<Path>, identity: &Identity) -> Result<Self, FolderError> {
+impl Claim {
+    /// Locks a data folder, making it if need be, and writes nothing into it.
+    pub fn new(path: impl AsRef<Path>) -> Result<Self, FolderError> {
         let path = path.as_ref().to_owned();
         let failed = |error| FolderError::Io(path.clone(), error);
         create_durably(&path).map_err(failed)?;
@@ -75,19 +83,42 @@ impl Folder {
             TryLockError::WouldBlock => FolderError::Locked(path.clone()),
             TryLockError::Error(error) => failed(error),
         })?;
+        let found = read_either(&path, IDENTITY_FILES, envelope::unwrap_json).map_err(failed)?;
+        if found.is_none() && path.join(KERNELS).exists() {
+            return Err(FolderError::Nameless(path));
+        }
+        Ok(Self { path, found, lock })
+    }
 
-        let found = match read_identity(&path).map_err(failed)? {
-            Some(found) => found,
-            None if path.join(KERNELS).exists() => return Err(FolderError::Nameless(path)),
-            None => found_folder(&path, identity).map_err(failed)?,
-        };
+    /// Whether it has never belonged to a node.
+    pub fn is_blank(&self) -> bool {
+        self.found.is_none()
+    }
+
+    /// Where its node keeps the cluster map.
+    pub fn memo(&self) -> Memo {
+        Memo(self.path.clone())
+    }
+
+    /// Checks its identity, or gives it this one.
+    pub fn open(self, identity: &Identity) -> Result<Folder, FolderError> {
+        let Self { path, found, lock } = self;
+        let failed = |error| FolderError::Io(path.clone(), error);
+        let found = found.map_or_else(|| found_folder(&path, identity), Ok).map_err(failed)?;
         if let Some(difference) = found.difference(identity) {
             return Err(FolderError::Foreign(path, difference));
         }
-        write_identity(&path, &found).map_err(failed)?;
+        write_both(&path, IDENTITY_FILES, &envelope::wrap_json(&found)).map_err(failed)?;
         // From here on the folder may hold data, and is never again mistaken for a new one.
         create_durably(&path.join(KERNELS)).map_err(failed)?;
-        Ok(Self { path, salt: found.salt, _lock: lock })
+        Ok(Folder { path, salt: found.salt, _lock: lock })
+    }
+}
+
+impl Folder {
+    /// Locks a data folder and checks its identity, or makes a new one.
+    pub fn open(path: impl AsRef<Path>, identity: &Identity) -> Result<Self, FolderError> {
+        Claim::new(path)?.open(identity)
     }
 
     /// Opens the log and reads all of it. Every kernel in `hosted` has an entry in the answer.
@@ -146,34 +177,6 @@ fn found_folder(path: &Path, identity: &Identity) -> io::Result<IdentityFile> {
     getrandom::fill(&mut salt).map_err(|error| io::Error::other(error.to_string()))?;
     log::create(path, salt, &[]).map_err(io::Error::other)?;
     Ok(IdentityFile { format: envelope::VERSION, identity: identity.clone(), salt })
-}
-
-fn read_identity(folder: &Path) -> io::Result<Option<IdentityFile>> {
-    for name in IDENTITY_FILES {
-        match fs::read(folder.join(name)).map(|bytes| envelope::unwrap_json(&bytes)) {
-            Ok(Ok(found)) => return Ok(Some(found)),
-            Ok(Err(damage)) => tracing::warn!("{name} is damaged: {damage}"),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(None)
-}
-
-/// Writes whichever copies are missing or damaged.
-fn write_identity(folder: &Path, identity: &IdentityFile) -> io::Result<()> {
-    let bytes = envelope::wrap_json(identity);
-    for path in IDENTITY_FILES.map(|name| folder.join(name)) {
-        if !fs::read(&path).is_ok_and(|found| found == bytes) {
-            let draft = path.with_extension("draft");
-            let mut file = File::create(&draft)?;
-            file.write_all(&bytes)?;
-            file.sync_all()?;
-            fs::rename(draft, path)?;
-            sync(folder)?;
-        }
-    }
-    Ok(())
 }
 
 /// Finishes what a crash interrupted in a store's folder. Drafts (`name#1`) go, and names that were

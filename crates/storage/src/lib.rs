@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity.json            whose folder this is                       Folder
+//! map                      its copy of the cluster map                Memo
 //! log/                     the Raft logs of all its replicas          Log
 //! kernels/7/checkpoint     kernel 7's newest kept checkpoint,         Archive, over a Store
 //! kernels/7/pieces/        the records that it is made of,
@@ -17,6 +18,7 @@ pub mod envelope;
 pub mod evidence;
 mod folder;
 mod log;
+mod memo;
 mod reader;
 pub mod segment;
 mod space;
@@ -24,8 +26,9 @@ mod store;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, Handled, Remark, Tuning};
 pub use envelope::Damage;
-pub use folder::{Folder, FolderError, Identity};
+pub use folder::{Claim, Folder, FolderError, Identity};
 pub use log::{Log, LogError, LogSizes, OnDamage, catches_panics};
+pub use memo::Memo;
 pub use reader::{Inventory, ReadError, Reader};
 pub use space::Space;
 pub use store::{MemoryStore, ObjectStore, Store, StoreError};

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail};
-use crank_node::NodeId;
 use crank_server::Shape;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +16,7 @@ use crate::node::default_replicas;
 use crate::report::Usage;
 
 const DEFAULT_PORT: u16 = 7401;
+const SEEDS: u16 = 5;
 /// Below the ports that systems give to outgoing connections, one of which could otherwise take the
 /// port of a node that is down.
 const FREE_PORTS: Range<u16> = 10_000..30_000;
@@ -82,9 +82,8 @@ impl Plan {
         let http = |id: u16| format!("127.0.0.1:{}", self.port + (id - 1));
         let peer = |id: u16| format!("127.0.0.1:{}", self.port + self.peer_offset() + (id - 1));
         let url = |id| format!("http://{}", http(id));
-        let list = |of: &dyn Fn(u16) -> String| {
-            (1..=self.nodes).map(|id| format!("{id}={}", of(id))).collect::<Vec<_>>().join(",")
-        };
+        // Founders are numbered by their addresses, and so as they are here.
+        let seeds: Vec<_> = (1..=self.nodes.min(SEEDS)).map(peer).collect();
         let mut tuning = options.tuning.clone();
         tuning.key_window_ms = self.key_window_ms;
 
@@ -92,14 +91,14 @@ impl Plan {
             let data_dir = dir.join(format!("node-{id}"));
             let mut command = vec![program.display().to_string(), "node".to_owned()];
             for (flag, value) in [
-                ("--id", id.to_string()),
                 ("--cluster", self.cluster.clone()),
+                ("--seeds", seeds.join(",")),
+                ("--nodes", self.nodes.to_string()),
                 ("--kernels", self.kernels.to_string()),
                 ("--replicas", self.replicas.to_string()),
                 ("--data-dir", data_dir.display().to_string()),
                 ("--http", http(id)),
-                ("--peers", list(&peer)),
-                ("--urls", list(&url)),
+                ("--advertise", peer(id)),
             ] {
                 command.extend([flag.to_owned(), value]);
             }
@@ -134,8 +133,9 @@ impl Plan {
         unchanged(dir, "--kernels", self.kernels, options.kernels)?;
         unchanged(dir, "--replicas", self.replicas, options.replicas)?;
         unchanged(dir, "--key-window-ms", kernel.key_window_ms, key_window_ms)?;
-        let nodes = (1..=self.nodes).map(|id| NodeId(id.into())).collect();
-        let shape = Shape { name: self.cluster.clone(), nodes, replicas: self.replicas, kernel };
+        let (seeds, founders) = (vec![String::new()], self.nodes.into());
+        let shape =
+            Shape { name: self.cluster.clone(), seeds, founders, replicas: self.replicas, kernel };
         Ok(shape.check().map_err(Usage)?)
     }
 

@@ -1,40 +1,44 @@
 //! What operators see of the cluster, and what they can do to a replica.
 //!
-//! No node keeps track of the others. The one that is asked asks them in turn, at that moment, and
-//! reports those that do not answer quickly as unreachable.
+//! The node that is asked [surveys](crate::survey) the others at that moment, and reports those that do
+//! not answer quickly as unreachable. None of this needs the control plane.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use crank_control::{Group, Member, is_outage};
 use crank_kernel::{ActorId, Code, KernelId, Problem};
-use crank_node::{Intervention, NodeId, ReplicaStatus};
+use crank_node::{Intervention, NodeId};
 use crank_trust::Need;
-use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, shared, text};
 use super::{Door, Shared};
-use crate::desk::{NodeStatus, Question, Response};
+use crate::desk::{Question, Response};
+use crate::survey::Survey;
 
 /// Clients look for a new leader here, so a paused node must not hold up the answer for long.
 const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
 
-/// The nodes that answered.
-struct Survey(BTreeMap<NodeId, NodeStatus>);
-
 pub fn routes() -> Vec<Route> {
     let leader = json!({"type": ["integer", "null"]});
-    let url = json!({"type": ["string", "null"]});
-    let node = object(json!({"id": number(), "url": url, "up": {"type": "boolean"}}));
-    let replicas = list_of(shared("Replica"));
-    let kernel = object(json!({"id": number(), "leader": leader, "replicas": replicas}));
-    let cluster = object(json!({"nodes": list_of(node), "kernels": list_of(kernel)}));
+    let (switch, nodes) = (json!({"type": "boolean"}), list_of(number()));
+    let node = object(json!({
+        "id": number(), "url": text(), "up": switch, "zone": text(), "standing": text(),
+    }));
+    let kernel = object(json!({
+        "id": number(), "leader": leader, "replicas": list_of(shared("Replica")), "size": number(),
+        "wanted": nodes, "joining": nodes, "leaving": nodes, "pinned": switch,
+    }));
+    let cluster = object(json!({
+        "name": text(), "version": number(), "outage": switch,
+        "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
+    }));
     let home = object(json!({"vat": text(), "kernel": number(), "leader": leader}));
     let orders = json!({"enum": ["repair", "vouch", "diverge"]});
     let replica = object(json!({"node": number(), "kernel": number()}));
@@ -53,21 +57,22 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn describe(State(door): Shared) -> Json<Value> {
-    let survey = Survey::of(&door, door.settings.peers.keys()).await;
-    let urls = door.urls.lock().clone();
-    let node = |id| json!({"id": id, "url": urls.get(id), "up": survey.0.contains_key(id)});
-    let kernel = |kernel| {
-        let mut group = door.placement.group(kernel).to_vec();
-        group.sort();
-        let replicas =
-            group.iter().map(|node| describe_replica(*node, survey.replica(*node, kernel)));
-        let replicas: Value = replicas.collect();
-        json!({"id": kernel, "leader": survey.leader(kernel, &group), "replicas": replicas})
+    let (survey, map) = (door.survey_all().await, door.control.map());
+    let node = |(id, Member { profile, standing }): (_, &Member)| {
+        let (url, zone) = (&profile.url, &profile.zone);
+        json!({"id": id, "url": url, "up": survey.is_up(id), "zone": zone, "standing": standing})
     };
-    let nodes: Value = door.settings.peers.keys().map(node).collect();
-    Json(
-        json!({"nodes": nodes, "kernels": door.placement.kernels().map(kernel).collect::<Value>()}),
-    )
+    let mut kernels: Vec<_> =
+        map.groups().map(|(kernel, group)| describe_kernel(&survey, kernel, group)).collect();
+    let control = kernels.pop();
+    Json(json!({
+        "name": map.charter().name,
+        "version": map.version(),
+        "outage": is_outage(&map, |node| survey.is_up(node)),
+        "nodes": map.nodes().map(node).collect::<Value>(),
+        "kernels": kernels,
+        "control": control,
+    }))
 }
 
 async fn route(
@@ -78,11 +83,11 @@ async fn route(
     let vats = door.catalog.vats(&actor_type, Instant::now()).await?;
     let actor = ActorId { actor_type, id };
     let kernel = door.kernel_of(&actor, vats);
-    let group = door.placement.group(kernel);
-    let leader = if group.contains(&door.settings.me) {
+    let group = door.holders(kernel);
+    let leader = if group.contains(&door.me) {
         door.inbox.inspect(kernel, move |node| node.leader(kernel)).await
     } else {
-        Survey::of(&door, group).await.leader(kernel, group)
+        door.surveyor.ask(&door.peers, &group, door.survey_patience()).await.leader(kernel, &group)
     };
     Ok(Json(json!({"vat": vats.vat_name(actor.address()), "kernel": kernel, "leader": leader})))
 }
@@ -99,7 +104,7 @@ async fn intervene(
         "diverge" => Intervention::Diverge,
         _ => return Err(ApiError::not_found("the interventions are repair, vouch and diverge")),
     };
-    if !door.placement.group(kernel).contains(&node) {
+    if !door.holders(kernel).contains(&node) {
         return Err(no_replica(node, kernel));
     }
     let question = Question::Intervene(kernel, intervention);
@@ -121,7 +126,7 @@ async fn intervene(
             );
             Err(ApiError::refused(StatusCode::CONFLICT, "left_out", detail))
         }
-        Some(Response::Status(_)) | None => {
+        _ => {
             let detail = format!("node {node} did not answer; see whether it is up");
             Err(ApiError::unknown(Problem::new(Code::Timeout, detail)))
         }
@@ -134,9 +139,28 @@ pub fn no_replica(node: NodeId, kernel: KernelId) -> ApiError {
     ApiError::refused(StatusCode::NOT_FOUND, "no_replica", detail)
 }
 
-fn describe_replica(node: NodeId, replica: Option<&ReplicaStatus>) -> Value {
-    let Some(replica) = replica else {
-        return json!({"node": node, "state": "unreachable", "batch": null, "hash": null});
+fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
+    let Group { wanted, joining, leaving, size, pinned, .. } = group;
+    let has_left = |node| {
+        leaving.contains(&node) && survey.is_up(node) && survey.replica(node, kernel).is_none()
+    };
+    let mut holders: Vec<_> = group.holders().filter(|&node| !has_left(node)).collect();
+    holders.sort();
+    let replicas = holders.iter().map(|&node| describe_replica(survey, node, kernel));
+    json!({
+        "id": kernel, "leader": survey.leader(kernel, &holders), "replicas": replicas.collect::<Value>(),
+        "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "pinned": pinned,
+    })
+}
+
+fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
+    let Some(replica) = survey.replica(node, kernel) else {
+        let mut absent = json!({"node": node, "state": "unreachable", "batch": null, "hash": null});
+        if survey.is_up(node) {
+            absent["state"] = "catching_up".into();
+            absent["reason"] = "its node has yet to hear of it".into();
+        }
+        return absent;
     };
     json!({
         "node": node,
@@ -153,30 +177,17 @@ fn describe_replica(node: NodeId, replica: Option<&ReplicaStatus>) -> Value {
     })
 }
 
-impl Survey {
-    async fn of(door: &Door, nodes: impl IntoIterator<Item = &NodeId>) -> Self {
-        // A cluster whose nodes are far apart has been given a longer election timeout.
-        let patience = SURVEY_LIMIT_MIN.max(door.settings.timing.election / 4);
-        let ask = |&node| async move {
-            match door.peers.ask(node, Question::Status, patience).await? {
-                Response::Status(status) => Some((node, status)),
-                _ => None,
-            }
-        };
-        let asked: Vec<_> = nodes.into_iter().map(ask).collect();
-        let survey = Self(join_all(asked).await.into_iter().flatten().collect());
-        door.urls.lock().extend(survey.0.iter().map(|(&node, status)| (node, status.url.clone())));
-        survey
+impl Door {
+    pub(super) async fn survey_all(&self) -> Survey {
+        self.surveyor.ask_all(&self.peers, self.survey_patience()).await
     }
 
-    fn replica(&self, node: NodeId, kernel: KernelId) -> Option<&ReplicaStatus> {
-        self.0.get(&node)?.replica(kernel)
+    /// A cluster whose nodes are far apart has been given a longer election timeout.
+    fn survey_patience(&self) -> Duration {
+        SURVEY_LIMIT_MIN.max(self.settings.timing.election / 4)
     }
 
-    /// The replica that itself claims the lead, in the latest term that any has reached.
-    fn leader(&self, kernel: KernelId, group: &[NodeId]) -> Option<NodeId> {
-        let replicas = group.iter().filter_map(|&node| Some((node, self.replica(node, kernel)?)));
-        let claims = replicas.map(|(node, it)| (it.term, it.leader.filter(|&id| id == node)));
-        claims.max()?.1
+    fn holders(&self, kernel: KernelId) -> Vec<NodeId> {
+        self.control.map().group(kernel).into_iter().flat_map(Group::holders).collect()
     }
 }

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use crank_abi::{Address, VatId};
+use crank_control::{Map, Order, Policy};
 use crank_kernel::{
     Answer, BatchIndex, Code, Command, KernelId, LogbookEntry, Pause, Problem, Query, RULES,
     Remedy, Standing, Vat,
@@ -169,10 +170,12 @@ async fn limit(State(door): Shared, pass: Pass, body: Body) -> Answered {
 /// Kernels under different rules work together, so this needs no moment at which all switch.
 async fn adopt_rules(State(door): Shared, pass: Pass, body: Body) -> Answered {
     let NewRules { rules, note } = door.read_json(body).await?;
-    if rules > RULES {
-        let detail = format!("this node knows rules up to {RULES}; upgrade every node first");
-        return Err(Problem::new(Code::Conflict, detail).into());
-    }
+    // The map goes first. It refuses unless every node knows them, and then lets in none that does not.
+    let require = |map: &Map| {
+        let policy = *map.policy();
+        Order::Set(Policy { rules: rules.max(policy.rules), ..policy }).facts(map)
+    };
+    door.control.amend(require).await?;
     let adopt =
         |kernel| door.direct(KernelId(kernel), (&pass, &note), Command::AdoptRules { rules });
     adopt(0).await.map_err(turned_away)?;

@@ -12,6 +12,7 @@ mod history;
 mod incidents;
 mod levers;
 mod lines;
+mod nodes;
 mod openapi;
 mod probes;
 mod receipt;
@@ -27,13 +28,12 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
 use crank_abi::Vats;
 use crank_kernel::{ActorId, KernelId};
-use crank_node::{NodeId, Placement};
+use crank_node::NodeId;
 use crank_storage::Reader;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -43,10 +43,12 @@ use self::guard::Pass;
 use self::route::Route;
 use crate::Settings;
 use crate::catalog::Catalog;
+use crate::control::Control;
 use crate::inbox::Inbox;
 use crate::listen::accept;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
+use crate::survey::Surveyor;
 
 /// Requests in progress on one HTTP/2 connection.
 const STREAMS_MAX: u32 = 4096;
@@ -55,14 +57,14 @@ const STREAMS_MAX: u32 = 4096;
 pub struct Door {
     pub settings: Settings,
     pub guard: Guard,
-    pub placement: Placement,
+    pub me: NodeId,
+    pub control: Arc<Control>,
+    pub surveyor: Arc<Surveyor>,
     pub inbox: Inbox,
     pub catalog: Catalog,
     pub peers: Arc<Peers>,
     pub histories: BTreeMap<KernelId, Reader>,
     pub metrics: Arc<Metrics>,
-    /// Where each node serves clients, as last heard.
-    pub urls: Mutex<BTreeMap<NodeId, String>>,
     /// Held through a deploy.
     pub deploying: tokio::sync::Mutex<()>,
     pub phase: watch::Sender<Phase>,
@@ -110,6 +112,7 @@ fn routes() -> impl Iterator<Item = Route> {
         history::routes,
         incidents::routes,
         levers::routes,
+        nodes::routes,
         openapi::routes,
         probes::routes,
         stream::routes,

@@ -3,7 +3,8 @@
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use crank_node::ReplicaState;
+use crank_control::Group;
+use crank_node::{ReplicaState, ReplicaStatus};
 use crank_trust::Need;
 
 use super::error::ApiError;
@@ -32,12 +33,19 @@ async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Every replica here serves, and knows its leader.
+/// Every replica here serves, and knows its leader. Clients do not need the control kernel's, nor one
+/// that is only on its way in or out.
 async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
     if *door.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
     }
-    for replica in door.inbox.status().await {
+    let map = door.control.map();
+    let is_needed = |replica: &ReplicaStatus| {
+        let stays =
+            |group: &Group| group.wanted.contains(&door.me) && !group.joining.contains(&door.me);
+        replica.kernel != map.control() && map.group(replica.kernel).is_some_and(stays)
+    };
+    for replica in door.inbox.status().await.into_iter().filter(is_needed) {
         let why = match (replica.state, replica.leader) {
             (ReplicaState::Serving, Some(_)) => continue,
             (ReplicaState::Serving, None) => "it has no leader",
@@ -54,7 +62,7 @@ async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
 async fn metrics(State(door): Shared) -> impl IntoResponse {
     let replicas = door.inbox.status().await;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
-    (content_type, door.metrics.render(door.settings.me, &replicas))
+    (content_type, door.metrics.render(door.me, &replicas))
 }
 
 async fn front_page() -> &'static str {

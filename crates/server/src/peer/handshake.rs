@@ -9,73 +9,121 @@
 //! The third step is for a node that was paused. It wakes to a backlog of connections whose callers
 //! gave up long ago, and must not take any of them for a live one.
 //!
+//! A node that has yet to join begins with a [`Knock`] instead.
+//!
 //! This guards against mistakes, not against attackers: nothing in it is secret.
 
 use std::io;
 
 use bytes::{BufMut, BytesMut};
+use crank_control::Charter;
 use crank_node::NodeId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::frame::{self, FrameError};
 use super::{Channel, PeerError};
-use crate::Shape;
+use crate::join::knock::Knock;
 
 const MAGIC: [u8; 6] = *b"crank\0";
 /// Of everything that passes between nodes.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const CONFIRM: u8 = b'!';
-/// Room for the ids of many thousands of nodes.
-const HELLO_BYTES_MAX: usize = 64 << 10;
+const GREETING_BYTES_MAX: usize = 64 << 10;
+
+/// What a caller begins with.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Greeting {
+    Peer(Hello),
+    Knock(Knock),
+}
 
 /// What a node says of itself.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Hello {
-    pub shape: Shape,
+    pub charter: Charter,
     pub node: NodeId,
+    /// Where it can be dialled, should the other have lost its map.
+    pub address: String,
     /// Differs at every start.
     pub boot: u64,
     /// What the caller wants the connection for.
     pub channel: Channel,
+    /// In an answer: the caller has been removed from the cluster.
+    pub dismisses: bool,
 }
 
 /// Greets the node that was dialled, which should be `peer`.
-pub async fn call(stream: &mut TcpStream, ours: &Hello, peer: NodeId) -> Result<Hello, PeerError> {
-    say(stream, ours).await?;
-    let version = hear_version(stream).await?;
-    let theirs = hear_hello(stream, version).await?;
+pub async fn call(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ours: &Hello,
+    peer: NodeId,
+) -> Result<Hello, PeerError> {
+    say(stream, &Greeting::Peer(ours.clone())).await?;
+    let theirs: Hello = hear(stream, GREETING_BYTES_MAX).await?;
     check(ours, &theirs)?;
     if theirs.node != peer {
-        return Err(PeerError::Stranger(format!("it is node {}; check --peers", theirs.node)));
+        return Err(PeerError::Stranger(format!("it is node {}", theirs.node)));
+    }
+    if theirs.dismisses {
+        return Err(PeerError::Dismissed);
     }
     stream.write_u8(CONFIRM).await?;
+    stream.flush().await?;
     Ok(theirs)
 }
 
-/// Greets whoever has connected.
-pub async fn answer(stream: &mut TcpStream, ours: &Hello) -> Result<Hello, PeerError> {
+/// Hears whoever has connected. One of another version is told ours, so that it too can say what is wrong.
+pub async fn greeting(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> Result<Greeting, PeerError> {
     let version = hear_version(stream).await?;
-    let theirs = hear_hello(stream, version).await;
+    if version != VERSION {
+        say(stream, &()).await?;
+    }
+    hear_frame(stream, version, GREETING_BYTES_MAX).await
+}
+
+/// Answers a peer's greeting.
+pub async fn answer(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ours: &Hello,
+    theirs: &Hello,
+) -> Result<(), PeerError> {
     say(stream, ours).await?;
-    let theirs = theirs?;
-    check(ours, &theirs)?;
+    check(ours, theirs)?;
+    if ours.dismisses {
+        return Err(PeerError::Stranger(format!("it is node {}, which was removed", theirs.node)));
+    }
     if stream.read_u8().await? != CONFIRM {
         return Err(FrameError::Damaged.into());
     }
-    Ok(theirs)
+    Ok(())
 }
 
-async fn say(stream: &mut TcpStream, hello: &Hello) -> Result<(), PeerError> {
+/// Says the first thing on a connection.
+pub async fn say(
+    stream: &mut (impl AsyncWrite + Unpin),
+    words: &impl Serialize,
+) -> Result<(), PeerError> {
     let mut greeting = BytesMut::from(MAGIC.as_slice());
     greeting.put_u16_le(VERSION);
-    frame::append(&mut greeting, hello)?;
-    stream.set_nodelay(true)?;
-    Ok(stream.write_all(&greeting).await?)
+    frame::append(&mut greeting, words)?;
+    stream.write_all(&greeting).await?;
+    Ok(stream.flush().await?)
 }
 
-async fn hear_version(stream: &mut TcpStream) -> Result<u16, PeerError> {
+/// Hears it.
+pub async fn hear<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    bytes_max: usize,
+) -> Result<T, PeerError> {
+    let version = hear_version(stream).await?;
+    hear_frame(stream, version, bytes_max).await
+}
+
+async fn hear_version(stream: &mut (impl AsyncRead + Unpin)) -> Result<u16, PeerError> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic != MAGIC {
@@ -87,15 +135,21 @@ async fn hear_version(stream: &mut TcpStream) -> Result<u16, PeerError> {
 }
 
 /// Neither side sends more until it is answered, so this cannot read past the greeting.
-async fn hear_hello(stream: &mut TcpStream, version: u16) -> Result<Hello, PeerError> {
+async fn hear_frame<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    version: u16,
+    bytes_max: usize,
+) -> Result<T, PeerError> {
     if version != VERSION {
-        let why = format!("it speaks version {version} of the peer protocol, not {VERSION}");
-        return Err(PeerError::Stranger(why));
+        let older = if version < VERSION { "it" } else { "this node" };
+        return Err(PeerError::Stranger(format!(
+            "it speaks version {version} of the peer protocol, not {VERSION}; {older} must be upgraded"
+        )));
     }
     let mut input = BytesMut::with_capacity(256);
     loop {
-        if let Some(hello) = frame::take(&mut input, HELLO_BYTES_MAX)? {
-            return Ok(hello);
+        if let Some(words) = frame::take(&mut input, bytes_max)? {
+            return Ok(words);
         }
         if stream.read_buf(&mut input).await? == 0 {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
@@ -103,13 +157,12 @@ async fn hear_hello(stream: &mut TcpStream, version: u16) -> Result<Hello, PeerE
     }
 }
 
+/// A node that is not in our map may be newer than the map, so its number is no reason to refuse it.
 fn check(ours: &Hello, theirs: &Hello) -> Result<(), PeerError> {
-    let why = if theirs.shape != ours.shape {
-        format!("it belongs to {}, and this node to {}", theirs.shape, ours.shape)
+    let why = if theirs.charter != ours.charter {
+        format!("it belongs to {}, and this node to {}", theirs.charter, ours.charter)
     } else if theirs.node == ours.node {
         format!("it claims to be node {} too", ours.node)
-    } else if !ours.shape.nodes.contains(&theirs.node) {
-        format!("the cluster has no node {}", theirs.node)
     } else {
         return Ok(());
     };

@@ -6,9 +6,10 @@
 
 mod connection;
 mod frame;
-mod handshake;
+pub mod handshake;
 mod link;
 mod socket;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -18,29 +19,31 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crank_control::{Map, Standing};
 use crank_node::{Event, Message, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use self::handshake::Hello;
+use self::handshake::{Greeting, Hello};
 use self::link::{Link, Origin, Pushed};
+use self::table::Table;
 use crate::Settings;
 use crate::desk::{Desk, Question, Response};
-use crate::inbox::Inbox;
+use crate::join::knock;
 use crate::listen::accept;
 use crate::metrics::Metrics;
 
 /// TCP sends a lost SYN again after a second, and then after longer and longer. Starting afresh
 /// finds a healed network sooner.
 const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 /// Between dials to a peer that does not answer. One that comes back usually dials us first.
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-/// Callers that have yet to say who they are. One more is hung up on.
+/// Callers that have yet to say who they are, or to be told. One more is hung up on.
 const HANDSHAKES_MAX: usize = 1024;
 /// Peers' questions that are being answered. One more is dropped.
 const QUESTIONS_MAX: usize = 256;
@@ -65,7 +68,7 @@ enum Frame {
 
 /// For fuzzing: reads bytes as a connection would, and gives the first frame in them, encoded again.
 pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
-    let _ = frame::take::<Hello>(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX);
+    let _ = frame::take::<Greeting>(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX);
     let taken: Frame = frame::take(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX).ok()??;
     let mut again = bytes::BytesMut::new();
     frame::append(&mut again, &taken).ok().map(|()| again.into())
@@ -73,7 +76,7 @@ pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
 
 /// Why there is no connection.
 #[derive(Debug, thiserror::Error)]
-enum PeerError {
+pub enum PeerError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -84,14 +87,20 @@ enum PeerError {
     Closed,
     #[error("it does not answer")]
     Silent,
+    #[error("it has been removed from the cluster")]
+    Removed,
+    #[error("it says that this node has been removed from the cluster")]
+    Dismissed,
 }
 
 /// Every other node.
 pub struct Peers {
     hello: Hello,
-    peers: BTreeMap<NodeId, Peer>,
-    inbox: Inbox,
-    desk: Arc<Desk>,
+    links: Table,
+    settings: Settings,
+    desk: Desk,
+    /// Rung when a peer says that this node has been removed.
+    dismissed: Notify,
     metrics: Arc<Metrics>,
     runtime: Handle,
     /// Our own questions that are still open. Bounded by the HTTP requests that wait for them.
@@ -101,12 +110,6 @@ pub struct Peers {
     last_complaint: Mutex<Option<Instant>>,
 }
 
-struct Peer {
-    address: String,
-    /// By [`Channel`].
-    links: [Link; 2],
-}
-
 /// A question's place in [`Peers::asked`], given up however the asker stops waiting.
 struct Asked<'a>(&'a Peers, u64);
 
@@ -114,19 +117,19 @@ impl Peers {
     /// Starts taking calls on `listener`. Dials no one yet.
     pub fn start(
         settings: &Settings,
-        boot: u64,
+        (address, boot): (String, u64),
         listener: TcpListener,
-        inbox: Inbox,
-        desk: Arc<Desk>,
+        desk: Desk,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
-        let peer = |address: &String| Peer { address: address.clone(), links: Default::default() };
-        let (shape, node) = (settings.shape(), settings.me);
+        let (charter, node) = (desk.control.map().charter().clone(), desk.me);
+        let channel = Channel::Urgent;
         let peers = Arc::new(Self {
-            hello: Hello { shape, node, boot, channel: Channel::Urgent },
-            peers: settings.peers.iter().map(|(&id, address)| (id, peer(address))).collect(),
-            inbox,
+            hello: Hello { charter, node, address, boot, channel, dismisses: false },
+            links: Table::new(),
+            settings: settings.clone(),
             desk,
+            dismissed: Notify::new(),
             metrics,
             runtime: Handle::current(),
             asked: Mutex::default(),
@@ -159,7 +162,7 @@ impl Peers {
         patience: Duration,
     ) -> Option<Response> {
         if node == self.hello.node {
-            return Some(self.desk.respond(question).await);
+            return Some(self.desk.respond(self, node, question).await);
         }
         let asked = Asked(self, self.next_question.fetch_add(1, Relaxed));
         let (respond, response) = oneshot::channel();
@@ -169,8 +172,14 @@ impl Peers {
         timeout(patience, response).await.ok()?.ok()
     }
 
+    /// Returns once a peer has said that this node no longer belongs.
+    pub async fn dismissal(&self) -> String {
+        self.dismissed.notified().await;
+        format!("node {} was removed from the cluster", self.hello.node)
+    }
+
     fn link(&self, peer: NodeId, channel: Channel) -> &Link {
-        &self.peers[&peer].links[channel as usize]
+        self.links.link(peer, channel).expect("the map and the handshake give no such number")
     }
 
     fn push(self: &Arc<Self>, to: NodeId, channel: Channel, frame: &Frame) {
@@ -182,15 +191,23 @@ impl Peers {
     }
 
     async fn dial(self: Arc<Self>, peer: NodeId, channel: Channel) {
-        let (link, address) = (self.link(peer, channel), &self.peers[&peer].address);
+        let link = self.link(peer, channel);
         if link.is_failing() {
             sleep(REDIAL_PAUSE).await;
         }
         if !link.is_dialling() {
             return;
         }
+        let map = self.desk.control.map();
+        let member = map.node(peer).filter(|_| !is_removed(&map, peer));
+        // A group may know of a node before this one's map does. It will speak again.
+        let Some(address) = member.map(|it| self.settings.dial(&it.profile.peer).to_owned()) else {
+            link.abandon_dial();
+            return;
+        };
+        drop(map);
         let call = async {
-            let mut stream = within(CONNECT_LIMIT, TcpStream::connect(address)).await?;
+            let mut stream = connect(&address).await?;
             let ours = Hello { channel, ..self.hello.clone() };
             let theirs = within(HANDSHAKE_LIMIT, handshake::call(&mut stream, &ours, peer)).await?;
             Ok::<_, PeerError>((stream, theirs.boot))
@@ -200,6 +217,7 @@ impl Peers {
                 let origin = Origin { boot, dialled_by_lower_id: self.hello.node < peer };
                 self.serve(stream, peer, channel, origin).await;
             }
+            Err(PeerError::Dismissed) => self.dismissed.notify_one(),
             Err(error) if link.abandon_dial() => {
                 if link.note_failure(&error.to_string()) {
                     tracing::warn!("cannot reach node {peer} at {address} ({channel:?}): {error}");
@@ -220,17 +238,37 @@ impl Peers {
             let Ok(handshaking) = Arc::clone(&handshakes).try_acquire_owned() else { continue };
             let peers = Arc::clone(&self);
             tokio::spawn(async move {
-                let greeted = within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &peers.hello));
-                let greeted = greeted.await;
+                let greeted = peers.greet(&mut stream).await;
                 drop(handshaking);
                 match greeted {
-                    Ok(Hello { node, boot, channel, .. }) => {
+                    Ok(Some(Hello { node, boot, channel, .. })) => {
                         let origin = Origin { boot, dialled_by_lower_id: node < peers.hello.node };
                         peers.serve(stream, node, channel, origin).await;
                     }
+                    Ok(None) => {}
                     Err(error) => peers.complain(caller, &error),
                 }
             });
+        }
+    }
+
+    /// Nothing if the caller only wanted to join.
+    async fn greet(&self, stream: &mut TcpStream) -> Result<Option<Hello>, PeerError> {
+        stream.set_nodelay(true)?;
+        match within(HANDSHAKE_LIMIT, handshake::greeting(stream)).await? {
+            Greeting::Knock(knock) => {
+                knock::answer(stream, &knock::receive(&self.desk.control, &knock).await).await;
+                Ok(None)
+            }
+            Greeting::Peer(theirs) if self.links.link(theirs.node, theirs.channel).is_none() => {
+                Err(PeerError::Stranger(format!("no cluster has a node {}", theirs.node)))
+            }
+            Greeting::Peer(theirs) => {
+                let dismisses = is_removed(&self.desk.control.map(), theirs.node);
+                let ours = Hello { dismisses, ..self.hello.clone() };
+                within(HANDSHAKE_LIMIT, handshake::answer(stream, &ours, &theirs)).await?;
+                Ok(Some(theirs))
+            }
         }
     }
 
@@ -259,7 +297,11 @@ impl Peers {
         let connection = link.adopt(writing, origin);
         tracing::info!("connected to node {peer} ({channel:?})");
         let receive = |frames, bytes| self.receive(peer, frames, bytes);
-        let error = connection.serve(reading, receive).await;
+        let mut maps = self.desk.control.watch();
+        let error = tokio::select! {
+            error = connection.serve(reading, receive) => error,
+            _ = maps.wait_for(|map| is_removed(map, peer)) => PeerError::Removed,
+        };
         if link.closed(&connection) {
             tracing::warn!("lost node {peer} ({channel:?}): {error}");
             self.report_lost(peer, channel);
@@ -269,7 +311,7 @@ impl Peers {
     /// A bulk connection says little of a peer: it can be choked by its own traffic.
     fn report_lost(&self, peer: NodeId, channel: Channel) {
         if channel == Channel::Urgent {
-            self.inbox.announce(|| Event::PeerLost(peer));
+            self.desk.inbox.announce(|| Event::PeerLost(peer));
         }
     }
 
@@ -288,7 +330,7 @@ impl Peers {
             }
         }
         if !messages.is_empty() {
-            self.inbox.deliver(from, messages, bytes).await;
+            self.desk.inbox.deliver(from, messages, bytes).await;
         }
     }
 
@@ -296,7 +338,7 @@ impl Peers {
         let Ok(answering) = Arc::clone(&self.answering).try_acquire_owned() else { return };
         let peers = Arc::clone(self);
         tokio::spawn(async move {
-            let response = peers.desk.respond(question).await;
+            let response = peers.desk.respond(&peers, to, question).await;
             peers.push(to, Channel::Urgent, &Frame::Response(id, response));
             peers.flush(to, Channel::Urgent);
             drop(answering);
@@ -310,7 +352,18 @@ impl Drop for Asked<'_> {
     }
 }
 
-async fn within<T, E: Into<PeerError>>(
+/// Opens a connection to a peer port.
+pub async fn connect(address: &str) -> Result<TcpStream, PeerError> {
+    let stream = within(CONNECT_LIMIT, TcpStream::connect(address)).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+fn is_removed(map: &Map, node: NodeId) -> bool {
+    map.node(node).is_some_and(|member| member.standing == Standing::Removed)
+}
+
+pub async fn within<T, E: Into<PeerError>>(
     limit: Duration,
     step: impl Future<Output = Result<T, E>>,
 ) -> Result<T, PeerError> {

@@ -1,13 +1,16 @@
 use std::sync::mpsc;
 
+use crank_control::{Charter, Profile, Version};
 use crank_node::{Config, Node, Now};
 use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::connection::{Connection, Queue};
 use super::*;
-use crate::inbox::Mail;
-use crate::{Shape, Threads};
+use crate::Threads;
+use crate::control::Control;
+use crate::inbox::{Inbox, Mail};
+use crate::survey::Surveyor;
 
 /// Far more than anything here needs. It only keeps a failing test from hanging.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -19,37 +22,50 @@ struct Member {
     runtime: tokio::runtime::Runtime,
 }
 
-fn shape(name: &str) -> Shape {
-    let (nodes, kernel) = (vec![NodeId(1), NodeId(2), NodeId(3)], crank_kernel::Settings::new(1));
-    Shape { name: name.to_owned(), nodes, replicas: 1, kernel }
+fn charter(name: &str) -> Charter {
+    Charter { name: name.to_owned(), id: 7, kernel: crank_kernel::Settings::new(1) }
 }
 
 fn hello(name: &str, node: u64) -> Hello {
-    Hello { shape: shape(name), node: NodeId(node), boot: node, channel: Channel::Urgent }
+    let (charter, address, channel) = (charter(name), String::new(), Channel::Urgent);
+    Hello { charter, node: NodeId(node), address, boot: node, channel, dismisses: false }
 }
 
-/// Nodes 2 and 3 of a cluster whose only replica is on node 1.
+/// Nodes 2 and 3 of a cluster whose only kernel is on node 1.
 fn pair() -> [Member; 2] {
     let listeners = [2, 3].map(|id| (id, std::net::TcpListener::bind("127.0.0.1:0").unwrap()));
-    let addresses =
-        listeners.iter().map(|(id, it)| (NodeId(*id), it.local_addr().unwrap().to_string()));
-    let mut addresses: BTreeMap<_, _> = addresses.collect();
-    addresses.insert(NodeId(1), String::new());
-    listeners.map(|(id, listener)| Member::start(NodeId(id), addresses.clone(), listener))
+    let addresses = listeners.iter().map(|(_, it)| it.local_addr().unwrap().to_string());
+    let profile = |peer| {
+        let (url, zone, release) = Default::default();
+        Profile { peer, url, zone, release, rules: 1 }
+    };
+    let founders = [String::new()].into_iter().chain(addresses).map(profile);
+    let map = Map::found(charter("test"), founders.collect(), 1);
+    listeners.map(|(id, listener)| Member::start(NodeId(id), map.clone(), listener))
+}
+
+/// The called node's side of a handshake.
+async fn answer(socket: &mut TcpStream, ours: &Hello) -> Result<(), PeerError> {
+    let Greeting::Peer(theirs) = handshake::greeting(socket).await? else { panic!("a knock") };
+    handshake::answer(socket, ours, &theirs).await
 }
 
 impl Member {
-    fn start(me: NodeId, peers: BTreeMap<NodeId, String>, listener: std::net::TcpListener) -> Self {
-        let Shape { name, replicas, kernel, .. } = shape("test");
+    fn start(me: NodeId, map: Map, listener: std::net::TcpListener) -> Self {
+        let Charter { name, kernel, .. } = charter("test");
+        let (seeds, advertise, via, url, zone) = Default::default();
         let settings = Settings {
-            me,
             cluster: name,
-            peers,
-            urls: BTreeMap::from([(me, format!("url of {me}"))]),
+            seeds,
+            founders: 3,
+            advertise,
+            via,
+            url,
+            zone,
             peer_listen: String::new(),
             http_listen: String::new(),
             data_dir: Default::default(),
-            replicas,
+            replicas: 1,
             kernel,
             timing: Default::default(),
             limits: Default::default(),
@@ -58,7 +74,7 @@ impl Member {
             trial: Default::default(),
             allow_faults: false,
         };
-        let (boot, placement) = (rand::random(), settings.shape().placement());
+        let (boot, placement) = (rand::random(), crate::control::placement(&map));
         let shard = crank_node::Shard::whole();
         let config = Config {
             me,
@@ -87,15 +103,17 @@ impl Member {
         let peers = runtime.block_on(async {
             listener.set_nonblocking(true).unwrap();
             let listener = TcpListener::from_std(listener).unwrap();
-            let desk = Arc::new(Desk::new(&settings, inbox.clone()));
-            Peers::start(&settings, boot, listener, inbox, desk, Arc::default())
+            let control = Arc::new(Control::new(map, inbox.clone(), PATIENCE));
+            let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
+            let desk = Desk { me, allow_faults: false, inbox, control, surveyor };
+            Peers::start(&settings, (String::new(), boot), listener, desk, Arc::default())
         });
         Self { peers, lost, runtime }
     }
 
     async fn asks(&self, other: u64) {
-        match self.peers.ask(NodeId(other), Question::Status, PATIENCE).await {
-            Some(Response::Status(status)) => assert_eq!(status.url, format!("url of {other}")),
+        match self.peers.ask(NodeId(other), Question::Status(Version(1)), PATIENCE).await {
+            Some(Response::Status(status)) => assert_eq!(status.version, Version(1)),
             other => panic!("{other:?}"),
         }
     }
@@ -143,11 +161,12 @@ fn garbage_costs_only_its_own_connection() {
     let [two, three] = pair();
     two.runtime.block_on(async {
         two.asks(3).await;
+        let map = two.peers.desk.control.map();
         for garbage in
-            [&b"GET / HTTP/1.1\r\n\r\n"[..], b"crank\0\x01\0aaaabbbbccccdddd", b"crank\0\x09\0"]
+            [&b"GET / HTTP/1.1\r\n\r\n"[..], b"crank\0\x02\0aaaabbbbccccdddd", b"crank\0\x09\0"]
         {
             let mut socket =
-                TcpStream::connect(&two.peers.peers[&NodeId(3)].address).await.unwrap();
+                TcpStream::connect(&map.node(NodeId(3)).unwrap().profile.peer).await.unwrap();
             socket.write_all(garbage).await.unwrap();
             let _ = timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.unwrap();
         }
@@ -159,11 +178,11 @@ fn garbage_costs_only_its_own_connection() {
 #[tokio::test]
 async fn strangers_refuse_each_other_and_say_why() {
     for (called, why) in
-        [(hello("other", 2), "other (nodes 1-3, replicas 1)"), (hello("test", 1), "node 1 too")]
+        [(hello("other", 2), "other (0000000000000007)"), (hello("test", 1), "node 1 too")]
     {
         let ((mut near, mut far), caller) = (sockets().await, hello("test", 1));
         let call = handshake::call(&mut near, &caller, NodeId(2));
-        let (call, answer) = tokio::join!(call, handshake::answer(&mut far, &called));
+        let (call, answer) = tokio::join!(call, answer(&mut far, &called));
         for error in [call.unwrap_err(), answer.unwrap_err()] {
             assert!(error.to_string().contains(why), "{error}");
         }
@@ -171,10 +190,22 @@ async fn strangers_refuse_each_other_and_say_why() {
 }
 
 #[tokio::test]
+async fn a_node_of_another_version_is_told_ours_and_refused() {
+    let (mut near, mut far) = sockets().await;
+    near.write_all(b"crank\0\x01\0").await.unwrap();
+    let refusal = handshake::greeting(&mut far).await.unwrap_err().to_string();
+    assert!(
+        refusal.contains("version 1 of") && refusal.contains("it must be upgraded"),
+        "{refusal}"
+    );
+    handshake::hear::<()>(&mut near, 100).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_call_to_the_wrong_node_is_never_taken_for_a_connection() {
     let ((mut near, mut far), called) = (sockets().await, hello("test", 3));
     let call = async move { handshake::call(&mut near, &hello("test", 1), NodeId(2)).await };
-    let (call, answer) = tokio::join!(call, handshake::answer(&mut far, &called));
+    let (call, answer) = tokio::join!(call, answer(&mut far, &called));
     assert!(call.unwrap_err().to_string().contains("it is node 3"));
     assert!(answer.is_err());
 }
@@ -198,7 +229,7 @@ async fn a_full_queue_drops_frames_and_what_it_took_arrives_in_order() {
         let (near, far) = sockets().await;
         (connection(near), connection(far))
     };
-    let frame = |id| Frame::Question(id, Question::Status);
+    let frame = |id| Frame::Question(id, Question::Status(Version(1)));
     let taken = (0..u64::MAX).find(|&id| !near.push(&frame(id))).unwrap();
 
     let (next, all_arrived) = (AtomicU64::new(0), tokio::sync::Notify::new());

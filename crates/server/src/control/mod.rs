@@ -1,0 +1,193 @@
+//! This node's copy of the cluster map, and the way to change the original.
+//!
+//! ```text
+//!   amend ──▶ the control kernel's registry ──▶ the steward ──survey──▶ every node ──▶ its disk
+//! ```
+//!
+//! Any node amends the map, by compare-and-set. The news then travels with the [survey](crate::survey):
+//! whichever of two nodes has the older copy asks the other for the difference. Reading the map never
+//! waits for anything, so a control plane that is down stops only changes.
+
+mod rounds;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::{Delta, Fact, Map, Version};
+use crank_kernel::{Answer, Code, Command, KernelId, Problem, Query};
+use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
+use crank_storage::Memo;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+pub use self::rounds::Rounds;
+use crate::inbox::Inbox;
+
+/// The longest pause between tries at an amendment that another has overtaken.
+const RETRY_PAUSE_MS: u64 = 100;
+const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(1);
+
+/// The map, as far as this node knows it.
+pub struct Control {
+    map: watch::Sender<Arc<Map>>,
+    inbox: Inbox,
+    patience: Duration,
+    /// This node's amendments would only overtake each other.
+    amending: tokio::sync::Mutex<()>,
+}
+
+/// Why the map was not amended, or may not have been.
+#[derive(Debug, thiserror::Error)]
+pub enum Unamended {
+    /// It is as it was.
+    #[error("{0}")]
+    Refused(Problem),
+    /// The control kernel may have saved the change.
+    #[error("{0}")]
+    Unknown(Problem),
+}
+
+impl Control {
+    /// The node behind `inbox` must start from the same map.
+    pub fn new(map: Map, inbox: Inbox, patience: Duration) -> Self {
+        let (map, amending) = (watch::Sender::new(Arc::new(map)), Default::default());
+        Self { map, inbox, patience, amending }
+    }
+
+    /// The newest map that has reached this node.
+    pub fn map(&self) -> Arc<Map> {
+        Arc::clone(&self.map.borrow())
+    }
+
+    /// Tells of each newer one.
+    pub fn watch(&self) -> watch::Receiver<Arc<Map>> {
+        self.map.subscribe()
+    }
+
+    /// Takes in news from the registry or a peer, and tells the node which kernels it concerns.
+    pub fn learn(&self, delta: Delta) {
+        self.map.send_if_modified(|map| {
+            let (known, is_news) = (map.version(), map.is_moved_by(&delta));
+            if is_news {
+                Arc::make_mut(map).apply(delta);
+                for (kernel, _) in map.groups().filter(|(kernel, _)| map.epoch(*kernel) > known.0) {
+                    self.inbox.announce(|| Event::Place(kernel, wanted(map, kernel)));
+                }
+            }
+            is_news
+        });
+    }
+
+    /// Changes the map as `decide` says, given the very latest. That may be asked several times, also
+    /// after its facts were taken, and should then return none. It is asked again if it says `Unavailable`.
+    pub async fn amend(
+        &self,
+        decide: impl Fn(&Map) -> Result<Vec<Fact>, Problem>,
+    ) -> Result<Arc<Map>, Unamended> {
+        let (deadline, mut maybe_saved) = (Instant::now() + self.patience, false);
+        loop {
+            let attempt = async {
+                let _amending = self.amending.lock().await;
+                if self.sync(deadline).await.map_err(Unamended::Refused)?.is_some() {
+                    return Err(Unamended::Refused(unavailable("it is being set up")));
+                }
+                let map = self.map();
+                let facts = decide(&map).map_err(Unamended::Refused)?;
+                if !facts.is_empty() {
+                    self.commit(&map, facts, deadline).await?;
+                }
+                Ok(self.map())
+            };
+            let problem = match attempt.await {
+                Ok(map) => return Ok(map),
+                Err(Unamended::Refused(problem)) => problem,
+                Err(Unamended::Unknown(problem)) => {
+                    maybe_saved = true;
+                    Problem { code: Code::Unavailable, ..problem }
+                }
+            };
+            let pause = Duration::from_millis(rand::random_range(..RETRY_PAUSE_MS));
+            if problem.code != Code::Unavailable || Instant::now() + pause >= deadline {
+                return Err(if maybe_saved { Unamended::Unknown } else { Unamended::Refused }(
+                    problem,
+                ));
+            }
+            sleep(pause).await;
+        }
+    }
+
+    /// Writes every newer map to the disk. One that is not saved is only an old one at the next start.
+    pub async fn keep(self: Arc<Self>, memo: Memo, me: crank_node::NodeId, mut saved: Version) {
+        let mut maps = self.watch();
+        loop {
+            let newer = maps.wait_for(|map| map.version() > saved).await.map(|it| Arc::clone(&it));
+            let (map, memo) = (newer.expect("we hold the sender"), memo.clone());
+            let save = move || memo.write(&(me, &*map)).map(|()| map.version());
+            match tokio::task::spawn_blocking(save).await {
+                Ok(Ok(version)) => saved = version,
+                Ok(Err(error)) => {
+                    tracing::warn!("cannot save the cluster map: {error}");
+                    sleep(SAVE_AGAIN_PAUSE).await;
+                }
+                Err(_stopping) => return,
+            }
+        }
+    }
+
+    /// Catches up with the registry. Returns what the registry itself lacks, if anything.
+    async fn sync(&self, deadline: Instant) -> Result<Option<Delta>, Problem> {
+        let query = Query::Registry { after: self.map().version().0 };
+        match self.perform(Operation::Read(query, Freshness::Linearizable), deadline).await {
+            Reply::Read(Answer::Registry { version, era, news }, _) => {
+                let unreadable = || unavailable("it holds what this release cannot read");
+                self.learn(Delta::from_revision(&news).ok_or_else(unreadable)?);
+                Ok(self.map().owed_to(Version(version), era))
+            }
+            Reply::Refused(problem) | Reply::Unknown(problem) => Err(unavailable(problem)),
+            _ => Err(unavailable("it gave another answer than was asked for")),
+        }
+    }
+
+    /// Makes the facts the next version after this map, unless there is one already.
+    async fn commit(
+        &self,
+        map: &Map,
+        facts: Vec<Fact>,
+        deadline: Instant,
+    ) -> Result<(), Unamended> {
+        self.revise(map.propose(facts.clone()), deadline).await?;
+        facts.iter().for_each(|fact| tracing::info!("the map now says: {fact}"));
+        Ok(())
+    }
+
+    async fn revise(&self, delta: Delta, deadline: Instant) -> Result<(), Unamended> {
+        let command = Operation::Command(Command::Revise(delta.to_revision()));
+        match self.perform(command, deadline).await {
+            Reply::Done(_) => {
+                self.learn(delta);
+                Ok(())
+            }
+            Reply::Refused(problem) => Err(Unamended::Refused(unavailable(problem))),
+            Reply::Unknown(problem) => Err(Unamended::Unknown(unavailable(problem))),
+            _ => Err(Unamended::Unknown(unavailable("it gave another answer than was asked for"))),
+        }
+    }
+
+    async fn perform(&self, operation: Operation, deadline: Instant) -> Reply {
+        self.inbox.perform(self.map().control(), operation, deadline - Instant::now()).await
+    }
+}
+
+/// What the node needs of a map.
+pub fn placement(map: &Map) -> Placement {
+    Placement::new(map.groups().map(|(kernel, _)| wanted(map, kernel)).collect())
+}
+
+fn wanted(map: &Map, kernel: KernelId) -> Wanted {
+    let members = map.group(kernel).map(|group| group.wanted.clone()).unwrap_or_default();
+    Wanted { epoch: map.epoch(kernel), members }
+}
+
+fn unavailable(why: impl std::fmt::Display) -> Problem {
+    Problem::new(Code::Unavailable, format!("the control plane cannot change the map now: {why}"))
+}

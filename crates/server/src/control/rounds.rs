@@ -1,0 +1,144 @@
+//! What each node does for the map, about once a second.
+//!
+//! The control kernel's leader is the steward: it surveys the nodes, decides, and amends the map. Every
+//! other node only sees that the map describes it rightly, and asks around if nobody has surveyed it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::{Decisions, Map, Profile, Sighting, Steward};
+use crank_kernel::BatchIndex;
+use crank_node::{Intervention, NodeId, ReplicaStatus};
+use futures_util::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Control;
+use crate::desk::Question;
+use crate::peer::Peers;
+use crate::survey::{SQUAD, Survey, Surveyor};
+
+const ROUND: Duration = Duration::from_secs(1);
+/// For a cluster that is small enough to survey often, while its map is changing.
+const BRISK_ROUND: Duration = Duration::from_millis(200);
+/// Nothing hangs on one survey, so it can wait longer than a client would.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
+/// A node that has not been surveyed for this long may be missing news.
+const NEGLECT: Duration = Duration::from_secs(5);
+/// How many it then asks. News reaches a thousand nodes in a few such rounds.
+const GOSSIPS: usize = 3;
+
+/// One node's duties.
+pub struct Rounds {
+    pub me: NodeId,
+    pub profile: Profile,
+    pub control: Arc<Control>,
+    pub surveyor: Arc<Surveyor>,
+    pub peers: Arc<Peers>,
+}
+
+impl Rounds {
+    /// Returns only if this node can no longer be a member, and says why.
+    pub async fn run(self) -> String {
+        tokio::select! {
+            why = self.keep_profile() => why,
+            why = self.peers.dismissal() => why,
+            never = self.keep_informed() => never,
+            never = self.keep_house() => never,
+        }
+    }
+
+    /// The node may have a new address, zone or release.
+    async fn keep_profile(&self) -> String {
+        let renew = |map: &Map| map.renew(self.me, &self.profile);
+        let mut maps = self.control.watch();
+        loop {
+            let map = Arc::clone(&maps.borrow_and_update());
+            match renew(&map) {
+                Err(problem) => return problem.detail,
+                Ok(facts) if facts.is_empty() => _ = maps.changed().await,
+                Ok(_) if self.control.amend(renew).await.is_ok() => {}
+                Ok(_) => sleep(ROUND).await,
+            }
+        }
+    }
+
+    async fn keep_informed(&self) -> String {
+        let map = self.control.map();
+        // A node that has been away may know few of the present nodes, but these seldom move.
+        let keepers = map.group(map.control()).into_iter().flat_map(|group| group.holders());
+        let mut asked = keepers.sample(&mut rand::rng(), GOSSIPS);
+        loop {
+            self.surveyor.ask(&self.peers, &asked, SURVEY_PATIENCE).await;
+            sleep(NEGLECT).await;
+            while self.surveyor.take_was_asked() {
+                sleep(NEGLECT).await;
+            }
+            let map = self.control.map();
+            asked = map.nodes().map(|(node, _)| node).sample(&mut rand::rng(), GOSSIPS);
+        }
+    }
+
+    async fn keep_house(&self) -> String {
+        let (started, mut steward) = (Instant::now(), Steward::default());
+        let mut maps = self.control.watch();
+        loop {
+            let map = Arc::clone(&maps.borrow_and_update());
+            let kernel = map.control();
+            if !map.group(kernel).is_some_and(|group| group.holds(self.me)) {
+                let _ = maps.changed().await;
+                continue;
+            }
+            if self.control.inbox.inspect(kernel, move |node| node.leader(kernel)).await
+                == Some(self.me)
+            {
+                self.steer(&mut steward, started).await;
+            } else {
+                steward = Steward::default();
+            }
+            let is_changing = map.groups().any(|(_, group)| group.is_moving() || !group.has_run);
+            if map.nodes().count() > SQUAD {
+                sleep(ROUND).await;
+            } else {
+                let _ =
+                    timeout(if is_changing { BRISK_ROUND } else { ROUND }, maps.changed()).await;
+            }
+        }
+    }
+
+    /// Whatever fails here is simply decided again in the next round.
+    async fn steer(&self, steward: &mut Steward, started: Instant) {
+        // The survey comes first: it fetches the newest copy of the map, should the registry need one.
+        let survey = self.surveyor.ask_all(&self.peers, SURVEY_PATIENCE).await;
+        let deadline = Instant::now() + self.control.patience;
+        let _amending = self.control.amending.lock().await;
+        match self.control.sync(deadline).await {
+            Ok(None) => {}
+            Ok(Some(owed)) => return drop(self.control.revise(owed, deadline).await),
+            Err(_) => return,
+        }
+        let (map, now) = (self.control.map(), crank_node::Instant(started.elapsed()));
+        let Decisions { facts, repairs } = steward.decide(&map, &sightings(&survey), now);
+        if !facts.is_empty() {
+            let _ = self.control.commit(&map, facts, deadline).await;
+        }
+        let repair = |(node, kernel)| {
+            tracing::warn!("kernel {kernel} has halted on node {node}, and is being repaired");
+            let question = Question::Intervene(kernel, Intervention::Repair);
+            self.peers.ask(node, question, SURVEY_PATIENCE)
+        };
+        join_all(repairs.into_iter().map(repair)).await;
+    }
+}
+
+fn sightings(survey: &Survey) -> crank_control::Survey {
+    let sighting = |node, replica: &ReplicaStatus| Sighting {
+        state: replica.state,
+        leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),
+        settled: replica.members.is_settled().then_some(replica.members.epoch),
+    };
+    let nodes = survey.nodes().map(|(node, replicas)| {
+        (node, replicas.iter().map(|replica| (replica.kernel, sighting(node, replica))).collect())
+    });
+    crank_control::Survey(nodes.collect())
+}

@@ -1,0 +1,203 @@
+//! Operators' orders about nodes, placement and policy.
+//!
+//! Each only changes what the map wants, and answers as soon as that is saved. The steward and the
+//! kernels then see to it, and `/v1/cluster` shows how far they are. Any may be sent again.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use crank_control::{Fact, Map, Order, Policy};
+use crank_kernel::{KernelId, Problem};
+use crank_node::NodeId;
+use crank_trust::Need;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::directives::{Answered, InKernel};
+use super::error::ApiError;
+use super::route::{Route, list_of, number, object, text};
+use super::{Door, Shared};
+use crate::control::Unamended;
+
+type Node = Result<Path<u64>, PathRejection>;
+
+#[derive(Deserialize)]
+struct Move {
+    from: NodeId,
+    to: NodeId,
+}
+
+#[derive(Deserialize)]
+struct Lead {
+    node: NodeId,
+}
+
+#[derive(Deserialize)]
+struct Size {
+    replicas: usize,
+}
+
+/// The part of the policy that is to change. The rules have a route of their own.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Changes {
+    heal_after_s: Option<u32>,
+    moves_percent: Option<u8>,
+    outage_percent: Option<u8>,
+    balance: Option<bool>,
+    repair_halted: Option<bool>,
+}
+
+pub fn routes() -> Vec<Route> {
+    let order = |route: Route, name, summary| {
+        let saved = object(json!({"version": number()}));
+        route.named(name, summary).answers("The map says so from this version on.", saved)
+    };
+    let (switch, size) =
+        (json!({"type": "boolean"}), object(json!({"replicas": {"enum": [1, 3, 5]}})));
+    let settings = json!({
+        "heal_after_s": number(), "moves_percent": number(), "outage_percent": number(),
+        "balance": switch, "repair_halted": switch,
+    });
+    let node = object(json!({
+        "id": number(), "up": switch, "standing": {"enum": ["active", "draining"]}, "zone": text(),
+        "peer": text(), "url": text(), "release": text(), "rules": number(),
+        "kernels": list_of(number()), "leads": list_of(number()),
+    }));
+    let on_node = |path, by| Route::post(path, Need::Operate, stand(by));
+    vec![
+        Route::get("/v1/nodes", Need::Watch, list)
+            .named("nodes", "List the nodes, with what they hold")
+            .answers("As this node sees them now.", object(json!({"nodes": list_of(node)}))),
+        order(on_node("/v1/nodes/{node}/drain", Order::Drain), "drain", "Move all off a node"),
+        order(on_node("/v1/nodes/{node}/activate", Order::Activate), "activate", "End a drain"),
+        order(on_node("/v1/nodes/{node}/remove", Order::Remove), "remove", "Forget an empty node"),
+        order(
+            Route::post("/v1/nodes/{node}/expel", Need::Administer, stand(Order::Expel)),
+            "expel",
+            "Shut a node out at once, whatever it holds",
+        ),
+        order(
+            Route::post("/v1/kernels/{kernel}/move", Need::Operate, shift)
+                .takes(object(json!({"from": number(), "to": number()}))),
+            "moveReplica",
+            "Move a replica, and pin its kernel",
+        ),
+        order(
+            Route::post("/v1/kernels/{kernel}/leader", Need::Operate, lead)
+                .takes(object(json!({"node": number()}))),
+            "moveLeader",
+            "Prefer another leader, and pin the kernel",
+        ),
+        order(
+            Route::post("/v1/kernels/{kernel}/unpin", Need::Operate, unpin),
+            "unpin",
+            "Let a kernel be evened out again",
+        ),
+        order(
+            Route::post("/v1/kernels/{kernel}/replicas", Need::Operate, resize).takes(size.clone()),
+            "resize",
+            "Change how many replicas a kernel has",
+        ),
+        order(
+            Route::post("/v1/replicas", Need::Operate, resize_all).takes(size),
+            "resizeAll",
+            "Change how many replicas every kernel has",
+        ),
+        Route::get("/v1/policy", Need::Watch, policy)
+            .named("policy", "Show how the cluster looks after itself")
+            .answers("As this node last heard.", object(settings.clone())),
+        Route::post("/v1/policy", Need::Operate, set_policy)
+            .named("setPolicy", "Change some of that")
+            .takes(json!({"type": "object", "properties": settings, "additionalProperties": false}))
+            .answers("All of it, as it now is.", object(settings)),
+    ]
+}
+
+async fn list(State(door): Shared) -> Json<Value> {
+    let (survey, map) = (door.survey_all().await, door.control.map());
+    let describe = |(id, member): (NodeId, &crank_control::Member)| {
+        let kernels: Vec<_> = map.held_by(id).collect();
+        let leads =
+            |&&kernel: &&_| survey.replica(id, kernel).is_some_and(|it| it.leader == Some(id));
+        let mut described = json!(member.profile);
+        for (name, value) in [
+            ("id", json!(id)),
+            ("up", json!(survey.is_up(id))),
+            ("standing", json!(member.standing)),
+            ("leads", json!(kernels.iter().filter(leads).collect::<Vec<_>>())),
+            ("kernels", json!(kernels)),
+        ] {
+            described[name] = value;
+        }
+        described
+    };
+    Json(json!({"nodes": map.nodes().map(describe).collect::<Value>()}))
+}
+
+/// The handler of an order that names nothing but a node.
+fn stand(
+    order: fn(NodeId) -> Order,
+) -> impl Fn(Shared, Node) -> futures_util::future::BoxFuture<'static, Answered> + Clone {
+    move |State(door), node| Box::pin(async move { obey(&door, order(NodeId(node?.0))).await })
+}
+
+async fn shift(State(door): Shared, kernel: InKernel, body: Body) -> Answered {
+    let Move { from, to } = door.read_json(body).await?;
+    obey(&door, Order::Move(KernelId(kernel?.0), from, to)).await
+}
+
+async fn lead(State(door): Shared, kernel: InKernel, body: Body) -> Answered {
+    let Lead { node } = door.read_json(body).await?;
+    obey(&door, Order::Lead(KernelId(kernel?.0), node)).await
+}
+
+async fn unpin(State(door): Shared, kernel: InKernel) -> Answered {
+    obey(&door, Order::Unpin(KernelId(kernel?.0))).await
+}
+
+async fn resize(State(door): Shared, kernel: InKernel, body: Body) -> Answered {
+    let Size { replicas } = door.read_json(body).await?;
+    obey(&door, Order::Resize(Some(KernelId(kernel?.0)), replicas)).await
+}
+
+async fn resize_all(State(door): Shared, body: Body) -> Answered {
+    let Size { replicas } = door.read_json(body).await?;
+    obey(&door, Order::Resize(None, replicas)).await
+}
+
+async fn policy(State(door): Shared) -> Json<Policy> {
+    Json(*door.control.map().policy())
+}
+
+async fn set_policy(State(door): Shared, body: Body) -> Result<Json<Policy>, ApiError> {
+    let changes: Changes = door.read_json(body).await?;
+    let set = |map: &Map| -> Result<Vec<Fact>, Problem> {
+        let was = *map.policy();
+        let policy = Policy {
+            heal_after_s: changes.heal_after_s.unwrap_or(was.heal_after_s),
+            moves_percent: changes.moves_percent.unwrap_or(was.moves_percent),
+            outage_percent: changes.outage_percent.unwrap_or(was.outage_percent),
+            balance: changes.balance.unwrap_or(was.balance),
+            repair_halted: changes.repair_halted.unwrap_or(was.repair_halted),
+            ..was
+        };
+        Order::Set(policy).facts(map)
+    };
+    Ok(Json(*door.control.amend(set).await?.policy()))
+}
+
+async fn obey(door: &Door, order: Order) -> Answered {
+    let map = door.control.amend(|map| order.facts(map)).await?;
+    Ok(Json(json!({"version": map.version()})))
+}
+
+impl From<Unamended> for ApiError {
+    fn from(error: Unamended) -> Self {
+        match error {
+            Unamended::Refused(problem) => problem.into(),
+            Unamended::Unknown(problem) => Self::unknown(problem),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The peer port of a node that has no cluster yet.
+//!
+//! A knock is kept waiting, since whoever still waits has found no cluster either. That is what lets
+//! the first seed know that all the founders are blank *at one moment*. It also spares a thousand
+//! newcomers asking over and over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::{Charter, Map, Profile};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::CALLERS_MAX;
+use super::knock::{self, Knock, Reception};
+use crate::listen::accept;
+use crate::peer::handshake::{self, Greeting};
+use crate::peer::{HANDSHAKE_LIMIT, within};
+
+/// A guest whose machine has died is counted for no longer than this.
+const WAIT_MAX: Duration = Duration::from_secs(10);
+/// Connections at once. One more is hung up on.
+const GUESTS_MAX: usize = 8192;
+
+pub struct Lobby {
+    ours: Knock,
+    guests: watch::Sender<Guests>,
+}
+
+#[derive(Default)]
+struct Guests {
+    /// The blank nodes that wait now, by their connections' numbers.
+    waiting: BTreeMap<u64, Profile>,
+    /// Members of some cluster that have dialled this address.
+    callers: Vec<String>,
+}
+
+pub enum News {
+    Founded(Box<Map>),
+    /// A member has dialled this node, so it is worth knocking at.
+    Caller(String),
+}
+
+impl Lobby {
+    pub fn new(ours: Knock) -> Self {
+        Self { ours, guests: watch::Sender::default() }
+    }
+
+    /// Takes connections until it is dropped. Those that wait are then hung up on, and knock again.
+    pub async fn host(self: Arc<Self>, listener: &TcpListener) -> Infallible {
+        let mut visits = JoinSet::new();
+        for number in 0.. {
+            let (stream, _) = accept(listener).await;
+            while visits.try_join_next().is_some() {}
+            if visits.len() < GUESTS_MAX {
+                visits.spawn(Arc::clone(&self).visit(stream, number));
+            }
+        }
+        unreachable!("the numbers do not run out")
+    }
+
+    /// Waits until the cluster can be founded, or there is a caller beyond those that are known.
+    pub async fn news(&self, known: &[String]) -> News {
+        let mut changes = self.guests.subscribe();
+        let has_news =
+            |guests: &Guests| guests.callers.len() > known.len() || self.can_found(guests);
+        let guests = changes.wait_for(has_news).await.expect("we hold the sender");
+        if let Some(caller) = guests.callers.get(known.len()) {
+            return News::Caller(caller.clone());
+        }
+        let (shape, founders) = (&self.ours.shape, self.founders(&guests));
+        let charter =
+            Charter { name: shape.name.clone(), id: rand::random(), kernel: shape.kernel.clone() };
+        tracing::info!("founding {charter} with {} nodes", founders.len());
+        News::Founded(Box::new(Map::found(charter, founders, shape.replicas)))
+    }
+
+    /// What it waits for, in words.
+    pub fn describe(&self) -> String {
+        let (shape, guests) = (&self.ours.shape, self.guests.borrow());
+        if !self.may_found(&guests) {
+            return format!("no member has welcomed {} yet", self.ours.profile.peer);
+        }
+        let (here, needed) = (self.founders(&guests).len(), shape.founders);
+        format!("{here} nodes are ready to found {shape}; it takes {needed}, every seed among them")
+    }
+
+    async fn visit(self: Arc<Self>, mut stream: TcpStream, number: u64) {
+        match within(HANDSHAKE_LIMIT, handshake::greeting(&mut stream)).await {
+            Ok(Greeting::Peer(hello)) if hello.charter.name == self.ours.shape.name => {
+                self.guests.send_if_modified(|Guests { callers, .. }| {
+                    let is_new = callers.len() < CALLERS_MAX && !callers.contains(&hello.address);
+                    callers.extend(is_new.then_some(hello.address));
+                    is_new
+                });
+            }
+            Ok(Greeting::Knock(knock)) => {
+                let reception = self.seat(&mut stream, number, knock).await;
+                knock::answer(&mut stream, &reception).await;
+            }
+            Ok(Greeting::Peer(_)) | Err(_) => {}
+        }
+    }
+
+    async fn seat(&self, stream: &mut TcpStream, number: u64, knock: Knock) -> Reception {
+        if knock.shape != self.ours.shape {
+            let (ours, theirs) = (&self.ours.shape, &knock.shape);
+            return Reception::Later(format!("it would found {ours:?}, and this node {theirs:?}"));
+        }
+        if knock.is_blank {
+            self.guests.send_modify(|guests| drop(guests.waiting.insert(number, knock.profile)));
+        }
+        // A guest says nothing more, so this ends when it leaves.
+        let _ = timeout(WAIT_MAX, stream.read_u8()).await;
+        self.guests.send_modify(|guests| drop(guests.waiting.remove(&number)));
+        Reception::Again
+    }
+
+    fn may_found(&self, guests: &Guests) -> bool {
+        let Knock { shape, profile, is_blank } = &self.ours;
+        *is_blank && shape.seeds[0] == profile.peer && guests.callers.is_empty()
+    }
+
+    fn can_found(&self, guests: &Guests) -> bool {
+        let shape = &self.ours.shape;
+        self.may_found(guests) && guests.waiting.len() + 1 >= shape.founders && {
+            let founders = self.founders(guests);
+            let is_here = |seed: &String| founders.iter().any(|founder| founder.peer == *seed);
+            founders.len() >= shape.founders && shape.seeds.iter().all(is_here)
+        }
+    }
+
+    /// In the order of their numbers to be: the seeds, and then the others as people would sort them.
+    fn founders(&self, guests: &Guests) -> Vec<Profile> {
+        let mut seen = BTreeSet::new();
+        let all = [&self.ours.profile].into_iter().chain(guests.waiting.values().rev());
+        let mut founders: Vec<_> = all.filter(|it| seen.insert(&it.peer)).cloned().collect();
+        founders.sort_by_cached_key(|Profile { peer, .. }| {
+            let seat = self.ours.shape.seeds.iter().position(|seed| seed == peer);
+            (seat.unwrap_or(usize::MAX), peer.len(), peer.clone())
+        });
+        founders
+    }
+}

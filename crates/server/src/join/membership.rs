@@ -1,0 +1,75 @@
+//! Who a node is: what its folder remembers, or else what a cluster tells it.
+
+use std::net::SocketAddr;
+
+use crank_control::{Charter, Map, Profile};
+use crank_node::NodeId;
+use crank_storage::{Claim, Folder, FolderError, Identity, Memo};
+use tokio::net::TcpListener;
+
+use super::address::own_address;
+use super::knock::Knock;
+use crate::{Settings, StartError};
+
+/// A node's place in its cluster.
+pub struct Membership {
+    pub me: NodeId,
+    pub profile: Profile,
+    pub map: Map,
+    /// Holds that map.
+    pub memo: Memo,
+}
+
+/// What this node says of itself, given where it listens.
+pub async fn profile(
+    settings: &Settings,
+    for_peers: SocketAddr,
+    for_clients: SocketAddr,
+) -> Result<Profile, StartError> {
+    let peer = match &settings.advertise {
+        Some(given) => given.clone(),
+        None => own_address(&settings.seeds, for_peers).await?,
+    };
+    // A node that listens on every address is taken to be known to clients as it is to its peers.
+    let url = settings.url.clone().unwrap_or_else(|| match peer.rsplit_once(':') {
+        Some((host, _)) if for_clients.ip().is_unspecified() => {
+            format!("http://{host}:{}", for_clients.port())
+        }
+        _ => format!("http://{for_clients}"),
+    });
+    let (zone, release) = (settings.zone.clone(), env!("CARGO_PKG_VERSION").to_owned());
+    Ok(Profile { peer, url, zone, release, rules: crank_kernel::RULES })
+}
+
+impl Membership {
+    /// Needs nobody's help if the folder has a map, however old.
+    pub async fn establish(
+        settings: &Settings,
+        profile: Profile,
+        claim: Claim,
+        listener: &TcpListener,
+    ) -> Result<(Self, Folder), StartError> {
+        let (path, memo, is_blank) = (&settings.data_dir, claim.memo(), claim.is_blank());
+        let failed = |error| StartError::storage(FolderError::Io(path.clone(), error));
+        let (me, map): (NodeId, Map) = match memo.read().map_err(failed)? {
+            Some(remembered) => remembered,
+            None => {
+                let knock = Knock { shape: settings.shape(), profile: profile.clone(), is_blank };
+                super::join(settings, knock, listener).await?
+            }
+        };
+        let foreign = |why| FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));
+        map.renew(me, &profile).map_err(|why| StartError::storage(foreign(why)))?;
+        // A founder must never have an identity without the map, which nobody else could give it.
+        if is_blank {
+            memo.write(&(me, &map)).map_err(failed)?;
+        }
+        let told = Charter { name: settings.cluster.clone(), ..map.charter().clone() };
+        let identity =
+            Identity { cluster: told.to_string(), node: me, settings: settings.kernel.clone() };
+        let folder = claim.open(&identity).map_err(StartError::storage)?;
+        // This mends a copy that is damaged, which can wait if the disk is full.
+        let _ = memo.write(&(me, &map));
+        Ok((Self { me, profile, map, memo }, folder))
+    }
+}

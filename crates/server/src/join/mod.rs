@@ -1,0 +1,99 @@
+//! How a node with no map gets one: by joining a cluster, or by founding it.
+//!
+//! It [knocks](knock) at every seed, and at any member that happens to dial it. A member answers with
+//! the map and the node's number. Meanwhile it keeps a [lobby], where it hears the knocks of others.
+//! The first seed founds the cluster once every seed, and enough nodes in all, wait in its lobby at once.
+//!
+//! So a wiped seed never founds a second cluster while any other seed has its disk, or is merely down.
+
+mod address;
+pub mod knock;
+mod lobby;
+mod membership;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::Map;
+use crank_node::NodeId;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::net::TcpListener;
+use tokio::time::{Instant, interval_at, sleep};
+
+use self::knock::{Knock, Reception};
+use self::lobby::{Lobby, News};
+pub use self::membership::{Membership, profile};
+use crate::peer::{PeerError, connect};
+use crate::{Settings, StartError};
+
+/// One seed usually answers at once, and spares the others sending a map too.
+const STAGGER: Duration = Duration::from_millis(50);
+const PAUSE_MIN: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Between log lines about what the node waits for.
+const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+/// Members that are knocked at besides the seeds.
+const CALLERS_MAX: usize = 8;
+
+/// Returns once this node has a number and a map, or every seed has refused it.
+async fn join(
+    settings: &Settings,
+    ours: Knock,
+    listener: &TcpListener,
+) -> Result<(NodeId, Map), StartError> {
+    let others = settings.seeds.iter().filter(|seed| **seed != ours.profile.peer);
+    let seeds: Vec<_> = others.cloned().collect();
+    let knock_after = async |pause, address: String| {
+        sleep(pause).await;
+        let knocked = async { knock::ask(connect(settings.dial(&address)).await?, &ours).await };
+        (knocked.await, pause, address)
+    };
+    let turns = (0..).map(|turn| STAGGER * turn).zip(seeds.iter().cloned());
+    let mut knocks: FuturesUnordered<_> =
+        turns.map(|(pause, seed)| knock_after(pause, seed)).collect();
+    // What each last said, and whether that was a refusal.
+    let mut heard: BTreeMap<String, (String, bool)> = BTreeMap::new();
+    let mut callers = Vec::new();
+
+    let lobby = Arc::new(Lobby::new(ours.clone()));
+    let mut hosting = std::pin::pin!(Arc::clone(&lobby).host(listener));
+    let mut progress = interval_at(Instant::now() + PROGRESS_PAUSE, PROGRESS_PAUSE);
+    loop {
+        tokio::select! {
+            never = &mut hosting => match never {},
+            news = lobby.news(&callers) => match news {
+                News::Founded(map) => return Ok((NodeId(1), *map)),
+                News::Caller(address) => {
+                    if callers.len() < CALLERS_MAX && !seeds.contains(&address) {
+                        knocks.push(knock_after(Duration::ZERO, address.clone()));
+                    }
+                    callers.push(address);
+                }
+            },
+            Some((reception, pause, address)) = knocks.next() => {
+                let longer = (pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
+                let (said, is_refusal, pause) = match reception {
+                    Ok(Reception::Welcome(node, map)) => return Ok((node, *map)),
+                    Ok(Reception::Again) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
+                    Ok(Reception::Later(why)) => (why, false, longer),
+                    Ok(Reception::Refused(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),
+                    Err(error) => (error.to_string(), false, longer),
+                };
+                heard.insert(address.clone(), (said, is_refusal));
+                let refuses = |seed| heard.get(seed).is_some_and(|(_, is_refusal)| *is_refusal);
+                if is_refusal && !seeds.is_empty() && seeds.iter().all(refuses) {
+                    return Err(StartError::Refused(recount(&heard)));
+                }
+                knocks.push(knock_after(pause, address));
+            }
+            _ = progress.tick() => {
+                tracing::warn!("waiting to join: {}{}", lobby.describe(), recount(&heard));
+            }
+        }
+    }
+}
+
+fn recount(heard: &BTreeMap<String, (String, bool)>) -> String {
+    heard.iter().map(|(address, (said, _))| format!("\n  {address}: {said}")).collect()
+}

@@ -1,0 +1,173 @@
+//! Asking the nodes how they are.
+//!
+//! One mechanism finds dead nodes for the steward, answers `/v1/cluster`, and spreads the map. It needs
+//! no control plane, and nothing in it is all-to-all: the nodes form squads, in the order of their
+//! numbers, and one node of each asks the rest. With a thousand nodes, none speaks to more than 64.
+//!
+//! Question and answer both carry the version of their sender's map. Whoever is behind fetches the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use crank_control::Version;
+use crank_kernel::KernelId;
+use crank_node::{NodeId, ReplicaStatus};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::control::Control;
+use crate::desk::{Question, Response};
+use crate::peer::Peers;
+
+/// The most nodes in a squad. A cluster of one squad is asked directly.
+pub const SQUAD: usize = 32;
+/// In a larger one, a squad's answers serve all who ask within this time.
+const SHELF_LIFE: Duration = Duration::from_millis(250);
+const FETCH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The nodes that answered.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Survey(BTreeMap<NodeId, NodeStatus>);
+
+/// One node's view of itself.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub version: Version,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// Asks, and asks for others.
+pub struct Surveyor {
+    control: Arc<Control>,
+    /// Those that missed the last survey of all. They are not chosen to ask for their squad.
+    silent: Mutex<BTreeSet<NodeId>>,
+    /// The squad that was last asked for another, when that ended, and what it said.
+    shelf: tokio::sync::Mutex<Option<(Vec<NodeId>, Instant, Survey)>>,
+    fetching: tokio::sync::Mutex<()>,
+    was_asked: AtomicBool,
+}
+
+impl Surveyor {
+    pub fn new(control: Arc<Control>) -> Self {
+        let (silent, shelf, fetching, was_asked) = Default::default();
+        Self { control, silent, shelf, fetching, was_asked }
+    }
+
+    /// Asks every node. In a large cluster this may take three times the `patience` that each is given.
+    pub async fn ask_all(&self, peers: &Arc<Peers>, patience: Duration) -> Survey {
+        let map = self.control.map();
+        let nodes: Vec<_> = map.nodes().map(|(node, _)| node).collect();
+        if nodes.len() <= SQUAD {
+            return self.ask(peers, &nodes, patience).await;
+        }
+        // Those that were silent are asked apart, or their squads would all wait for them in turn.
+        let silent = self.silent.lock().clone();
+        let ask_squad = async |squad: &[NodeId]| {
+            let mut squad = squad.to_vec();
+            squad.retain(|node| !silent.contains(node));
+            let mut survey = Survey::default();
+            let question = Question::Squad(map.version(), squad.clone(), patience);
+            if let Some(&relay) = squad.first()
+                && let Some(Response::Squad(said)) = peers.ask(relay, question, patience * 2).await
+            {
+                survey = said;
+            }
+            // The fault may be the relay's.
+            squad.retain(|&node| !survey.is_up(node));
+            survey.0.extend(self.ask(peers, &squad, patience).await.0);
+            survey
+        };
+        let apart: Vec<_> = nodes.iter().copied().filter(|node| silent.contains(node)).collect();
+        let squads: Vec<_> = nodes.chunks(SQUAD).map(ask_squad).collect();
+        let (mut survey, squads) =
+            tokio::join!(self.ask(peers, &apart, patience), join_all(squads));
+        survey.0.extend(squads.into_iter().flat_map(|squad| squad.0));
+        *self.silent.lock() = nodes.into_iter().filter(|&node| !survey.is_up(node)).collect();
+        self.catch_up_with_newest(peers, &survey).await;
+        survey
+    }
+
+    /// Asks these nodes directly.
+    pub async fn ask(&self, peers: &Arc<Peers>, nodes: &[NodeId], patience: Duration) -> Survey {
+        let version = self.control.map().version();
+        let ask = async |node| match peers.ask(node, Question::Status(version), patience).await? {
+            Response::Status(status) => Some((node, status)),
+            _ => None,
+        };
+        let asked: Vec<_> = nodes.iter().copied().map(ask).collect();
+        let survey = Survey(join_all(asked).await.into_iter().flatten().collect());
+        self.catch_up_with_newest(peers, &survey).await;
+        survey
+    }
+
+    /// Asks a squad for another node.
+    pub async fn relay(
+        &self,
+        peers: &Arc<Peers>,
+        squad: Vec<NodeId>,
+        patience: Duration,
+    ) -> Survey {
+        let mut shelf = self.shelf.lock().await;
+        match &*shelf {
+            Some((asked, at, survey)) if *asked == squad && at.elapsed() < SHELF_LIFE => {
+                survey.clone()
+            }
+            _ => {
+                let survey = self.ask(peers, &squad[..squad.len().min(SQUAD)], patience).await;
+                shelf.insert((squad, Instant::now(), survey)).2.clone()
+            }
+        }
+    }
+
+    /// Fetches what a node knows beyond this one, if it does. One fetch at a time is enough.
+    pub async fn catch_up(&self, peers: &Arc<Peers>, node: NodeId, theirs: Version) {
+        let ours = self.control.map().version();
+        if theirs > ours
+            && let Ok(_fetching) = self.fetching.try_lock()
+            && let Some(Response::News(delta)) =
+                peers.ask(node, Question::News(ours), FETCH_PATIENCE).await
+        {
+            self.control.learn(delta);
+        }
+    }
+
+    pub fn note_asked(&self) {
+        self.was_asked.store(true, Relaxed);
+    }
+
+    /// Whether another node has asked this one since the last call.
+    pub fn take_was_asked(&self) -> bool {
+        self.was_asked.swap(false, Relaxed)
+    }
+
+    async fn catch_up_with_newest(&self, peers: &Arc<Peers>, survey: &Survey) {
+        if let Some((&node, status)) = survey.0.iter().max_by_key(|(_, status)| status.version) {
+            self.catch_up(peers, node, status.version).await;
+        }
+    }
+}
+
+impl Survey {
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &[ReplicaStatus])> {
+        self.0.iter().map(|(&node, status)| (node, &*status.replicas))
+    }
+
+    pub fn replica(&self, node: NodeId, kernel: KernelId) -> Option<&ReplicaStatus> {
+        self.0.get(&node)?.replicas.iter().find(|replica| replica.kernel == kernel)
+    }
+
+    /// The replica that itself claims the lead, in the latest term that any has reached.
+    pub fn leader(&self, kernel: KernelId, group: &[NodeId]) -> Option<NodeId> {
+        let replicas = group.iter().filter_map(|&node| Some((node, self.replica(node, kernel)?)));
+        let claims = replicas.map(|(node, it)| (it.term, it.leader.filter(|&id| id == node)));
+        claims.max()?.1
+    }
+}

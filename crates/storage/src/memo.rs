@@ -1,0 +1,62 @@
+//! Small files that a node needs before it can ask any peer, and which are therefore written twice.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Damage;
+use crate::envelope::{self, Kind};
+use crate::folder::sync;
+
+const FILES: [&str; 2] = ["map", "map.copy"];
+const KIND: Kind = *b"CWMP";
+
+/// The node's copy of the cluster map.
+#[derive(Debug, Clone)]
+pub struct Memo(pub(crate) PathBuf);
+
+impl Memo {
+    /// What was last written, unless both copies are missing or damaged.
+    pub fn read<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+        read_either(&self.0, FILES, |bytes| envelope::unwrap(KIND, bytes))
+    }
+
+    /// Replaces it durably. A crash leaves the old or the new.
+    pub fn write(&self, value: &impl Serialize) -> io::Result<()> {
+        write_both(&self.0, FILES, &envelope::wrap(KIND, value))
+    }
+}
+
+pub(crate) fn read_either<T>(
+    folder: &Path,
+    names: [&str; 2],
+    decode: impl Fn(&[u8]) -> Result<T, Damage>,
+) -> io::Result<Option<T>> {
+    for name in names {
+        match fs::read(folder.join(name)).map(|bytes| decode(&bytes)) {
+            Ok(Ok(found)) => return Ok(Some(found)),
+            Ok(Err(damage)) => tracing::warn!("{name} is damaged: {damage}"),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+/// Writes whichever copies differ.
+pub(crate) fn write_both(folder: &Path, names: [&str; 2], bytes: &[u8]) -> io::Result<()> {
+    for path in names.map(|name| folder.join(name)) {
+        if !fs::read(&path).is_ok_and(|found| found == bytes) {
+            let draft = path.with_extension("draft");
+            let mut file = File::create(&draft)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            fs::rename(draft, path)?;
+            sync(folder)?;
+        }
+    }
+    Ok(())
+}
