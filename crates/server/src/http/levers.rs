@@ -6,8 +6,8 @@ use axum::extract::State;
 use crank_abi::{Address, VatId};
 use crank_control::{Map, Order, Policy};
 use crank_kernel::{
-    Answer, BatchIndex, Code, Command, KernelId, LogbookEntry, Pause, Problem, Query, RULES,
-    Remedy, Standing, Vat,
+    Answer, BatchIndex, Command, KernelId, LogbookEntry, Pause, Problem, Query, Remedy, Standing,
+    Vat,
 };
 use crank_node::Reply;
 use crank_trust::Need;
