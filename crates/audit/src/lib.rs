@@ -1,4 +1,4 @@
-//! Exports a cluster's history, and replays it offline.
+//! Exports a cluster's history, and replays, proves and explains it offline.
 //!
 //! ```text
 //! index.json                      the settings, where each kernel ends, and every file's hash
@@ -10,18 +10,58 @@
 //! [`export()`] gathers these from the replicas. An [`Export`] needs nothing else: the modules are in the
 //! batches that installed them. Nothing is signed yet, so a replay proves that the history is intact and
 //! follows from its inputs, not who made it.
+//!
+//! An [`Auditor`] answers questions about a [`History`]: an export, or a live cluster's. Only inputs are
+//! recorded, so every answer comes from running some of them again.
+//!
+//! | Question | Method | File |
+//! |---|---|---|
+//! | Is it all true? | [`replay`](Auditor::replay) | `replay.rs`, `streams.rs` |
+//! | What did this request cause? | [`trace`](Auditor::trace) | `trace/` |
+//! | What did this actor hold then? | [`state`](Auditor::state) | `actor.rs` |
+//! | What changed it? What ran lately? | [`changes`](Auditor::changes), [`deliveries`](Auditor::deliveries) | `listing.rs` |
+//! | What would this fix have done? | [`what_if`](Auditor::what_if) | `what_if.rs` |
+//! | Where did this replica go wrong? | [`divergence`](Auditor::divergence) | `divergence.rs` |
+//! | Anything else, in SQL | [`tabulate`](Auditor::tabulate) | `tables/` |
 
+mod actor;
+mod auditor;
+mod cursor;
+mod divergence;
 mod export;
+mod history;
 mod index;
+mod legend;
+mod listing;
 mod progress;
+mod reading;
 mod replay;
 mod source;
+mod streams;
+mod sweep;
+mod tables;
+mod trace;
 mod verdict;
+mod view;
+mod what_if;
 
+pub use actor::{Row, Snapshot};
+pub use auditor::{AuditError, Auditor, Budget, Period};
 pub use crank_storage::ObjectStore;
+pub use divergence::{Divergence, FirstDifference, StepView};
 pub use export::{ExportError, Exported, export};
+pub use history::Export;
 pub use index::IndexError;
+pub use listing::{Page, Paging};
 pub use progress::Progress;
-pub use replay::{Export, Options};
+pub use reading::{History, Outline};
+pub use replay::Options;
 pub use source::Origin;
-pub use verdict::{End, Finding, Replayed, Verdict};
+pub use tables::Tabulated;
+pub use trace::{Branch, Pending, Subject, Trace};
+pub use verdict::{End, Finding, Replayed, Streams, Unproved, Verdict};
+pub use view::{
+    AlarmView, CallView, Change, DeliveryView, EventView, Json, LogView, MessageView, OutcomeView,
+    SentView, WriteView,
+};
+pub use what_if::{ConductView, Difference, WhatIf};

@@ -1,26 +1,16 @@
-//! Runs an exported history again, and compares.
+//! Runs a history again, and compares.
 //!
-//! Every file of a kernel is checked against the index, whether or not the replay needs it. Memory is the
-//! kernel's state and one segment, for each kernel that is being replayed.
+//! Its legs run side by side, and still make one proof. Each begins with records that match a root, and
+//! ends by computing the root that the next begins with; the first begins with nothing. A batch's hash
+//! covers its outputs in full, so those are compared byte for byte.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, Kernel, KernelId, RootSum, Sandbox, Settings};
-use crank_node::archive::Checkpoint;
-use crank_storage::checkpoint::{CheckpointError, MANIFEST, Manifest, PieceId};
-use crank_storage::segment::{Segment, Span};
-use crank_storage::{Store, StoreError};
-use rayon::prelude::*;
+use crank_kernel::{BatchIndex, Kernel, KernelId};
 
-use crate::index::{INDEX, Index, Listing};
-use crate::{Finding, IndexError, Progress, Replayed, Verdict};
-
-/// An exported history.
-pub struct Export {
-    store: Arc<dyn Store>,
-    index: Index,
-}
+use crate::streams::Ledger;
+use crate::sweep::{Leg, Stint, in_turns};
+use crate::{Auditor, Finding, Period, Replayed, Verdict};
 
 /// What to replay.
 #[derive(Debug, Clone, Copy, Default)]
@@ -29,202 +19,138 @@ pub struct Options {
     pub kernel: Option<KernelId>,
     /// Up to and including this batch, or to a kernel's end if that comes first.
     pub until: Option<BatchIndex>,
-    /// Run every batch, instead of beginning at the checkpoint.
+    /// Run every batch, instead of beginning at the last checkpoint.
     pub from_start: bool,
 }
 
-impl Export {
-    /// Reads the index.
-    pub fn open(store: Arc<dyn Store>) -> Result<Self, IndexError> {
-        Ok(Self { index: Index::read(&*store)?, store })
+/// A replay under way.
+struct Replay<'a> {
+    auditor: Auditor<'a>,
+    /// Each kernel's legs, first to last, as one.
+    whole: BTreeMap<KernelId, Leg>,
+    /// Only if all of every kernel is run.
+    ledger: Option<Ledger>,
+    inspect: &'a (dyn Fn(KernelId, &Kernel) + Sync),
+}
+
+impl Auditor<'_> {
+    /// Replays, and checks every file of the kernels concerned, needed or not.
+    pub fn replay(&self, options: &Options) -> Verdict {
+        self.replay_with(options, |_, _| {})
     }
 
-    /// What its kernels were born with.
-    pub fn settings(&self) -> &Settings {
-        &self.index.settings
-    }
-
-    /// Replays the kernels side by side.
-    pub fn replay(&self, options: &Options, sandbox: &Sandbox, progress: &Progress) -> Verdict {
-        self.replay_with(options, sandbox, progress, |_, _| {})
-    }
-
-    /// [`replay`](Self::replay), showing each kernel that passed to `inspect` before it is dropped.
+    /// [`replay`](Self::replay), showing each kernel to `inspect` as it reaches its end. What that sees
+    /// is proved only if the verdict is good.
     pub fn replay_with(
         &self,
         options: &Options,
-        sandbox: &Sandbox,
-        progress: &Progress,
         inspect: impl Fn(KernelId, &Kernel) + Sync,
     ) -> Verdict {
-        let ids = match options.kernel {
-            Some(kernel) => vec![kernel],
-            None => self.index.kernels.iter().map(|listing| listing.kernel).collect(),
-        };
-        let replays: Vec<_> = ids.iter().map(|&id| self.plan(id, options, progress)).collect();
-        let results = replays.into_par_iter().with_max_len(1).map(|replay| {
-            let replay = replay?;
-            let kernel = replay.run(sandbox)?;
-            inspect(replay.listing.kernel, &kernel);
-            Ok(Replayed {
-                kernel: replay.listing.kernel,
-                batch: kernel.batch(),
-                hash: kernel.hash(),
-                deliveries: kernel.deliveries(),
-                from: replay.from,
-            })
-        });
-        let (kernels, errors): (_, Vec<_>) = results.partition_map(|result| match result {
-            Ok(replayed) => rayon::iter::Either::Left(replayed),
-            Err(finding) => rayon::iter::Either::Right(finding),
-        });
-        Verdict { ok: errors.is_empty(), kernels, errors }
+        let Options { kernel, until, from_start } = *options;
+        let after = if from_start { BatchIndex(0) } else { BatchIndex(u64::MAX) };
+        let is_complete = kernel.is_none() && until.is_none() && from_start;
+        let (whole, ledger) = (BTreeMap::new(), is_complete.then(Ledger::new));
+        let mut replay = Replay { auditor: *self, whole, ledger, inspect: &inspect };
+        let (mut legs, mut errors, mut kernels) = (Vec::new(), Vec::new(), Vec::new());
+        for kernel in self.kernels(kernel) {
+            match self.legs(kernel, Period { after, until }) {
+                Ok(own) => {
+                    replay.whole.insert(kernel, Leg { from: own[0].from, ..own[own.len() - 1] });
+                    legs.extend(own);
+                }
+                Err(finding) => errors.push(finding),
+            }
+        }
+
+        let mut restored = BTreeSet::new();
+        for (start, ended) in self.sweep(&legs, |stint| (stint.start, replay.run(stint))) {
+            restored.insert((start.kernel, start.from));
+            match ended {
+                Ok(replayed) => kernels.extend(replayed),
+                Err(finding) => errors.push(finding),
+            }
+        }
+        let whole: Vec<_> = replay.whole.values().copied().collect();
+        let newest = |leg: &Leg| self.history.outline(leg.kernel).ok()?.checkpoints.pop();
+        let seats = whole.iter().filter_map(|leg| Some(self.seats(leg.kernel, newest(leg)?))).min();
+        let seats = seats.unwrap_or(self.budget.jobs.get());
+        let unread = in_turns(&whole, seats, |run| self.check_the_rest(run, &restored));
+        errors.extend(unread.into_iter().filter_map(Result::err));
+
+        errors.sort_by_key(|finding| (finding.kernel, finding.batch));
+        errors.dedup_by_key(|finding| finding.kernel);
+        kernels.retain(|passed| errors.iter().all(|finding| finding.kernel != passed.kernel));
+        let closed = replay.ledger.filter(|_| errors.is_empty()).map(|ledger| ledger.close(self));
+        let (streams, faults) = closed.unzip();
+        errors.extend(faults.unwrap_or_default());
+        Verdict {
+            ok: errors.is_empty(),
+            kernels,
+            streams: streams.filter(|_| errors.is_empty()),
+            errors,
+        }
     }
 
-    /// Replays one kernel, whatever `options.kernel` says, and returns it to be queried.
-    pub fn replay_kernel(
+    /// Reads the files of a kernel that its replay had no need of.
+    fn check_the_rest(
         &self,
-        kernel: KernelId,
-        options: &Options,
-        sandbox: &Sandbox,
-        progress: &Progress,
-    ) -> Result<Kernel, Finding> {
-        self.plan(kernel, options, progress)?.run(sandbox)
-    }
-
-    fn plan<'a>(
-        &'a self,
-        kernel: KernelId,
-        options: &Options,
-        progress: &'a Progress,
-    ) -> Result<Replay<'a>, Finding> {
-        let listing = self.index.kernels.get(kernel.0 as usize).ok_or_else(|| Finding {
-            kernel,
-            batch: BatchIndex(0),
-            file: INDEX.into(),
-            error: format!("the export has only {} kernels", self.index.kernels.len()),
-        })?;
-        let until = options.until.map_or(listing.batch, |until| until.min(listing.batch));
-        let checkpoint = listing.checkpoint.filter(|&batch| batch <= until && !options.from_start);
-        let from = checkpoint.unwrap_or_default();
-        progress.expect(until.0 - from.0);
-        Ok(Replay { export: self, listing, from, until, progress })
-    }
-}
-
-/// One kernel's replay.
-struct Replay<'a> {
-    export: &'a Export,
-    listing: &'a Listing,
-    from: BatchIndex,
-    until: BatchIndex,
-    progress: &'a Progress,
-}
-
-impl Replay<'_> {
-    fn run(&self, sandbox: &Sandbox) -> Result<Kernel, Finding> {
-        // The checkpoint is restored even if it is not the starting point: it too must be sound.
-        let restored = self.restore(sandbox)?;
-        let checkpoint =
-            restored.as_ref().map(|(checkpoint, kernel, _)| (*checkpoint, kernel.hash()));
-        let (mut kernel, mut sum) = match restored.filter(|_| self.from > BatchIndex(0)) {
-            Some((_, kernel, sum)) => (kernel, sum),
-            None => {
-                let settings = self.export.settings().clone();
-                (Kernel::new(self.listing.kernel, settings, sandbox.clone()), RootSum::default())
-            }
-        };
-
-        let mut covered = BatchIndex(0);
-        for span in self.listing.spans() {
-            if !span.contains(covered.next()) {
-                return Err(self.in_index(covered.next(), "no segment holds this batch"));
-            }
-            covered = span.last;
-            let segment = self.segment(span, checkpoint)?;
-            let before = kernel.batch();
-            if before < span.last.min(self.until) {
-                segment.replay(&mut kernel, &mut sum, self.until).map_err(|mismatch| {
-                    self.finding(mismatch.batch, &span.name(), mismatch.reason)
-                })?;
-                self.progress.advance(kernel.batch().0 - before.0);
-                if let Some((Checkpoint { batch, root }, _)) = checkpoint
-                    && batch == kernel.batch()
-                    && root != sum.root()
-                {
-                    return Err(self.finding(batch, MANIFEST, "replay gives another root"));
+        run: &Leg,
+        restored: &BTreeSet<(KernelId, BatchIndex)>,
+    ) -> Result<(), Finding> {
+        let (kernel, outline) = (run.kernel, self.history.outline(run.kernel)?);
+        for &span in outline.spans.iter().filter(|it| it.last <= run.from || it.first > run.until) {
+            let segment = self.history.segment(kernel, span)?;
+            if outline.checkpoints.contains(&span.last) {
+                let root = self.history.manifest(kernel, span.last)?.checkpoint.root;
+                if segment.root().is_some_and(|theirs| theirs != root) {
+                    return Err(foreign(kernel, span.last));
                 }
             }
         }
-        if covered != self.listing.batch || self.listing.checkpoint > Some(covered) {
-            return Err(self.in_index(covered.next(), "the history does not end where it says"));
-        }
-        Ok(kernel)
-    }
-
-    /// A segment, once it is found to agree with the index and with the checkpoint and its chain hash.
-    fn segment(
-        &self,
-        span: Span,
-        checkpoint: Option<(Checkpoint, Hash)>,
-    ) -> Result<Segment, Finding> {
-        let name = span.name();
-        let segment = Segment::decode_as(self.listing.kernel, span, &self.read(&name, span.first)?)
-            .map_err(|damage| self.finding(span.first, &name, damage))?;
-        let holds = |batch, hash| !span.contains(batch) || segment.hash(batch) == Ok(Some(hash));
-        if !holds(self.listing.batch, self.listing.hash.0) {
-            return Err(self.finding(self.listing.batch, &name, "the index has another hash"));
-        }
-        if let Some((Checkpoint { batch, root }, hash)) = checkpoint
-            && (!holds(batch, hash)
-                || (span.last == batch && segment.root().is_some_and(|theirs| theirs != root)))
-        {
-            return Err(self.finding(batch, MANIFEST, "it does not belong to this history"));
-        }
-        Ok(segment)
-    }
-
-    fn restore(&self, sandbox: &Sandbox) -> Result<Option<(Checkpoint, Kernel, RootSum)>, Finding> {
-        let Some(batch) = self.listing.checkpoint else { return Ok(None) };
-        let manifest = Manifest::decode(self.listing.kernel, &self.read(MANIFEST, batch)?)
-            .map_err(|damage| self.finding(batch, MANIFEST, damage))?;
-        if manifest.checkpoint.batch != batch {
-            return Err(self.finding(batch, MANIFEST, "it is of another batch"));
-        }
-        let pieces = |id: PieceId| self.get(&id.name());
-        match manifest.restore(self.export.settings(), sandbox, &pieces) {
-            Ok((kernel, sum)) => Ok(Some((manifest.checkpoint, kernel, sum))),
-            Err(CheckpointError::Piece(id)) => {
-                Err(self.finding(batch, &id.name(), "the file is missing or was changed"))
+        let mut seen = BTreeSet::new();
+        for &batch in &outline.checkpoints {
+            for id in self.history.manifest(kernel, batch)?.pieces().filter(|id| seen.insert(*id)) {
+                let piece = self.history.piece(kernel, id).ok().flatten();
+                piece.filter(|file| id.names(file)).ok_or(Finding::in_piece(kernel, batch, id))?;
             }
-            Err(error) => Err(self.finding(batch, MANIFEST, error)),
+        }
+        // This is the one that a new cluster would begin with.
+        match outline.checkpoints.last().filter(|&&it| !restored.contains(&(kernel, it))) {
+            Some(&newest) => self.history.restore(kernel, newest, self.sandbox).map(drop),
+            None => Ok(()),
         }
     }
+}
 
-    /// A file, once it is found to be what the index says.
-    fn read(&self, name: &str, batch: BatchIndex) -> Result<Bytes, Finding> {
-        let file = self.get(name).map_err(|error| self.finding(batch, name, error))?;
-        let file = file.ok_or_else(|| self.finding(batch, name, "the file is missing"))?;
-        if self.listing.files.get(name).is_none_or(|hash| hash.0 != Hash::of(&file)) {
-            return Err(self.finding(
-                batch,
-                name,
-                "the file was changed: its hash is not the index's",
-            ));
+impl Replay<'_> {
+    /// Runs one stint. If that brings its kernel to the end, says where that is.
+    fn run(&self, stint: &mut Stint<'_>) -> Result<Option<Replayed>, Finding> {
+        let Leg { kernel, from, until } = self.whole[&stint.start.kernel];
+        let mut cursor = self.auditor.strict_cursor(kernel, stint.start.from)?;
+        // No leg leads up to the first, so nothing else ties its checkpoint to the history.
+        if let Some(span) = cursor.outline.span(from).filter(|_| stint.start.from == from) {
+            let recorded = self.auditor.history.segment(kernel, span)?.hash(from);
+            if recorded != Ok(Some(cursor.kernel.hash())) {
+                return Err(foreign(kernel, from));
+            }
         }
-        Ok(file)
+        let mut page = self.ledger.as_ref().map(Ledger::page);
+        for leg in stint {
+            match &mut page {
+                Some(page) => page.run_to(&mut cursor, leg.until)?,
+                None => cursor.run_to(leg.until, None)?,
+            }
+        }
+        if cursor.batch() < until {
+            return Ok(None);
+        }
+        self.ledger.iter().try_for_each(|ledger| ledger.end(&cursor))?;
+        (self.inspect)(kernel, &cursor.kernel);
+        let (hash, deliveries) = (cursor.kernel.hash(), cursor.kernel.deliveries());
+        Ok(Some(Replayed { kernel, batch: until, hash, deliveries, from }))
     }
+}
 
-    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        self.export.store.get(&self.listing.path(name))
-    }
-
-    fn finding(&self, batch: BatchIndex, name: &str, error: impl ToString) -> Finding {
-        let (kernel, file) = (self.listing.kernel, self.listing.path(name));
-        Finding { kernel, batch, file, error: error.to_string() }
-    }
-
-    fn in_index(&self, batch: BatchIndex, error: &str) -> Finding {
-        Finding { file: INDEX.into(), ..self.finding(batch, "", error) }
-    }
+fn foreign(kernel: KernelId, batch: BatchIndex) -> Finding {
+    Finding::in_checkpoint(kernel, batch, "it does not belong to this history")
 }

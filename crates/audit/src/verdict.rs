@@ -1,7 +1,11 @@
 //! What a replay found.
 
 use crank_kernel::{BatchIndex, Hash, KernelId};
-use serde::{Serialize, Serializer};
+use crank_storage::checkpoint::{MANIFEST, PieceId};
+use serde::Serialize;
+
+use crate::index::INDEX;
+use crate::view::text;
 
 /// The result of replaying an export.
 #[derive(Debug, Clone, Serialize)]
@@ -10,7 +14,10 @@ pub struct Verdict {
     pub ok: bool,
     /// The kernels that passed, in order.
     pub kernels: Vec<Replayed>,
-    /// For each kernel that did not, the first thing that is wrong.
+    /// What the kernels proved of each other. Only a replay of the whole history can say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub streams: Option<Streams>,
+    /// The first thing that is wrong with each kernel that did not, or else with each stream.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub errors: Vec<Finding>,
 }
@@ -23,12 +30,33 @@ pub struct Replayed {
     /// Its last batch.
     pub batch: BatchIndex,
     /// That batch's chain hash.
-    #[serde(serialize_with = "hex")]
+    #[serde(serialize_with = "text")]
     pub hash: Hash,
     /// How many cranks it has run since its first batch.
     pub deliveries: u64,
     /// The checkpoint that the replay began at, or 0. Batches up to it were checked but not run.
     pub from: BatchIndex,
+}
+
+/// What went from kernel to kernel.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Streams {
+    /// How many messages were taken in. Each is what its sender produced under that number.
+    pub messages: u64,
+    /// How many more had been sent when the history ended.
+    pub in_flight: u64,
+    /// The exceptions: where the two sides differ, and an operator has given up batches of one of them.
+    pub unproved: Vec<Unproved>,
+}
+
+/// Some of the messages from one kernel to another, by their numbers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "the usual meanings")]
+pub struct Unproved {
+    pub from: KernelId,
+    pub to: KernelId,
+    pub first: u64,
+    pub last: u64,
 }
 
 /// Where one kernel's exported history ends.
@@ -39,7 +67,7 @@ pub struct End {
     /// Its last batch.
     pub batch: BatchIndex,
     /// That batch's chain hash.
-    #[serde(serialize_with = "hex")]
+    #[serde(serialize_with = "text")]
     pub hash: Hash,
 }
 
@@ -57,6 +85,26 @@ pub struct Finding {
     pub error: String,
 }
 
-fn hex<S: Serializer>(hash: &Hash, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(hash)
+impl Finding {
+    /// In a file of the kernel's folder.
+    pub(crate) fn in_file(
+        kernel: KernelId,
+        batch: BatchIndex,
+        name: &str,
+        error: impl ToString,
+    ) -> Self {
+        Self { kernel, batch, file: format!("kernels/{kernel}/{name}"), error: error.to_string() }
+    }
+
+    pub(crate) fn in_index(kernel: KernelId, batch: BatchIndex, error: impl ToString) -> Self {
+        Self { kernel, batch, file: INDEX.into(), error: error.to_string() }
+    }
+
+    pub(crate) fn in_checkpoint(kernel: KernelId, batch: BatchIndex, error: impl ToString) -> Self {
+        Self::in_file(kernel, batch, MANIFEST, error)
+    }
+
+    pub(crate) fn in_piece(kernel: KernelId, batch: BatchIndex, id: PieceId) -> Self {
+        Self::in_file(kernel, batch, &id.name(), "the file is missing or was changed")
+    }
 }

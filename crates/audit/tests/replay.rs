@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use crank_audit::{
-    Export, ExportError, Exported, ObjectStore, Options, Origin, Progress, Verdict, export,
+    Auditor, Export, ExportError, Exported, ObjectStore, Options, Origin, Progress, Verdict, export,
 };
 use crank_kernel::{Batch, BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
@@ -90,7 +90,8 @@ fn exported() -> MemoryStore {
 }
 
 fn replay(store: &(impl Store + Clone + 'static), options: Options) -> Verdict {
-    Export::open(Arc::new(store.clone())).unwrap().replay(&options, &SANDBOX, &Progress::default())
+    let export = Export::open(Arc::new(store.clone())).unwrap();
+    Auditor::new(&export, &SANDBOX, &Progress::default()).replay(&options)
 }
 
 fn assert_ends_at(verdict: &Verdict, batch: usize) {
@@ -135,14 +136,10 @@ fn a_folder_replays_to_the_replicas_hashes_from_either_start() {
 
     let (seen, progress) = (Mutex::new(Vec::new()), Progress::default());
     let options = Options { kernel: Some(KernelId(1)), ..FROM_START };
-    Export::open(Arc::new(store.clone())).unwrap().replay_with(
-        &options,
-        &SANDBOX,
-        &progress,
-        |id, kernel| {
-            seen.lock().unwrap().push((id, kernel.batch()));
-        },
-    );
+    let export = Export::open(Arc::new(store.clone())).unwrap();
+    Auditor::new(&export, &SANDBOX, &progress).replay_with(&options, |id, kernel| {
+        seen.lock().unwrap().push((id, kernel.batch()));
+    });
     assert_eq!(seen.into_inner().unwrap(), [(KernelId(1), BatchIndex(30))]);
     assert_eq!((progress.done(), progress.total()), (30, 30));
     assert!(!replay(&store, Options { kernel: Some(KernelId(2)), ..FROM_START }).ok);

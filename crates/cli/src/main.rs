@@ -1,6 +1,7 @@
 //! `crank`: runs, uses and audits Crankworks clusters. `docs/running.md` is its guide.
 
 mod actors;
+mod audit;
 mod config_file;
 mod deploy;
 mod dev;
@@ -11,7 +12,6 @@ mod operate;
 mod progress;
 mod project;
 mod remote;
-mod replay;
 mod report;
 mod status;
 mod tuning;
@@ -67,8 +67,8 @@ enum Command {
     /// Work with a cluster's history
     #[command(subcommand)]
     History(History),
-    /// Run an exported history again, offline, and check every hash
-    Replay(replay::Options),
+    #[command(flatten)]
+    Audit(audit::Audit),
     /// Rebuild a halted replica from its peers
     Repair(intervene::Replica),
     /// Reopen a kernel that has lost too many disks, giving up what only they held
@@ -85,6 +85,8 @@ enum Command {
 enum History {
     /// Copy every kernel's history up to now
     Export(export::Options),
+    /// Write a history's deliveries, writes and events as Parquet
+    Parquet(audit::Parquet),
 }
 
 #[derive(Subcommand)]
@@ -116,7 +118,8 @@ impl Command {
             Self::Status(options) => block_on(options.run(report)),
             Self::Operate(command) => block_on(command.run(report)),
             Self::History(History::Export(options)) => options.run(report),
-            Self::Replay(options) => options.run(report),
+            Self::History(History::Parquet(parquet)) => parquet.run(report),
+            Self::Audit(audit) => audit.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),
             Self::Vouch(vouch) => block_on(vouch.run(report)),
             Self::Trial { memory_bytes, cpu_seconds } => {

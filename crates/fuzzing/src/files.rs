@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use crank_audit::{Export, Options, Origin, Progress};
+use crank_audit::{Auditor, Export, Options, Origin, Progress};
 use crank_kernel::{Batch, BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
 use crank_node::archive::{Order, Recorded, Report};
@@ -77,10 +77,11 @@ pub fn replay(choices: &mut Unstructured<'_>) -> Result<()> {
     let until = choices.arbitrary::<Option<u8>>()?.map(|batch| BatchIndex(batch.into()));
     let options = Options { kernel: None, until, from_start: choices.arbitrary()? };
     for (id, Kept { hashes, .. }) in (0..).zip(&ARCHIVES.0) {
-        let replayed = export.replay_kernel(KernelId(id), &options, &SANDBOX, &Progress::default());
+        let options = Options { kernel: Some(KernelId(id)), ..options };
+        let verdict = Auditor::new(&export, &SANDBOX, &Progress::default()).replay(&options);
         // With other settings it is another history, which only a hash from outside can tell.
-        if let (Ok(kernel), true) = (replayed, *export.settings() == settings()) {
-            assert_eq!(kernel.hash(), hashes[kernel.batch().0 as usize]);
+        if let ([end], true) = (&verdict.kernels[..], *export.settings() == settings()) {
+            assert_eq!(end.hash, hashes[end.batch.0 as usize]);
         }
     }
     Ok(())

@@ -44,7 +44,10 @@ impl Crank<'_> {
         let mut entry = mem::take(&mut self.work.entry);
         write_entry(&mut entry, &self.state.actors, (actor, &name), self.state.head.time, cause)?;
         let rehearsal = match self.trace {
-            Some(_) => self.rehearse(task, actor, &name, &entry)?,
+            Some(_) => {
+                self.note_root(&name)?;
+                self.rehearse(task, actor, &name, &entry)?
+            }
             None => None,
         };
         let mut effects = mem::take(&mut self.work.effects);

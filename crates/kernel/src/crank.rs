@@ -150,6 +150,7 @@ impl Crank<'_> {
         let (fuel, result) = reader.run(&program.module, entry)?;
         self.fuel += fuel;
         if self.trace.is_some() {
+            self.note_root(&name)?;
             self.try_view(actor, &name, &result)?;
         }
         match result {
@@ -276,6 +277,7 @@ impl Crank<'_> {
         if let Some(admitted) = self.state.keys.end(key, batch, outcome.clone()) {
             // The hash is filled in when the batch has ended.
             let (request, hash) = (self.state.request_id(key, admitted), Hash::default());
+            self.observe(|trace| trace.finished = Some(request));
             self.work.notices.push(Notice::Finished(Finished { request, batch, hash, outcome }));
         }
     }

@@ -1,7 +1,10 @@
 //! Watching a batch as it runs. A kernel that nobody watches builds none of what is shown here.
 
+use bytes::Bytes;
 use crank_abi::VatId;
 
+use crate::actors::ActorName;
+use crate::crank::Crank;
 use crate::message::Message;
 use crate::state::State;
 use crate::work::Work;
@@ -62,6 +65,16 @@ impl State {
         if let Some(before) = before.filter(|_| has_moved) {
             observer.taken(packet, before);
         }
+        Ok(())
+    }
+}
+
+impl Crank<'_> {
+    /// Tells the observer what state the handler finds.
+    #[cold]
+    pub fn note_root(&mut self, actor: &ActorName) -> Result<(), Fault> {
+        let root = self.state.actors.root(actor)?.map(Bytes::copy_from_slice);
+        self.observe(|trace| trace.root = root);
         Ok(())
     }
 }

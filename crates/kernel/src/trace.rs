@@ -105,6 +105,10 @@ pub struct Delivery {
     pub admitted: Option<RequestId>,
     /// The handler that it started or went on with, if any.
     pub handler: Option<Invocation>,
+    /// The request that it gave its final outcome, if any.
+    pub finished: Option<RequestId>,
+    /// The root value that the handler found, if it ran and its actor had one.
+    pub root: Option<Bytes>,
     /// The writes that were kept.
     pub writes: Vec<Write>,
     /// The messages that were sent, replies and undo calls included.
@@ -151,6 +155,8 @@ impl Delivery {
             content: Content::of(message)?,
             admitted: None,
             handler: None,
+            finished: None,
+            root: None,
             writes: Vec::new(),
             sends: Vec::new(),
             alarms: Vec::new(),

@@ -81,6 +81,11 @@ impl Manifest {
         self.layers.iter().flat_map(|layer| layer.pieces.iter().copied())
     }
 
+    /// How large its records are before compression, overwritten ones included.
+    pub fn bytes(&self) -> u64 {
+        self.layers.iter().map(|layer| layer.bytes).fold(0, u64::saturating_add)
+    }
+
     /// The kernel that it holds, and the sum of its records, once they are found to match the root.
     pub fn restore(
         &self,

@@ -1,0 +1,106 @@
+//! What an auditor needs of a history, wherever it lies.
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Kernel, KernelId, RootSum, Sandbox, Settings};
+use crank_storage::StoreError;
+use crank_storage::checkpoint::{CheckpointError, Manifest, PieceId};
+use crank_storage::segment::{Segment, Span};
+
+use crate::{Export, Finding};
+
+/// Every kernel's batches from the first, and checkpoints to begin at. An [`Export`] is
+/// one, and so is a [`Live`](crate::Live) cluster. It does not grow while it is read.
+pub trait History: Sync {
+    /// What its kernels were born with.
+    fn settings(&self) -> &Settings;
+
+    /// What there is of a kernel.
+    fn outline(&self, kernel: KernelId) -> Result<Outline, Finding>;
+
+    /// A segment of the outline, intact.
+    fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding>;
+
+    /// The manifest of a checkpoint of the outline.
+    fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding>;
+
+    /// A piece that one of its manifests names, unchecked.
+    fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError>;
+
+    /// The kernel at a checkpoint, once its records are found to match the manifest's root.
+    fn restore(
+        &self,
+        kernel: KernelId,
+        batch: BatchIndex,
+        sandbox: &Sandbox,
+    ) -> Result<(Kernel, RootSum), Finding> {
+        let manifest = self.manifest(kernel, batch)?;
+        let restored = manifest.restore(self.settings(), sandbox, &|id| self.piece(kernel, id));
+        restored.map_err(|error| match error {
+            CheckpointError::Piece(id) => Finding::in_piece(kernel, batch, id),
+            error => Finding::in_checkpoint(kernel, batch, error),
+        })
+    }
+}
+
+/// Where one kernel's history can be entered.
+#[derive(Debug, Clone, Default)]
+pub struct Outline {
+    /// Its segments, in order from the first batch and with no gap.
+    pub spans: Vec<Span>,
+    /// The batches that have a checkpoint, in order. Each ends a segment.
+    pub checkpoints: Vec<BatchIndex>,
+}
+
+impl Outline {
+    /// The last batch.
+    pub fn end(&self) -> BatchIndex {
+        self.spans.last().map(|span| span.last).unwrap_or_default()
+    }
+
+    /// The segment that holds a batch.
+    pub fn span(&self, batch: BatchIndex) -> Option<Span> {
+        let place = self.spans.partition_point(|span| span.last < batch);
+        self.spans.get(place).copied().filter(|span| span.contains(batch))
+    }
+
+    /// The last checkpoint at or before a batch. The kernel before its first batch counts as one.
+    pub fn checkpoint_by(&self, batch: BatchIndex) -> BatchIndex {
+        let count = self.checkpoints.partition_point(|&checkpoint| checkpoint <= batch);
+        self.checkpoints[..count].last().copied().unwrap_or_default()
+    }
+
+    /// The last checkpoint from which a batch is still to be run.
+    pub fn checkpoint_before(&self, batch: BatchIndex) -> BatchIndex {
+        self.checkpoint_by(BatchIndex(batch.0.saturating_sub(1)))
+    }
+}
+
+impl History for Export {
+    fn settings(&self) -> &Settings {
+        self.settings()
+    }
+
+    fn outline(&self, kernel: KernelId) -> Result<Outline, Finding> {
+        let kernels = self.settings().kernels;
+        if kernel.0 >= kernels {
+            return Err(Finding::in_index(
+                kernel,
+                BatchIndex(0),
+                format!("there are only {kernels} kernels"),
+            ));
+        }
+        Ok(Outline { spans: self.spans(kernel)?, checkpoints: self.checkpoints(kernel) })
+    }
+
+    fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
+        self.segment(kernel, span)
+    }
+
+    fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding> {
+        self.manifest(kernel, batch)
+    }
+
+    fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError> {
+        self.piece(kernel, id)
+    }
+}

@@ -1,0 +1,282 @@
+//! The proof of kernels against each other: each stream delivered what its sender produced, in order.
+//!
+//! A kernel's own replay cannot show this, since a packet is an input to it like any other. Nor can the
+//! two sides be compared message by message: they are replayed at different moments, in pieces, and one
+//! would have to be kept for the other. So each message is hashed together with its number. Its sender
+//! adds that *mark* to a sum and its receiver subtracts it, and the sum must come to nothing. The hash is
+//! keyed at random, so that no forger can pick messages whose marks cancel.
+//!
+//! There is a sum for each block of numbers, dropped once it is settled. One that is left over says
+//! which few batches to run again to find the message.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Mutex;
+
+use crank_kernel::{
+    Answer, BatchIndex, KernelId, Observer, Packet, Query, Recovery, StreamPosition,
+};
+
+use crate::cursor::Cursor;
+use crate::{Auditor, Finding, Streams, Unproved};
+
+const BLOCK_MESSAGES: u64 = 1024;
+
+/// From whom, and to whom.
+type Stream = (KernelId, KernelId);
+
+/// What all threads have seen.
+pub(crate) struct Ledger {
+    key: [u8; 32],
+    blocks: Mutex<BTreeMap<(Stream, u64), Block>>,
+    endings: Mutex<BTreeMap<KernelId, Ending>>,
+}
+
+/// What one thread has seen since it last told the ledger.
+pub(crate) struct Page<'a> {
+    ledger: &'a Ledger,
+    /// The batch under way.
+    batch: BatchIndex,
+    blocks: BTreeMap<(Stream, u64), Block>,
+}
+
+#[derive(Default)]
+struct Block {
+    sum: u128,
+    sent: Side,
+    taken: Side,
+}
+
+#[derive(Default)]
+struct Side {
+    count: u64,
+    batches: Option<RangeInclusive<BatchIndex>>,
+}
+
+/// Where a kernel stood when its history ended.
+struct Ending {
+    batch: BatchIndex,
+    positions: Vec<StreamPosition>,
+    /// What it had sent and was not acknowledged: to whom, the number and the mark.
+    unacknowledged: Vec<(KernelId, u64, u128)>,
+    recoveries: Vec<Recovery>,
+}
+
+impl Ledger {
+    pub fn new() -> Self {
+        Self { key: rand::random(), blocks: Mutex::default(), endings: Mutex::default() }
+    }
+
+    pub fn page(&self) -> Page<'_> {
+        Page { ledger: self, batch: BatchIndex(0), blocks: BTreeMap::new() }
+    }
+
+    /// Notes a kernel that has run its last batch.
+    pub fn end(&self, cursor: &Cursor<'_>) -> Result<(), Finding> {
+        let ask = |query| cursor.kernel.query(&query).map_err(|fault| cursor.fault(fault));
+        let (positions, mut unacknowledged) = (cursor.kernel.streams(), Vec::new());
+        for &StreamPosition { peer, acked, .. } in &positions {
+            let Answer::Resend(packets) = ask(Query::Resend { to: peer, after: acked })? else {
+                unreachable!("a query gets its own kind of answer")
+            };
+            let marks = packets.iter().flat_map(|packet| self.marks(packet, 0));
+            unacknowledged.extend(marks.map(|(number, mark)| (peer, number, mark)));
+        }
+        let Answer::Recoveries(recoveries) = ask(Query::Recoveries)? else {
+            unreachable!("a query gets its own kind of answer")
+        };
+        let ending = Ending { batch: cursor.batch(), positions, unacknowledged, recoveries };
+        self.endings.lock().expect("nothing panics under it").insert(cursor.id, ending);
+        Ok(())
+    }
+
+    /// Once every kernel has ended: what was proved, and the first fault of each stream that has one.
+    pub fn close(&self, auditor: &Auditor<'_>) -> (Streams, Vec<Finding>) {
+        let mut blocks = std::mem::take(&mut *self.blocks.lock().expect("nothing panics under it"));
+        let endings = &*self.endings.lock().expect("nothing panics under it");
+        let (mut streams, mut findings) = (Streams::default(), BTreeMap::new());
+        let lost_batches = |(from, to): Stream| endings[&from].lost(to) || endings[&to].lost(from);
+
+        for (&from, ending) in endings {
+            for &(to, number, mark) in &ending.unacknowledged {
+                if number > endings[&to].position(from).received {
+                    let block = blocks.entry(((from, to), number / BLOCK_MESSAGES)).or_default();
+                    block.sum = block.sum.wrapping_sub(mark);
+                    streams.in_flight += 1;
+                }
+            }
+            for &StreamPosition { peer: to, acked, received, .. } in &ending.positions {
+                streams.messages += received;
+                let taken = endings[&to].position(from).received;
+                if acked > taken && !lost_batches((from, to)) {
+                    let words = format!(
+                        "kernel {to} is said to have acknowledged message {acked}, \
+                         but it took in only {taken}"
+                    );
+                    findings.insert((from, to), Finding::in_file(from, ending.batch, "", words));
+                }
+            }
+        }
+        for ((stream @ (from, to), index), block) in blocks.iter().filter(|(_, it)| it.sum != 0) {
+            let first = (index * BLOCK_MESSAGES).max(1);
+            let last = (index + 1) * BLOCK_MESSAGES - 1;
+            if lost_batches(*stream) {
+                let last = last.min(endings[from].position(*to).sent);
+                streams.unproved.push(Unproved { from: *from, to: *to, first, last });
+            } else {
+                let find = || self.find(auditor, *stream, first..=last, block);
+                findings.entry(*stream).or_insert_with(|| find().unwrap_or_else(|other| other));
+            }
+        }
+        (streams, findings.into_values().collect())
+    }
+
+    /// Runs both sides of a block again, and names the first message that differs.
+    fn find(
+        &self,
+        auditor: &Auditor<'_>,
+        stream @ (from, to): Stream,
+        numbers: RangeInclusive<u64>,
+        block: &Block,
+    ) -> Result<Finding, Finding> {
+        let sent = self.list(auditor, from, stream, &numbers, &block.sent)?;
+        let taken = self.list(auditor, to, stream, &numbers, &block.taken)?;
+        let differing = taken.iter().find_map(|(number, &(batch, mark))| match sent.get(number) {
+            None => Some((batch, format!("message {number} from kernel {from} was never sent"))),
+            Some(&(when, theirs)) if theirs != mark => Some((
+                batch,
+                format!("message {number} is not what kernel {from} sent in its batch {when}"),
+            )),
+            Some(_) => None,
+        });
+        let (batch, words) = differing.unwrap_or_else(|| {
+            let words = format!("messages {numbers:?} from kernel {from} did not all arrive");
+            (block.taken.batches.as_ref().map(|it| *it.start()).unwrap_or_default(), words)
+        });
+        let file = auditor.history.outline(to)?.span(batch).map(|span| span.name());
+        Ok(Finding::in_file(to, batch, &file.unwrap_or_default(), words))
+    }
+
+    /// The batch and the mark of each of some messages, as one end of their stream has them.
+    fn list(
+        &self,
+        auditor: &Auditor<'_>,
+        kernel: KernelId,
+        stream: Stream,
+        numbers: &RangeInclusive<u64>,
+        side: &Side,
+    ) -> Result<BTreeMap<u64, (BatchIndex, u128)>, Finding> {
+        let mut found = BTreeMap::new();
+        let Some(batches) = &side.batches else { return Ok(found) };
+        let mut cursor = auditor.cursor_after(kernel, BatchIndex(batches.start().0 - 1))?;
+        let mut intake = Intake::default();
+        while cursor.batch() < *batches.end()
+            && let Some(outputs) = cursor.step(Some(&mut intake))?
+        {
+            let packets = intake.0.drain(..).chain(outputs.packets.into_iter().map(|it| (it, 0)));
+            for (packet, after) in packets.filter(|(it, _)| (it.from, it.to) == stream) {
+                let marks = self.marks(&packet, after).filter(|(at, _)| numbers.contains(at));
+                found.extend(marks.map(|(number, mark)| (number, (outputs.batch, mark))));
+            }
+        }
+        Ok(found)
+    }
+
+    /// The number and the mark of each of a packet's messages that comes after the given one.
+    fn marks(&self, packet: &Packet, after: u64) -> impl Iterator<Item = (u64, u128)> {
+        packet.frames().filter(move |(number, _)| *number > after).map(|(number, frame)| {
+            let mut key = self.key;
+            key.iter_mut().zip(number.to_le_bytes()).for_each(|(byte, digit)| *byte ^= digit);
+            let hash = blake3::keyed_hash(&key, frame);
+            (number, u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32")))
+        })
+    }
+}
+
+impl Page<'_> {
+    /// Runs a cursor up to a batch, and tells the ledger what it took in and sent.
+    pub fn run_to(&mut self, cursor: &mut Cursor<'_>, until: BatchIndex) -> Result<(), Finding> {
+        while cursor.batch() < until {
+            self.batch = cursor.batch().next();
+            let Some(outputs) = cursor.step(Some(self))? else { break };
+            for packet in &outputs.packets {
+                self.note(packet, 0, |block, mark| {
+                    block.sum = block.sum.wrapping_add(mark);
+                    &mut block.sent
+                });
+            }
+        }
+        self.post();
+        Ok(())
+    }
+
+    fn post(&mut self) {
+        let mut blocks = self.ledger.blocks.lock().expect("nothing panics under it");
+        for (name, ours) in std::mem::take(&mut self.blocks) {
+            let block = blocks.entry(name).or_default();
+            block.sum = block.sum.wrapping_add(ours.sum);
+            block.sent.add(ours.sent);
+            block.taken.add(ours.taken);
+            if (block.sum, block.sent.count, block.taken.count)
+                == (0, BLOCK_MESSAGES, BLOCK_MESSAGES)
+            {
+                blocks.remove(&name);
+            }
+        }
+    }
+
+    fn note(&mut self, packet: &Packet, after: u64, enter: fn(&mut Block, u128) -> &mut Side) {
+        for (number, mark) in self.ledger.marks(packet, after) {
+            let name = ((packet.from, packet.to), number / BLOCK_MESSAGES);
+            let side = enter(self.blocks.entry(name).or_default(), mark);
+            side.add(Side { count: 1, batches: Some(self.batch..=self.batch) });
+        }
+    }
+}
+
+impl Observer for Page<'_> {
+    fn wants(&mut self, _: &crank_kernel::Glimpse<'_>) -> bool {
+        false
+    }
+
+    fn taken(&mut self, packet: &Packet, after: u64) {
+        self.note(packet, after, |block, mark| {
+            block.sum = block.sum.wrapping_sub(mark);
+            &mut block.taken
+        });
+    }
+}
+
+/// Keeps the packets that were taken in.
+#[derive(Default)]
+struct Intake(Vec<(Packet, u64)>);
+
+impl Observer for Intake {
+    fn taken(&mut self, packet: &Packet, after: u64) {
+        self.0.push((packet.clone(), after));
+    }
+}
+
+impl Side {
+    fn add(&mut self, other: Self) {
+        self.count += other.count;
+        self.batches = match (self.batches.take(), other.batches) {
+            (Some(a), Some(b)) => Some(*a.start().min(b.start())..=*a.end().max(b.end())),
+            (a, b) => a.or(b),
+        };
+    }
+}
+
+impl Ending {
+    fn position(&self, peer: KernelId) -> StreamPosition {
+        let used = self.positions.iter().find(|position| position.peer == peer).copied();
+        used.unwrap_or(StreamPosition { peer, sent: 0, acked: 0, received: 0 })
+    }
+
+    /// Whether an operator gave up batches of this kernel that a peer had seen, or may have.
+    fn lost(&self, peer: KernelId) -> bool {
+        self.recoveries.iter().any(|recovery| {
+            recovery.awaited.contains(&peer) || recovery.gaps.iter().any(|gap| gap.peer == peer)
+        })
+    }
+}

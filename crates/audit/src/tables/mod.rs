@@ -1,0 +1,174 @@
+//! History as Parquet, for questions that are best put in SQL.
+//!
+//! Each leg becomes one file of each table, so they are written side by side, and DuckDB reads a table
+//! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/auditing.md` describes the columns.
+
+mod file;
+
+use std::path::Path;
+
+use crank_kernel::{BatchIndex, Delivery, KernelId};
+use serde::Serialize;
+
+use self::file::{Cell, Table};
+use crate::legend::Legend;
+use crate::sweep::{Leg, Stint};
+use crate::{AuditError, Auditor, DeliveryView, Json, MessageView, OutcomeView, Period};
+
+/// Every table begins with these columns, which name the delivery and its actor.
+const COMMON: &str = "
+    required binary delivery (STRING); required int64 kernel; required int64 batch;
+    required int64 position; required int64 time (TIMESTAMP(MILLIS, true));
+    optional binary actor_type (STRING); optional binary actor_id (STRING);";
+
+const TABLES: [(&str, &str); 3] = [
+    (
+        "deliveries",
+        "optional binary cause (STRING); optional binary request (STRING);
+         required binary kind (STRING); optional binary caller (STRING);
+         optional binary method (STRING); optional binary argument (JSON);
+         optional binary reply (JSON); optional binary status (STRING);
+         optional binary result (JSON); optional binary failure (STRING); required int64 fuel;",
+    ),
+    (
+        "writes",
+        "optional binary map (STRING); optional binary key (JSON);
+         optional binary before (JSON); optional binary after (JSON);",
+    ),
+    (
+        "events",
+        "required int64 number; required binary topic (STRING); required binary data (JSON);",
+    ),
+];
+
+/// How many rows each table has.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+#[allow(missing_docs, reason = "the tables' names")]
+pub struct Tabulated {
+    pub deliveries: u64,
+    pub writes: u64,
+    pub events: u64,
+}
+
+/// One leg's file of each table.
+struct Files([Table; 3]);
+
+impl Auditor<'_> {
+    /// Writes the tables of one kernel, or of all, into a folder that has none yet.
+    pub fn tabulate(&self, only: Option<KernelId>, folder: &Path) -> Result<Tabulated, AuditError> {
+        let mut legs = Vec::new();
+        for kernel in self.kernels(only) {
+            legs.extend(self.legs(kernel, Period::default())?);
+        }
+        for (name, _) in TABLES {
+            // Files of an earlier, shorter history would repeat some rows.
+            let table = folder.join(name);
+            std::fs::create_dir_all(folder)
+                .and_then(|()| std::fs::create_dir(&table))
+                .map_err(|error| unwritable(&table, error))?;
+        }
+        let mut all = Tabulated::default();
+        for rows in self.sweep(&legs, |stint| self.tabulate_legs(stint, folder)) {
+            let [deliveries, writes, events] = rows?;
+            all.deliveries += deliveries;
+            all.writes += writes;
+            all.events += events;
+        }
+        Ok(all)
+    }
+
+    fn tabulate_legs(&self, stint: &mut Stint<'_>, folder: &Path) -> Result<[u64; 3], AuditError> {
+        let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
+        let (mut legend, mut rows, mut seen) = (Legend::of(&cursor.kernel), [0; 3], Vec::new());
+        for leg in stint {
+            let mut files = Files::create(folder, leg)?;
+            while cursor.batch() < leg.until {
+                let may_deploy = cursor.peek()?.is_some_and(Legend::may_change_in);
+                cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
+                if may_deploy {
+                    legend = Legend::of(&cursor.kernel);
+                }
+                for delivery in seen.drain(..) {
+                    files.add(delivery, &legend).map_err(|error| unwritable(folder, error))?;
+                }
+            }
+            for (table, rows) in files.0.into_iter().zip(&mut rows) {
+                *rows += table.close().map_err(|error| unwritable(folder, error))?;
+            }
+        }
+        Ok(rows)
+    }
+}
+
+impl Files {
+    fn create(folder: &Path, Leg { kernel, from, .. }: Leg) -> Result<Self, AuditError> {
+        let BatchIndex(first) = from.next();
+        let [deliveries, writes, events] = TABLES.map(|(name, columns)| {
+            let path = folder.join(name).join(format!("{:04}-{first:016}.parquet", kernel.0));
+            let schema = format!("message {name} {{ {COMMON} {columns} }}");
+            Table::create(&path, &schema).map_err(|error| unwritable(&path, error))
+        });
+        Ok(Self([deliveries?, writes?, events?]))
+    }
+
+    fn add(&mut self, delivery: Delivery, legend: &Legend) -> parquet::errors::Result<()> {
+        let [deliveries, writes, events] = &mut self.0;
+        let actor = delivery.handler.as_ref().map(|handler| handler.actor.clone());
+        let it = DeliveryView::of(delivery, legend);
+        let id = it.id.to_string();
+        let common: &[Cell<'_>] = &[
+            id.as_str().into(),
+            u64::from(it.kernel.0).into(),
+            it.batch.0.into(),
+            it.id.position.into(),
+            it.time_ms.0.into(),
+            actor.as_ref().map(|actor| &*actor.actor_type).into(),
+            actor.as_ref().map(|actor| &*actor.id).into(),
+        ];
+        let (kind, reply) = match &it.message {
+            MessageView::Start(_) => ("start", None),
+            MessageView::Reply(outcome) => ("reply", Some(Json::plain(outcome))),
+            MessageView::Wake => ("wake", None),
+        };
+        let (status, result, failure) = match &it.outcome {
+            Some(OutcomeView::Returned { result }) => (Some("returned"), Some(result), None),
+            Some(OutcomeView::Failed { failure }) => (Some("failed"), None, Some(failure)),
+            Some(OutcomeView::Stalled { failure }) => (Some("stalled"), None, Some(failure)),
+            None => (None, None, it.failure.as_ref()),
+        };
+        let own = [
+            it.cause.as_deref().into(),
+            it.request.as_deref().into(),
+            kind.into(),
+            it.caller.as_deref().into(),
+            it.handler.as_ref().map(|handler| &*handler.method).into(),
+            json(it.handler.as_ref().map(|handler| &handler.argument)),
+            json(reply.as_ref()),
+            status.into(),
+            json(result),
+            failure.map(|failure| &*failure.message).into(),
+            it.fuel.into(),
+        ];
+        deliveries.add(common.iter().chain(&own))?;
+
+        let root = it.state.is_change().then_some((None, None, &it.state));
+        let rows = it.writes.iter().map(|row| (row.map.as_deref(), row.key.as_ref(), &row.value));
+        for (map, key, value) in root.into_iter().chain(rows) {
+            let (before, after) = (json(value.before.as_ref()), json(value.after.as_ref()));
+            writes.add(common.iter().chain(&[map.into(), json(key), before, after]))?;
+        }
+        for (number, event) in (0_u64..).zip(&it.events) {
+            let own = [number.into(), event.topic.as_str().into(), json(Some(&event.data))];
+            events.add(common.iter().chain(&own))?;
+        }
+        Ok(())
+    }
+}
+
+fn json(value: Option<&Json>) -> Cell<'_> {
+    value.map(Json::text).into()
+}
+
+fn unwritable(path: &Path, error: impl ToString) -> AuditError {
+    AuditError::Unwritable(path.display().to_string(), error.to_string())
+}

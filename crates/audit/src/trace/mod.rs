@@ -1,0 +1,190 @@
+//! Every delivery that one request caused, across kernels.
+//!
+//! A message names the delivery that sent it, but nothing records where it was delivered. So a trace
+//! works outwards. Each delivery that it finds gives *leads*, one for each message sent and alarm set,
+//! and a [`Scout`] on the receiving kernel follows each to its delivery, replaying from the last
+//! checkpoint that can come before it.
+
+mod lineage;
+mod scout;
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use crank_kernel::{Content, Delivery, DeliveryId, KernelId, RequestId, Source};
+use serde::Serialize;
+
+use self::scout::{Found, Lead, Scout, Wait};
+use crate::legend::Legend;
+use crate::sweep::side_by_side;
+use crate::view::text;
+use crate::{AuditError, Auditor, DeliveryView, MessageView, OutcomeView};
+
+/// What to trace.
+#[derive(Debug, Clone, Copy)]
+pub enum Subject {
+    /// A request, as its answer names it.
+    Request(RequestId),
+    /// The request that led to this delivery.
+    Delivery(DeliveryId),
+}
+
+/// A request's causal tree.
+#[derive(Debug, Clone, Serialize)]
+pub struct Trace {
+    /// The request. None if the first delivery here did not admit one.
+    pub request: Option<String>,
+    /// What its client was told, if it has ended.
+    pub outcome: Option<OutcomeView>,
+    /// Each is followed by those that it caused, and they by theirs.
+    pub deliveries: Vec<Branch>,
+    /// The messages and alarms that were still on their way when the history ended.
+    pub pending: Vec<Pending>,
+    /// Whether there were more deliveries than the limit. Those furthest from the request are left out.
+    pub truncated: bool,
+}
+
+/// A delivery, and its place in the tree.
+#[derive(Debug, Clone, Serialize)]
+pub struct Branch {
+    /// How many deliveries lie between the client and it.
+    pub depth: usize,
+    /// The delivery.
+    #[serde(flatten)]
+    pub delivery: DeliveryView,
+}
+
+/// A message that the history does not deliver.
+#[derive(Debug, Clone, Serialize)]
+pub struct Pending {
+    /// The delivery that sent it.
+    #[serde(serialize_with = "text")]
+    pub cause: DeliveryId,
+    /// Where it is bound.
+    pub kernel: KernelId,
+    /// What it says.
+    #[serde(flatten)]
+    pub message: MessageView,
+}
+
+/// A trace under way.
+struct Search<'a> {
+    auditor: Auditor<'a>,
+    scouts: BTreeMap<KernelId, Scout<'a>>,
+    /// How many scouts may hold a kernel at once.
+    seats: usize,
+    leads: Vec<Lead>,
+    found: Vec<Delivery>,
+    pending: Vec<Pending>,
+}
+
+impl FromStr for Subject {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse().map(Self::Request).or_else(|request| {
+            text.parse().map(Self::Delivery).map_err(|delivery| format!("{request}; or {delivery}"))
+        })
+    }
+}
+
+impl Auditor<'_> {
+    /// Finds up to `limit` of the deliveries that a request caused.
+    pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
+        let (kernel, batch, is_first): (_, _, Box<dyn Fn(&Delivery) -> bool>) = match subject {
+            Subject::Request(id) => {
+                (id.kernel, id.batch, Box::new(move |it| it.admitted == Some(id)))
+            }
+            Subject::Delivery(id) => {
+                let first = self.first_cause(id)?;
+                (first.kernel, first.batch, Box::new(move |it| it.id == first))
+            }
+        };
+        let outline = self.outline_holding(kernel, batch)?;
+        let mut scout = Scout::new(*self, kernel);
+        let first = scout.find_in(batch, is_first)?.ok_or_else(|| {
+            AuditError::Absent(format!("batch {batch} of kernel {kernel} admitted no such request"))
+        })?;
+        let legend = scout.legend();
+        let mut search = Search {
+            auditor: *self,
+            scouts: [(kernel, scout)].into(),
+            seats: self.seats(kernel, outline.checkpoint_by(batch)),
+            leads: first.leads,
+            found: vec![first.delivery],
+            pending: Vec::new(),
+        };
+        while !search.leads.is_empty() && search.found.len() < limit {
+            search.round(limit - search.found.len())?;
+        }
+        Ok(search.into_trace(&legend))
+    }
+}
+
+impl Search<'_> {
+    /// Follows up to so many leads, the kernels side by side.
+    fn round(&mut self, most: usize) -> Result<(), AuditError> {
+        // Alarms come last. By then most timeouts have been cancelled, and nobody runs on to them.
+        self.leads.sort_by_key(Lead::due);
+        let messages = self.leads.partition_point(|lead| lead.due().is_none());
+        let mut errands = BTreeMap::<_, Vec<_>>::new();
+        for lead in self.leads.drain(..messages.clamp(1, most)) {
+            errands.entry(lead.kernel).or_default().push(lead);
+        }
+        while errands.len() > self.seats {
+            self.leads.extend(errands.pop_last().into_iter().flat_map(|(_, leads)| leads));
+        }
+        for &kernel in errands.keys() {
+            self.scouts.entry(kernel).or_insert_with(|| Scout::new(self.auditor, kernel));
+        }
+        let (busy, idle): (Vec<_>, Vec<_>) =
+            self.scouts.iter_mut().partition(|(kernel, _)| errands.contains_key(kernel));
+        let seated = idle.into_iter().filter(|(_, scout)| scout.holds_kernel());
+        seated.skip(self.seats - busy.len()).for_each(|(_, scout)| scout.drop_kernel());
+
+        let follow = |((_, scout), leads): ((_, &mut Scout<'_>), Vec<Lead>)| {
+            let follow = |lead| Ok((scout.follow(&lead)?, lead));
+            leads.into_iter().map(follow).collect::<Result<Vec<_>, AuditError>>()
+        };
+        for followed in side_by_side(busy.into_iter().zip(errands.into_values()), follow) {
+            for (wait, Lead { cause, kernel, content, .. }) in followed? {
+                match wait {
+                    Wait::Delivered(found) => {
+                        let Found { delivery, leads } = *found;
+                        self.found.push(delivery);
+                        self.leads.extend(leads);
+                    }
+                    Wait::Cancelled => {}
+                    Wait::Pending => {
+                        self.pending.push(Pending { cause, kernel, message: (&content).into() });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn into_trace(mut self, legend: &Legend) -> Trace {
+        let first = self.found.remove(0);
+        let request = first.admitted;
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        self.found.sort_by_key(|delivery| std::cmp::Reverse((delivery.time, delivery.id)));
+        for delivery in self.found {
+            children.entry(delivery.source).or_default().push(delivery);
+        }
+        let (mut deliveries, mut outcome, mut stack) = (Vec::new(), None, vec![(0, first)]);
+        while let Some((depth, delivery)) = stack.pop() {
+            let caused = children.remove(&Source::Delivery(delivery.id)).unwrap_or_default();
+            stack.extend(caused.into_iter().map(|child| (depth + 1, child)));
+            if request.is_some() && delivery.finished == request {
+                outcome = match (&delivery.outcome, &delivery.content) {
+                    (Some(outcome), _) | (None, Content::Reply(outcome)) => Some(outcome.into()),
+                    _ => None,
+                };
+            }
+            deliveries.push(Branch { depth, delivery: DeliveryView::of(delivery, legend) });
+        }
+        let (pending, truncated) = (self.pending, !self.leads.is_empty());
+        Trace { request: request.map(|it| it.to_string()), outcome, deliveries, pending, truncated }
+    }
+}

@@ -1,0 +1,286 @@
+//! Follows leads on one kernel.
+//!
+//! A scout runs unobserved up to the first batch that could deliver a lead. There it opens a *window*:
+//! it keeps every delivery from then on, since one that it passes now may be asked for later, when
+//! another kernel's scout has found its cause. If a lead may lie before the window, it goes back to a
+//! checkpoint. Clocks only help to guess which; stream numbers decide.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crank_abi::VatId;
+use crank_kernel::{
+    Alarm, Batch, BatchIndex, Content, Delivery, DeliveryId, Input, Kernel, KernelId, Source,
+    StreamPosition, Time,
+};
+
+use crate::cursor::Cursor;
+use crate::legend::Legend;
+use crate::{Auditor, Finding};
+
+/// A window that holds more deliveries than this, some tens of megabytes, is opened afresh.
+const WINDOW_DELIVERIES_MAX: usize = 20_000;
+
+/// A message or an alarm whose delivery is wanted.
+pub(super) struct Lead {
+    pub cause: DeliveryId,
+    pub kernel: KernelId,
+    pub content: Content,
+    vat: VatId,
+    way: Way,
+}
+
+enum Way {
+    /// It is delivered in this batch or a later one.
+    Local(BatchIndex),
+    /// It was sent at about this time, and its number in the stream comes after this one.
+    Stream { from: KernelId, after: u64, time: Time },
+    /// It was set in this batch.
+    Alarm(BatchIndex, Alarm),
+}
+
+pub(super) struct Found {
+    pub delivery: Delivery,
+    pub leads: Vec<Lead>,
+}
+
+/// How a lead ended.
+pub(super) enum Wait {
+    Delivered(Box<Found>),
+    Cancelled,
+    Pending,
+}
+
+pub(super) struct Scout<'a> {
+    auditor: Auditor<'a>,
+    kernel: KernelId,
+    cursor: Option<Cursor<'a>>,
+    /// It ends where the cursor is.
+    window: Option<Window>,
+    /// What was found already, which a scout that goes back meets again.
+    claimed: BTreeSet<DeliveryId>,
+    /// The times of the checkpoints that were looked at.
+    times: BTreeMap<BatchIndex, Time>,
+}
+
+struct Window {
+    opened: Place,
+    /// By their source.
+    deliveries: BTreeMap<Source, Vec<Found>>,
+    count: usize,
+}
+
+/// Where a kernel stands between two batches.
+struct Place {
+    batch: BatchIndex,
+    time: Time,
+    streams: Vec<StreamPosition>,
+}
+
+impl<'a> Scout<'a> {
+    pub fn new(auditor: Auditor<'a>, kernel: KernelId) -> Self {
+        let (cursor, window, claimed, times) = Default::default();
+        Self { auditor, kernel, cursor, window, claimed, times }
+    }
+
+    pub fn holds_kernel(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    pub fn drop_kernel(&mut self) {
+        (self.cursor, self.window) = (None, None);
+    }
+
+    pub fn legend(&self) -> Legend {
+        self.cursor.as_ref().map(|cursor| Legend::of(&cursor.kernel)).unwrap_or_default()
+    }
+
+    /// Finds a delivery whose batch is known.
+    pub fn find_in(
+        &mut self,
+        batch: BatchIndex,
+        is_it: impl Fn(&Delivery) -> bool,
+    ) -> Result<Option<Found>, Finding> {
+        self.approach(&Way::Local(batch))?;
+        self.watch()?;
+        let mut seen = self.window.iter().flat_map(|it| it.deliveries.values().flatten());
+        let source = seen.find(|it| is_it(&it.delivery)).map(|it| it.delivery.source);
+        Ok(source.and_then(|source| self.claim(source, &is_it)))
+    }
+
+    pub fn follow(&mut self, lead: &Lead) -> Result<Wait, Finding> {
+        let source = Source::Delivery(lead.cause);
+        let is_it = |it: &Delivery| it.vat == lead.vat && it.content == lead.content;
+        // One crank's wakes all look alike, so an alarm is first seen to be still set when it is due.
+        if lead.due().is_none()
+            && let Some(found) = self.claim(source, is_it)
+        {
+            return Ok(Wait::Delivered(found.into()));
+        }
+        if !self.approach(&lead.way)? {
+            return Ok(Wait::Cancelled);
+        }
+        while self.watch()? {
+            if let Some(found) = self.claim(source, is_it) {
+                return Ok(Wait::Delivered(found.into()));
+            }
+            self.window.take_if(|window| window.count > WINDOW_DELIVERIES_MAX);
+        }
+        Ok(Wait::Pending)
+    }
+
+    fn claim(&mut self, source: Source, is_it: impl Fn(&Delivery) -> bool) -> Option<Found> {
+        let caused = self.window.as_mut()?.deliveries.get_mut(&source)?;
+        let is_new = |it: &Found| is_it(&it.delivery) && !self.claimed.contains(&it.delivery.id);
+        let found = caused.remove(caused.iter().position(is_new)?);
+        self.claimed.insert(found.delivery.id);
+        Some(found)
+    }
+
+    /// Runs one batch into the window. Says whether there was one.
+    fn watch(&mut self) -> Result<bool, Finding> {
+        let cursor = self.cursor.as_mut().expect("it has approached");
+        let open = || Window { opened: Place::of(&cursor.kernel), deliveries: [].into(), count: 0 };
+        let (window, before) = (self.window.get_or_insert_with(open), Place::of(&cursor.kernel));
+        let outputs = cursor.step(Some(&mut |delivery: Delivery| {
+            let leads = Lead::all_of(&delivery, &before);
+            window.deliveries.entry(delivery.source).or_default().push(Found { delivery, leads });
+            window.count += 1;
+        }))?;
+        Ok(outputs.is_some())
+    }
+
+    /// Brings the cursor to where no delivery of a lead has been missed, and the next batch might hold
+    /// it. Says whether there is still one to wait for.
+    fn approach(&mut self, way: &Way) -> Result<bool, Finding> {
+        if self.cursor.as_ref().is_some_and(|cursor| way.was_cancelled(&cursor.kernel)) {
+            return Ok(false);
+        }
+        let outline = self.auditor.history.outline(self.kernel)?;
+        let mut checkpoint = self.guess(way, &outline)?;
+        let usable = self.cursor.as_ref().is_some_and(|cursor| {
+            let seen_from = self.window.as_ref().map(|window| &window.opened);
+            let has_missed_nothing = match (way, seen_from) {
+                (Way::Local(_) | Way::Stream { .. }, Some(opened)) => way.lies_after(opened),
+                _ => way.lies_after(&Place::of(&cursor.kernel)),
+            };
+            // To run a little further costs less than to restore.
+            has_missed_nothing && cursor.batch() >= outline.checkpoint_before(checkpoint)
+        });
+        if !usable {
+            self.drop_kernel();
+        }
+        while self.cursor.is_none() {
+            let cursor = self.auditor.cursor(self.kernel, checkpoint)?;
+            self.cursor = Some(cursor).filter(|cursor| way.lies_after(&Place::of(&cursor.kernel)));
+            checkpoint = outline.checkpoint_before(checkpoint);
+        }
+        let cursor = self.cursor.as_mut().expect("every lead lies after batch 0");
+        if self.window.is_some() && !matches!(way, Way::Alarm(..)) {
+            return Ok(true);
+        }
+        loop {
+            let (index, time) = (cursor.batch().next(), cursor.kernel.pressure().time);
+            if way.was_cancelled(&cursor.kernel) {
+                return Ok(false);
+            }
+            if cursor.peek()?.is_none_or(|next| way.may_end_in(index, time, next)) {
+                return Ok(true);
+            }
+            self.window = None;
+            cursor.step(None)?;
+        }
+    }
+
+    /// The last checkpoint that seems to come before a lead's delivery.
+    fn guess(&mut self, way: &Way, outline: &crate::Outline) -> Result<BatchIndex, Finding> {
+        let (time, at_least) = match way {
+            Way::Local(batch) => return Ok(outline.checkpoint_before(*batch)),
+            Way::Stream { time, .. } => (*time, BatchIndex(0)),
+            Way::Alarm(set, alarm) => (alarm.due, outline.checkpoint_by(*set)),
+        };
+        let (mut guess, mut left) = (at_least, &outline.checkpoints[..]);
+        while let Some((earlier, [middle, later @ ..])) = left.split_at_checked(left.len() / 2) {
+            match self.time_of(*middle, outline)? < time {
+                true => (guess, left) = (guess.max(*middle), later),
+                false => left = earlier,
+            }
+        }
+        Ok(guess)
+    }
+
+    fn time_of(&mut self, batch: BatchIndex, outline: &crate::Outline) -> Result<Time, Finding> {
+        if let (None, Some(span)) = (self.times.get(&batch), outline.span(batch)) {
+            let batches = self.auditor.history.segment(self.kernel, span)?.batches();
+            let last = batches.ok().and_then(|all| Batch::decode(&all.last()?.batch).ok());
+            self.times.insert(batch, last.map(|last| last.time).unwrap_or_default());
+        }
+        Ok(self.times.get(&batch).copied().unwrap_or_default())
+    }
+}
+
+impl Lead {
+    /// When it falls due, if it is an alarm.
+    pub fn due(&self) -> Option<Time> {
+        match &self.way {
+            Way::Alarm(_, alarm) => Some(alarm.due),
+            Way::Local(_) | Way::Stream { .. } => None,
+        }
+    }
+
+    fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
+        let cause @ DeliveryId { kernel: from, batch, .. } = delivery.id;
+        let messages = delivery.sends.iter().map(|sent| {
+            let after = before.stream(sent.kernel).map_or(0, |stream| stream.sent);
+            let way = match sent.kernel == from {
+                true => Way::Local(batch),
+                false => Way::Stream { from, after, time: delivery.time },
+            };
+            Self { cause, kernel: sent.kernel, vat: sent.vat, content: sent.content.clone(), way }
+        });
+        let alarms = delivery.alarms.iter().map(|alarm| {
+            let (content, way) = (alarm.content.clone(), Way::Alarm(batch, alarm.clone()));
+            Self { cause, kernel: from, vat: delivery.vat, content, way }
+        });
+        messages.chain(alarms).collect()
+    }
+}
+
+impl Way {
+    /// Whether it certainly had not been delivered by then.
+    fn lies_after(&self, place: &Place) -> bool {
+        match self {
+            Self::Local(batch) => place.batch < *batch,
+            Self::Stream { from, after, .. } => {
+                place.stream(*from).is_none_or(|stream| stream.received <= *after)
+            }
+            Self::Alarm(set, alarm) => place.batch <= *set || place.time < alarm.due,
+        }
+    }
+
+    /// Whether the next batch, of a kernel that has reached the given time, could deliver it.
+    fn may_end_in(&self, index: BatchIndex, time: Time, next: &Batch) -> bool {
+        match self {
+            Self::Local(batch) => index >= *batch,
+            Self::Stream { from, after, .. } => next.inputs.iter().any(|input| {
+                matches!(input, Input::Packet(packet) if packet.from == *from
+                    && packet.first.saturating_add(packet.count.into()) > after + 1)
+            }),
+            Self::Alarm(set, alarm) => index > *set && time.max(next.time) >= alarm.due,
+        }
+    }
+
+    fn was_cancelled(&self, kernel: &Kernel) -> bool {
+        let Self::Alarm(set, alarm) = self else { return false };
+        kernel.batch() >= *set && self.lies_after(&Place::of(kernel)) && !kernel.awaits(alarm)
+    }
+}
+
+impl Place {
+    fn of(kernel: &Kernel) -> Self {
+        Self { batch: kernel.batch(), time: kernel.pressure().time, streams: kernel.streams() }
+    }
+
+    fn stream(&self, peer: KernelId) -> Option<&StreamPosition> {
+        self.streams.iter().find(|stream| stream.peer == peer)
+    }
+}

@@ -1,0 +1,118 @@
+//! `crank state`, `crank changes` and `crank deliveries`: an actor or a kernel, through time.
+
+use anyhow::Result;
+use crank_audit::{Page, Paging, Row, Snapshot};
+use crank_kernel::{ActorId, BatchIndex, KernelId};
+
+use super::source::{Batches, Source};
+use super::words;
+use crate::report::Report;
+
+#[derive(clap::Args)]
+pub struct State {
+    #[command(flatten)]
+    source: Source,
+    /// The actor
+    #[arg(value_name = "TYPE/ID", value_parser = actor)]
+    actor: ActorId,
+    /// As it was after this batch of its kernel [default: the last]
+    #[arg(long)]
+    batch: Option<u64>,
+    /// Show no more rows of its maps than this
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    limit: usize,
+}
+
+#[derive(clap::Args)]
+pub struct Changes {
+    #[command(flatten)]
+    source: Source,
+    /// The actor
+    #[arg(value_name = "TYPE/ID", value_parser = actor)]
+    actor: ActorId,
+    #[command(flatten)]
+    pages: Pages,
+}
+
+#[derive(clap::Args)]
+pub struct Deliveries {
+    #[command(flatten)]
+    source: Source,
+    /// The kernel
+    #[arg(long, value_name = "K")]
+    kernel: u32,
+    #[command(flatten)]
+    pages: Pages,
+}
+
+#[derive(clap::Args)]
+struct Pages {
+    #[command(flatten)]
+    batches: Batches,
+    /// Stop with the batch that makes it this many
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    limit: usize,
+    /// Show the last ones, instead of the first
+    #[arg(long)]
+    latest: bool,
+}
+
+impl State {
+    pub fn run(self, report: Report) -> Result<()> {
+        let batch = self.batch.map(BatchIndex);
+        let snapshot =
+            self.source.ask("replaying", |it| it.state(&self.actor, batch, self.limit))??;
+        let Snapshot { actor, kernel, batch, time_ms, state, rows, truncated } = &snapshot;
+        let mut text = format!(
+            "{actor} after batch {batch} of kernel {kernel}, at {}\n{}\n",
+            words::time(*time_ms),
+            state.as_ref().map_or("does not exist", |state| state.text()),
+        );
+        text.extend(rows.iter().map(|Row { map, key, value }| format!("{map}[{key}] = {value}\n")));
+        text += if *truncated { "There is more: raise --limit." } else { "" };
+        report.result(&snapshot, text);
+        Ok(())
+    }
+}
+
+impl Changes {
+    pub fn run(self, report: Report) -> Result<()> {
+        let page =
+            self.source.ask("searching", |it| it.changes(&self.actor, self.pages.paging()))??;
+        report.result(&page, self.pages.list(&page));
+        Ok(())
+    }
+}
+
+impl Deliveries {
+    pub fn run(self, report: Report) -> Result<()> {
+        let kernel = KernelId(self.kernel);
+        let page =
+            self.source.ask("replaying", |it| it.deliveries(kernel, self.pages.paging()))??;
+        report.result(&page, self.pages.list(&page));
+        Ok(())
+    }
+}
+
+impl Pages {
+    fn paging(&self) -> Paging {
+        Paging { period: self.batches.period(), limit: self.limit, latest: self.latest }
+    }
+
+    fn list(&self, Page { kernel, after, until, end, deliveries }: &Page) -> String {
+        let mut text: String = deliveries.iter().map(|it| words::delivery(it) + "\n").collect();
+        let (count, first, period) = (deliveries.len(), after.next(), self.batches.period());
+        text += &format!("{count} in batches {first} to {until} of kernel {kernel}.");
+        if *after > period.after {
+            text += &format!(" For earlier ones: --latest --until {after}");
+        } else if *until < period.until.unwrap_or(*end).min(*end) {
+            text += &format!(" For later ones: --after {until}");
+        }
+        text
+    }
+}
+
+fn actor(name: &str) -> Result<ActorId, &'static str> {
+    let (actor_type, id) = name.split_once('/').ok_or("expected TYPE/ID, such as firm/f1")?;
+    Ok(ActorId::new(actor_type, id))
+}

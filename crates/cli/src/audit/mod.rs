@@ -1,0 +1,43 @@
+//! The commands that replay and explain a history. `docs/auditing.md` is their guide.
+
+mod actor;
+mod replay;
+mod source;
+mod tables;
+mod trace;
+mod what_if;
+mod words;
+
+use anyhow::Result;
+
+pub use self::tables::Parquet;
+use crate::report::Report;
+
+#[derive(clap::Subcommand)]
+pub enum Audit {
+    /// Run an exported history again, offline, and check every hash, root and stream
+    Replay(replay::Options),
+    /// Show every delivery that one request caused, across kernels
+    Trace(trace::Options),
+    /// Show an actor's state as of any batch
+    State(actor::State),
+    /// List the deliveries that changed an actor
+    Changes(actor::Changes),
+    /// List a kernel's deliveries
+    Deliveries(actor::Deliveries),
+    /// Try another module on a history, and show where it would have done something else
+    WhatIf(what_if::Options),
+}
+
+impl Audit {
+    pub fn run(self, report: Report) -> Result<()> {
+        match self {
+            Self::Replay(options) => options.run(report),
+            Self::Trace(options) => options.run(report),
+            Self::State(state) => state.run(report),
+            Self::Changes(changes) => changes.run(report),
+            Self::Deliveries(deliveries) => deliveries.run(report),
+            Self::WhatIf(options) => options.run(report),
+        }
+    }
+}

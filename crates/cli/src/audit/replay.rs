@@ -1,0 +1,73 @@
+//! `crank replay`: runs an exported history again, offline, and checks every hash.
+
+use anyhow::{Result, bail};
+use crank_audit::{Replayed, Streams, Unproved, Verdict};
+use crank_kernel::{BatchIndex, KernelId};
+
+use super::source::Source;
+use crate::report::{CheckFailed, Report};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    source: Source,
+    /// Only this kernel
+    #[arg(long, value_name = "K")]
+    kernel: Option<u32>,
+    /// Stop after this batch
+    #[arg(long, value_name = "BATCH")]
+    until: Option<u64>,
+    /// Run every batch from the first. This is the default
+    #[arg(long, overrides_with = "quick")]
+    from_start: bool,
+    /// Trust the last checkpoint, and run only the batches after it
+    #[arg(long)]
+    quick: bool,
+}
+
+impl Options {
+    pub fn run(self, report: Report) -> Result<()> {
+        let (kernel, until) = (self.kernel.map(KernelId), self.until.map(BatchIndex));
+        let options = crank_audit::Options { kernel, until, from_start: !self.quick };
+        let verdict = self.source.ask("replaying", |auditor| auditor.replay(&options))?;
+        report.result(&verdict, table(&verdict));
+        if !verdict.ok {
+            let findings: String = verdict.errors.iter().map(|it| format!("\n  {it}")).collect();
+            bail!(CheckFailed(format!("the history does not replay:{findings}")));
+        }
+        Ok(())
+    }
+}
+
+fn table(verdict: &Verdict) -> String {
+    let mut table = "kernel  from        batch       deliveries    hash\n".to_owned();
+    for Replayed { kernel, batch, hash, deliveries, from } in &verdict.kernels {
+        let (kernel, from, batch) = (kernel.0, from.0, batch.0);
+        table += &format!("{kernel:<6}  {from:<10}  {batch:<10}  {deliveries:<12}  {hash}\n");
+    }
+    if verdict.ok {
+        table += "\nEvery hash and state root is the one that the cluster recorded.\n";
+        table += &verdict.streams.as_ref().map_or_else(
+            || {
+                "The kernels were not proved against each other: that takes the whole history.\n"
+                    .into()
+            },
+            streams,
+        );
+    }
+    table
+}
+
+fn streams(Streams { messages, in_flight, unproved }: &Streams) -> String {
+    let mut words = format!(
+        "{messages} messages passed between kernels, each as it was sent and in order. \
+         {in_flight} more were on their way.\n"
+    );
+    for Unproved { from, to, first, last } in unproved {
+        words += &format!(
+            "EXCEPT among messages {first} to {last} from kernel {from} to kernel {to}, \
+             where an operator gave up batches.\n"
+        );
+    }
+    words
+}

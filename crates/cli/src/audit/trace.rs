@@ -1,0 +1,84 @@
+//! `crank trace`: a request's causal tree.
+
+use anyhow::Result;
+use crank_audit::{Branch, Pending, Subject, Trace};
+
+use super::source::Source;
+use super::words;
+use crate::report::Report;
+
+#[derive(clap::Args)]
+#[group(id = "trace")]
+pub struct Options {
+    #[command(flatten)]
+    source: Source,
+    /// The `request` of an answer; or any delivery that it caused, as KERNEL.BATCH.POSITION
+    #[arg(value_name = "REQUEST")]
+    subject: Subject,
+    /// Show no more deliveries than this
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    limit: usize,
+}
+
+impl Options {
+    pub fn run(self, report: Report) -> Result<()> {
+        let trace = self.source.ask("tracing", |it| it.trace(self.subject, self.limit))??;
+        report.result(&trace, tree(&trace));
+        Ok(())
+    }
+}
+
+fn tree(trace: &Trace) -> String {
+    let start = trace.deliveries[0].delivery.time_ms;
+    let mut text = format!(
+        "request {} at {}\n{}\n",
+        trace.request.as_deref().unwrap_or("unknown"),
+        words::time(start),
+        trace.outcome.as_ref().map_or("has no outcome here".into(), words::outcome),
+    );
+    // A chain of only children is drawn straight down, or a long task would drift off the page.
+    let mut stems: Vec<String> = Vec::new();
+    let (has_later_sibling, mut has_children) = relatives(&trace.deliveries);
+    for (place, Branch { depth, delivery }) in trace.deliveries.iter().enumerate() {
+        let has_earlier_sibling = stems.len() > *depth;
+        stems.truncate(*depth);
+        let stem = stems.last().map_or("", String::as_str);
+        let (fork, below) = match (has_earlier_sibling, has_later_sibling[place]) {
+            (false, false) => ("", ""),
+            (_, true) => ("├─", "│ "),
+            (true, false) => ("└─", "  "),
+        };
+        let gap = if *depth == 0 { "" } else { "│" };
+        let after_ms = delivery.time_ms.0.wrapping_sub(start.0).cast_signed();
+        text += &format!(
+            "{stem}{gap}\n{stem}{fork}● {}\n",
+            words::headline(delivery, &format!("{after_ms:+} ms"))
+        );
+        let edge = if has_children.next() == Some(true) { "│" } else { " " };
+        for line in words::details(delivery) {
+            text += &format!("{stem}{below}{edge}   {line}\n");
+        }
+        stems.push(format!("{stem}{below}"));
+    }
+    for Pending { cause, kernel, message } in &trace.pending {
+        let message = words::message(message);
+        text += &format!("\nstill on its way from {cause} to kernel {kernel}: {message}");
+    }
+    if trace.truncated {
+        text += "\nThere is more: raise --limit.";
+    }
+    text
+}
+
+/// For each branch, whether a sibling follows it, and whether it has children.
+fn relatives(branches: &[Branch]) -> (Vec<bool>, impl Iterator<Item = bool>) {
+    let (mut has_later_sibling, mut path) = (vec![false; branches.len()], Vec::<usize>::new());
+    for (place, branch) in branches.iter().enumerate() {
+        if let Some(&sibling) = path.get(branch.depth) {
+            has_later_sibling[sibling] = true;
+        }
+        path.truncate(branch.depth);
+        path.push(place);
+    }
+    (has_later_sibling, branches.windows(2).map(|pair| pair[1].depth > pair[0].depth))
+}

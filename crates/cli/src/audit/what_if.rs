@@ -1,0 +1,93 @@
+//! `crank what-if`: tries a module on real history before it ships.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, bail};
+use crank_audit::{ConductView, Difference, WhatIf};
+use crank_kernel::{Candidate, KernelId};
+
+use super::source::{Batches, Source};
+use super::words;
+use crate::report::{CheckFailed, Report};
+
+#[derive(clap::Args)]
+#[group(id = "what-if")]
+pub struct Options {
+    #[command(flatten)]
+    source: Source,
+    /// The candidate's `.wasm` file
+    module: PathBuf,
+    /// Only this kernel
+    #[arg(long, value_name = "K")]
+    kernel: Option<u32>,
+    #[command(flatten)]
+    batches: Batches,
+    /// Describe no more differences than this. All are counted
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    limit: usize,
+    /// Fail if there is any difference, as a change that should make none would want
+    #[arg(long)]
+    check: bool,
+}
+
+impl Options {
+    pub fn run(self, report: Report) -> Result<()> {
+        let cannot = || format!("cannot try {}", self.module.display());
+        let wasm = std::fs::read(&self.module).with_context(cannot)?;
+        let tried = self.source.ask("trying", |auditor| {
+            let candidate = Candidate::load(auditor.sandbox, &wasm);
+            let candidate = candidate.map_err(|why| anyhow!(why)).with_context(cannot)?;
+            let (kernel, period) = (self.kernel.map(KernelId), self.batches.period());
+            anyhow::Ok(auditor.what_if(&candidate, kernel, period, self.limit)?)
+        })??;
+        if tried.same + tried.different == 0 {
+            bail!(
+                "nothing was tried: no handler of the module's actor types began in these batches"
+            );
+        }
+        report.result(&tried, comparison(&tried));
+        if self.check && tried.different > 0 {
+            bail!(CheckFailed(format!("{} deliveries differ", tried.different)));
+        }
+        Ok(())
+    }
+}
+
+fn comparison(WhatIf { same, different, skipped, differences }: &WhatIf) -> String {
+    let mut text = String::new();
+    for Difference { delivery, recorded, candidate } in differences {
+        text += &format!("● {}\n", words::headline(delivery, &words::time(delivery.time_ms)));
+        let (recorded, candidate) = (conduct(recorded), conduct(candidate));
+        for (who, own, other) in
+            [("recorded ", &recorded, &candidate), ("candidate", &candidate, &recorded)]
+        {
+            let mut lines: Vec<_> = own.iter().filter(|line| !other.contains(line)).collect();
+            if lines.is_empty() {
+                lines.extend(own);
+            }
+            text.extend(lines.into_iter().map(|line| format!("    {who}  {line}\n")));
+        }
+        text += "\n";
+    }
+    text +=
+        &format!("The candidate differs in {different} deliveries, and does the same in {same}.");
+    if *skipped > 0 {
+        text +=
+            &format!(" It skipped {skipped}, of tasks that it had not begun or had differed in.");
+    }
+    text
+}
+
+fn conduct(conduct: &ConductView) -> Vec<String> {
+    let mut lines: Vec<_> = conduct.writes.iter().flat_map(words::write).collect();
+    lines.extend(conduct.sends.iter().map(words::sent));
+    lines.extend(conduct.alarms.iter().map(words::alarm));
+    lines.extend((conduct.cancelled > 0).then(|| format!("cancels {} timers", conduct.cancelled)));
+    lines.extend(conduct.events.iter().map(words::event));
+    lines.extend(conduct.undos.iter().map(|undo| format!("undo    {}", words::call(undo))));
+    lines.extend(conduct.no_return.then(|| "passes the point of no return".into()));
+    lines.extend(conduct.outcome.iter().map(words::outcome));
+    lines.extend(conduct.forward.iter().map(|call| format!("forwards to {}", words::call(call))));
+    lines.extend(conduct.waits.then(|| "waits".into()));
+    lines
+}
