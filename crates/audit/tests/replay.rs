@@ -69,7 +69,11 @@ fn archive(id: u32, script: &[Recorded]) -> (MemoryStore, Vec<Recorded>) {
     let config = ArchiveConfig { kernel, settings: settings(2), sandbox, peers: vec![], tuning };
     let mut archive = Archive::new(config, Arc::new(store.clone()));
     let mut reports = archive.handle(Order::Load { at_least: BatchIndex(0) }).unwrap().reports;
-    let Report::Loaded { mut kernel, .. } = reports.remove(0) else { panic!("not loaded") };
+    let Report::Loaded { mut kernel, .. } =
+        reports.remove(reports.iter().position(|it| matches!(it, Report::Loaded { .. })).unwrap())
+    else {
+        panic!("not loaded")
+    };
     let spans = script.chunks_exact(SPAN as usize);
     let tail = spans.remainder().to_vec();
     for batches in spans {

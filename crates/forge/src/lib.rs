@@ -16,12 +16,14 @@ mod debian;
 mod error;
 pub mod lay;
 mod process;
+mod pypi;
 mod repository;
 mod toolchain;
 
 pub use build::{Build, workspace_of};
 pub use error::{At, Error};
 pub use process::{cache_folder, lock_folder, run};
+pub use pypi::pypi_programs;
 pub use repository::{app, app_path, build_app};
 pub use toolchain::Toolchain;
 

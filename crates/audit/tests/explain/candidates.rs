@@ -1,0 +1,47 @@
+//! A fix differs from the faulty module in the deliveries that the fault touched, and in no others.
+
+use crank_audit::Period;
+use crank_kernel::{BatchIndex, Candidate};
+use serde_json::json;
+
+use crate::cluster::{Cluster, SANDBOX};
+use crate::network::Weather;
+use crate::record::Record;
+
+#[test]
+fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() {
+    let mut cluster = Cluster::new(3, &["tidewater-faulty"], Weather::Stormy, 1);
+    for firm in ["firm/a", "firm/b"] {
+        cluster.call(firm, "open", &json!({"cash": 100_000, "holdings": {"ACME": 1000}})).bytes();
+    }
+    for number in 0..10 {
+        let terms = json!({"buyer": "a", "seller": "b", "symbol": "ACME"});
+        cluster.call(&format!("contract/x-c{number}"), "open", &terms).bytes();
+    }
+    for trade in 0..50 {
+        let contract = format!("contract/x-c{}", trade % 10);
+        cluster.start(&contract, "settle", &json!({"qty": 2, "price": 10}));
+        (0..9).for_each(|_| cluster.step());
+    }
+    cluster.drain();
+    let record = Record::of(&cluster);
+    let load = |app| Candidate::load(&SANDBOX, &crank_forge::app(app)).unwrap();
+    let (fix, faulty) = (load("tidewater"), load("tidewater-faulty"));
+
+    let alone = record.auditor(1).what_if(&fix, None, Period::default(), 3).unwrap();
+    assert_eq!((alone.different, alone.skipped, alone.differences.len()), (5, 0, 3));
+    assert!(alone.same > 50 * 6);
+    let first = serde_json::to_value(&alone.differences[0]).unwrap();
+    assert_eq!(first["delivery"]["caller"], "contract/x-c7");
+    let incoming =
+        |who: &str| first[who]["writes"][0]["after"]["cash"]["incoming"].as_u64().unwrap();
+    assert_eq!(incoming("recorded"), incoming("candidate") + 1);
+
+    let shared = record.auditor(64).what_if(&fix, None, Period::default(), 3).unwrap();
+    assert_eq!((shared.different, shared.same, shared.skipped), (5, alone.same, 0));
+    assert_eq!(shared.differences[0].delivery.id, alone.differences[0].delivery.id);
+
+    let period = Period { after: BatchIndex(77), until: Some(BatchIndex(123)) };
+    let part = record.auditor(2).what_if(&faulty, None, period, 3).unwrap();
+    assert!(part.different == 0 && part.skipped > 0 && part.same < alone.same / 2, "{part:?}");
+}

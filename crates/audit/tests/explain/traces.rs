@@ -1,0 +1,95 @@
+//! A trace holds exactly the deliveries that descend from its request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+
+use crank_audit::{AuditError, OutcomeView, Subject};
+use crank_kernel::{BatchIndex, DeliveryId, KernelId, Notice, Outcome, Settings, Source};
+use probe_actors::Step::{Add, Call, Join, Within};
+
+use crate::cluster::cramped;
+use crate::network::Weather;
+use crate::puppets::stage;
+use crate::record::{Record, SEGMENT, logs, tangle};
+
+/// Each delivery that descends from the given one, with its depth.
+fn family(record: &Record, first: DeliveryId) -> BTreeSet<(DeliveryId, usize)> {
+    let (mut family, mut open) = (BTreeSet::new(), vec![(first, 0)]);
+    while let Some((id, depth)) = open.pop() {
+        family.insert((id, depth));
+        let caused = record.deliveries.iter().filter(|it| it.source == Source::Delivery(id));
+        open.extend(caused.map(|it| (it.id, depth + 1)));
+    }
+    family
+}
+
+#[test]
+fn every_request_of_a_tangle_is_traced_whole_whatever_the_network_and_the_clocks() {
+    let (mut largest, mut pending) = (0, 0);
+    for (seed, settings, weather, jobs) in [
+        (1, Settings::new(3), Weather::Stormy, 4),
+        (2, cramped(3), Weather::Stormy, 1),
+        (3, Settings::new(3), Weather::Calm, 2),
+    ] {
+        let cluster = tangle(&settings, weather, seed);
+        let record = Record::run(&logs(&cluster), settings);
+        let notices = cluster.outputs().flat_map(|outputs| &outputs.notices);
+        let outcomes: BTreeMap<_, _> = notices
+            .filter_map(|it| if let Notice::Finished(it) = it { Some(it) } else { None })
+            .map(|finished| (finished.request, &finished.outcome))
+            .collect();
+        for (first, request) in
+            record.deliveries.iter().filter_map(|it| Some((it.id, it.admitted?)))
+        {
+            let trace = record.auditor(jobs).trace(Subject::Request(request), 10_000).unwrap();
+            let found: Vec<_> =
+                trace.deliveries.iter().map(|it| (it.delivery.id, it.depth)).collect();
+            let expected = family(&record, first);
+            assert_eq!(
+                (found.len(), &found.iter().copied().collect()),
+                (expected.len(), &expected)
+            );
+            let told = (outcomes.get(&request), &trace.outcome);
+            assert!(
+                matches!(
+                    told,
+                    (None, None)
+                        | (Some(Outcome::Returned(_)), Some(OutcomeView::Returned { .. }))
+                        | (Some(Outcome::Failed(_)), Some(OutcomeView::Failed { .. }))
+                        | (Some(Outcome::Stalled(_)), Some(OutcomeView::Stalled { .. }))
+                ),
+                "{told:?}"
+            );
+            assert!(!trace.truncated && (trace.outcome.is_some() || !trace.pending.is_empty()));
+
+            let last = Subject::Delivery(found[found.len() - 1].0);
+            assert_eq!(record.auditor(jobs).trace(last, 1).unwrap().request, trace.request);
+            (largest, pending) = (largest.max(found.len()), pending + trace.pending.len());
+        }
+    }
+    assert!(largest >= 20 && pending > 0, "too tame: {largest} deliveries, {pending} pending");
+}
+
+#[test]
+fn a_trace_replays_only_what_it_needs_and_does_not_wait_for_a_cancelled_timeout() {
+    let (mut cluster, [a, b, c]) = stage(Weather::Calm, 0);
+    (0..600).for_each(|_| cluster.step());
+    let both = || Join(vec![(b.clone(), vec![Add(1)]), (c.clone(), vec![Add(1)])]);
+    cluster.tell(&a, &[both(), both(), Within(500, b.clone(), vec![Call(c.clone(), vec![])])]);
+    (0..900).for_each(|_| cluster.step());
+
+    let record = Record::of(&cluster);
+    let subject = Subject::Request(record.deliveries[0].admitted.unwrap());
+    let trace = record.auditor(4).trace(subject, 100).unwrap();
+    assert_eq!((trace.deliveries.len(), trace.pending.len()), (record.deliveries.len(), 0));
+    assert_eq!(record.restores.load(Relaxed), 3);
+    assert!(record.progress.done() <= 3 * 3 * SEGMENT as u64, "{}", record.progress.done());
+
+    let short = record.auditor(4).trace(subject, 4).unwrap();
+    assert_eq!((short.deliveries.len(), short.truncated), (4, true));
+    for (kernel, batch, position) in [(3, 1, 0), (0, 9999, 0), (0, 7, 0), (0, 0, 0)] {
+        let id = DeliveryId { kernel: KernelId(kernel), batch: BatchIndex(batch), position };
+        let absent = record.auditor(4).trace(Subject::Delivery(id), 100);
+        assert!(matches!(absent, Err(AuditError::Absent(_))), "{id}: {absent:?}");
+    }
+}
