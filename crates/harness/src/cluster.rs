@@ -251,6 +251,7 @@ fn run_dev(
     let _ = fs::remove_file(&description);
     let mut command = Command::new(&setup.crank);
     command.args(setup.arguments()).args(flags).arg("--dir").arg(&folder);
+    command.current_dir(setup.project.as_deref().unwrap_or(Path::new(".")));
     let dev = pen.spawn(&mut command, &folder.join("dev.log"))?;
     let json = poll("the cluster to serve", || {
         ensure!(pen.holds(dev), "crank dev has ended");

@@ -12,6 +12,7 @@ use crate::Cluster;
 pub struct Setup {
     pub(crate) crank: PathBuf,
     pub(crate) parent: PathBuf,
+    pub(crate) project: Option<PathBuf>,
     shape: (u32, u32, u32),
     flags: Vec<OsString>,
 }
@@ -20,7 +21,7 @@ impl Setup {
     /// Uses the given `crank` program, and the system's folder for temporary files.
     pub fn new(crank: impl Into<PathBuf>) -> Self {
         let parent = std::env::temp_dir();
-        Self { crank: crank.into(), parent, shape: (3, 4, 3), flags: Vec::new() }
+        Self { crank: crank.into(), parent, project: None, shape: (3, 4, 3), flags: Vec::new() }
     }
 
     /// Sets how many nodes, kernels, and replicas of each kernel there are.
@@ -31,6 +32,11 @@ impl Setup {
     /// Deploys a module.
     pub fn app(self, module: impl Into<PathBuf>) -> Self {
         self.flags(["--app".into(), module.into()])
+    }
+
+    /// Runs in a project's folder, so that its app is deployed, and again at every save.
+    pub fn project(self, folder: impl Into<PathBuf>) -> Self {
+        Self { project: Some(folder.into()), ..self }
     }
 
     /// Adds to the command line.

@@ -22,3 +22,5 @@ mod lost_majority;
 mod mishaps;
 mod stage;
 mod streams;
+mod tutorial;
+mod typescript;

@@ -7,6 +7,8 @@ export interface Transfer {
   amount: u64;
   /** How long to wait between taking the money and paying it in. */
   pauseMs?: u32;
+  /** Or a gate to wait at, until it is open. */
+  gate?: string;
 }
 
 /** Holds money. */
@@ -27,11 +29,12 @@ export class Account {
   }
 
   /** Answers with what the other account then has. */
-  @method async transfer({ to, amount, pauseMs }: Transfer): Promise<u64> {
+  @method async transfer({ to, amount, pauseMs, gate }: Transfer): Promise<u64> {
     ensure(this.cash >= amount, "not enough");
     this.cash -= amount;
     ctx.undo(ctx.me(Account).add(amount));
     if (pauseMs !== undefined) await ctx.sleep(pauseMs);
+    if (gate !== undefined) await ctx.actor(Gate, gate).pass();
     const theirs = await ctx.actor(Account, to).receive(amount);
     this.sent += 1;
     return theirs;
@@ -57,6 +60,19 @@ export class Account {
   @method async outlive(): Promise<u64> {
     await ctx.me(Account).close();
     return this.cash;
+  }
+}
+
+@actor
+export class Gate {
+  isOpen = false;
+
+  @method open(): void {
+    this.isOpen = true;
+  }
+
+  @internal async pass(): Promise<void> {
+    while (!this.isOpen) await ctx.sleep(500);
   }
 }
 

@@ -1,0 +1,95 @@
+//! A delivery is a function of its inputs, however it ends.
+
+use crank_abi::FailureKind::{self, BadArgument, Error, OutOfFuel, Panic, Trap};
+use crank_sandbox::{End, Module, Optimize, Sandbox};
+use serde_json::{Value, json};
+
+use crate::rig::{Delivery, probe};
+
+const NONE: &Value = &Value::Null;
+
+fn load(wasm: &[u8], optimize: Optimize) -> Module {
+    Sandbox::new(optimize).unwrap().load(wasm).unwrap()
+}
+
+/// The place of the line that ends in this comment.
+fn line(comment: &str) -> String {
+    let mut lines = include_str!("../probe/src/trouble.ts").lines();
+    let index = lines.position(|line| line.ends_with(&format!("// {comment}"))).unwrap();
+    format!("src/trouble.ts:{}", index + 1)
+}
+
+/// Runs a handler to its end. Returns every crank, to be run again, and what the last one came to.
+fn follow(module: &Module, target: &str, argument: Value) -> (Vec<Delivery>, crate::rig::Outcome) {
+    let mut cranks = vec![Delivery::start(target, NONE, &argument)];
+    loop {
+        let outcome = cranks.last().unwrap().run(module);
+        if !matches!(outcome.run.end, End::Waiting(_)) {
+            return (cranks, outcome);
+        }
+        cranks.push(Delivery::resume(target.split_once('.').unwrap().0, NONE, &outcome, NONE));
+    }
+}
+
+#[test]
+fn every_failure_says_what_and_where_and_is_the_same_on_any_instance() {
+    let wasm = probe();
+    let module = load(&wasm, Optimize::Speed);
+    let crash = format!("of undefined (at {}, from {})", line("digs"), line("crashes"));
+    let failures: [(&str, Value, FailureKind, &str); 13] = [
+        ("trouble.crash", json!(false), Panic, &crash),
+        ("trouble.crash", json!(true), Panic, &crash),
+        ("trouble.refuse", json!(null), Error, &format!("not today (at {})", line("refuses"))),
+        ("trouble.ignore", json!(null), Error, &format!("unseen (at {})", line("ignores"))),
+        (
+            "trouble.smuggle",
+            json!(null),
+            Panic,
+            &format!("from `this` again (at {})", line("smuggles")),
+        ),
+        ("trouble.overdraw", json!(null), Panic, "at `count`: -1 is not an integer from 0 to"),
+        ("trouble.recurse", json!(1_000_000), Panic, &line("descends")),
+        ("trouble.spin", json!(null), OutOfFuel, "fuel"),
+        ("trouble.hoard", json!(null), Trap, "out of memory"),
+        ("trouble.hang", json!(null), Panic, "would wait for ever"),
+        ("trouble.leak", json!(1), BadArgument, "takes no argument"),
+        ("trouble.recurse", json!(1_u64 << 53), BadArgument, "would round this integer"),
+        ("account.add", json!(1), Error, "account/one does not exist"),
+    ];
+    let mut cranks = Vec::new();
+    for (target, argument, kind, words) in failures {
+        let (more, last) = follow(&module, target, argument);
+        let failure = last.result().unwrap_err();
+        assert!(failure.kind == kind && failure.message.contains(words), "{target}: {failure:?}");
+        cranks.extend(more);
+    }
+    let results = [
+        ("trouble.leak", json!(null), json!([1, null])),
+        ("trouble.leak", json!(null), json!([1, null])),
+        ("trouble.recurse", json!(200), json!(200)),
+        ("trouble.churn", json!(null), json!(7000)),
+    ];
+    for (target, argument, expected) in results {
+        let (more, last) = follow(&module, target, argument);
+        assert_eq!(last.result(), Ok(expected), "{target}");
+        cranks.extend(more);
+    }
+
+    // Fuel, asks and images, from other machine code, in the other order, and on a thread with no instance.
+    let here: Vec<_> = cranks.iter().map(|crank| crank.run(&module)).collect();
+    let elsewhere = std::thread::spawn(move || {
+        let module = load(&wasm, Optimize::None);
+        cranks.iter().rev().map(|crank| crank.run(&module)).collect::<Vec<_>>()
+    });
+    assert!(here.iter().rev().eq(&elsewhere.join().unwrap()));
+}
+
+#[test]
+fn a_waiting_task_holds_neither_its_actors_state_nor_what_it_has_dropped() {
+    let module = load(&probe(), Optimize::None);
+    let task_bytes = |rung: Vec<String>| {
+        Delivery::start("clock.nap", &json!({"rung": rung}), &json!(1)).run(&module).image().0.len()
+    };
+    let (small, large) = (task_bytes(Vec::new()), task_bytes(vec!["ring".repeat(5_000); 5]));
+    assert!(small < 4_000 && large < small + 500, "{small} and {large} bytes");
+}

@@ -1,0 +1,6 @@
+//! The compiler's messages, and what it builds as the sandbox runs it. The same probe app meets a real
+//! cluster in `crates/cli/tests/cluster/typescript.rs`.
+
+mod deliveries;
+mod messages;
+mod rig;
