@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use wasmtime::{Config, Engine, OptLevel};
+use wasmtime::{Config, Engine, OptLevel, ProfilingStrategy};
 
 use crate::warm::GUEST_STACK_BYTES;
 use crate::{Fault, LoadError, Module};
@@ -52,6 +52,10 @@ impl Sandbox {
             // Walking a deep stack would make a trap cost more than its price.
             .wasm_backtrace_max_frames(None)
             .generate_address_map(false);
+        // Built with this set, a process tells `perf` where each guest function lies.
+        if option_env!("CRANK_PERF_MAP").is_some() {
+            config.profiler(ProfilingStrategy::PerfMap);
+        }
         Ok(Self { engine: Engine::new(&config)?, optimize, loads: Arc::default() })
     }
 
