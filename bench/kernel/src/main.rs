@@ -23,7 +23,7 @@ use crate::exchange::{Contract, Exchange, Spent, cpu_time};
 
 /// The allocator that nodes run on.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: crank_allocator::Allocator = crank_allocator::Allocator;
 
 /// How many settlements are under way at once.
 const IN_FLIGHT: usize = 50;

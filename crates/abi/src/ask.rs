@@ -84,6 +84,11 @@ pub enum Ask<'a> {
     Forward(#[serde(borrow)] Envelope<'a>),
     /// End the crank as a failure. The host does not return from this.
     Fail(Failure),
+
+    /// The next so many calls or sleeps of this crank are awaited together: none moves the task on until
+    /// all have ended. The host may then keep the earlier replies, and give them with the last as
+    /// [`Cause::ResumeAll`](crate::Cause). A guest need never say this.
+    Together(u32),
 }
 
 /// A message as its sender writes it.

@@ -87,6 +87,9 @@ pub enum Cause<'a> {
         #[serde(borrow)]
         reply: Result<&'a [u8], Failure>,
     },
+    /// The same for several, in the order in which they ended. Only for a task that has asked for
+    /// [`Together`](crate::Ask::Together).
+    ResumeAll(#[serde(borrow)] Vec<(CallId, Result<&'a [u8], Failure>)>),
 }
 
 /// An actor's name: `type/id`.

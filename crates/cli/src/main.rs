@@ -27,7 +27,7 @@ use crate::report::Report;
 
 /// Requests are allocated on one thread and freed on another, which the system's allocator does slowly.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: crank_allocator::Allocator = crank_allocator::Allocator;
 
 /// Runs, uses and audits Crankworks clusters.
 #[derive(Parser)]

@@ -1,60 +1,53 @@
 //! The actors' durable state: root values, the rows of their maps, and their timers.
 //!
-//! An actor is nothing but its entries here, so an idle one costs its root value and one entry of a
-//! hash table, and a crank costs what it touches. A crank writes in place, so that its own reads and
-//! scans need no overlay, and a journal takes the writes back if it fails.
+//! An actor is nothing but its values here, which lie together in a [`page`]. So an idle one costs little
+//! more than their bytes, and a crank costs what it touches. A crank writes in place, so that its own
+//! reads and scans need no overlay, and a journal takes the writes back if it fails.
 
-mod rows;
+mod page;
+mod place;
+mod shelf;
+mod store;
 
-use crank_abi::{Address, TimerId, VatId};
-use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::rows::RowName;
-use self::rows::Rows;
+pub(crate) use self::page::Value;
+pub(crate) use self::place::{ActorName, Place, RowName};
+use self::store::{Held, Store};
 use crate::Fault;
-use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::name::Name;
-use crate::rules::RANGE_BYTES_MAX;
+use crate::checkpoint::{Delta, Listing, Part, Saved};
+use crate::index::Tag;
+use crate::rules::{PAGED_VALUE_BYTES_MAX, RANGE_BYTES_MAX};
 use crate::stored::Stored;
-use crate::table::{HashedTable, Table};
-
-/// An actor's slot, which tells whose records must move with it; its type after its length; its id.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct ActorName(Name);
-
-impl ActorName {
-    pub fn new(vat: VatId, Address { actor_type, id }: Address<'_>) -> Self {
-        let [high, low] = vat.slot().0.to_be_bytes();
-        let length =
-            u8::try_from(actor_type.len()).expect("names are checked before they are used");
-        Self(Name::of([&[high, low, length], actor_type.as_bytes(), id.as_bytes()]))
-    }
-}
-
-/// Where an actor keeps one value.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Place {
-    Root,
-    Row(RowName),
-    /// Holds when the timer is due, for as long as it is still to be delivered.
-    Timer(TimerId),
-}
 
 /// One write of the crank under way.
-pub(crate) struct Written {
-    pub actor: ActorName,
-    pub place: Place,
-    pub before: Option<Stored>,
-    pub after: Option<Stored>,
+pub(crate) struct Written<'a> {
+    pub actor: &'a ActorName,
+    pub place: &'a Place,
+    pub before: Option<Value<'a>>,
+    pub after: Option<Value<'a>>,
 }
 
 pub(crate) struct Actors {
-    roots: HashedTable<ActorName, Stored>,
-    rows: Rows,
-    timers: Table<(ActorName, TimerId), Stored>,
-    /// Empty between cranks.
-    journal: Vec<Written>,
+    store: Store,
+    /// Both are empty between cranks.
+    journal: Vec<Change>,
+    copies: Vec<u8>,
+}
+
+struct Change {
+    actor: ActorName,
+    place: Place,
+    before: Option<Noted>,
+    after: Option<Noted>,
+}
+
+/// A value in the journal.
+enum Noted {
+    Copied { checksum: u32, at: Range<usize> },
+    Large(Stored),
 }
 
 /// The rows of a map to read.
@@ -68,20 +61,19 @@ pub(crate) struct Span<'a> {
 
 impl Actors {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
-        Ok(Self {
-            roots: HashedTable::restore(Section::Roots, saved)?,
-            rows: Rows::restore(saved)?,
-            timers: Table::restore(Section::Timers, saved)?,
-            journal: Vec::new(),
-        })
+        Ok(Self { store: Store::restore(saved)?, journal: Vec::new(), copies: Vec::new() })
     }
 
     pub fn root(&self, actor: &ActorName) -> Result<Option<&[u8]>, Fault> {
-        self.roots.get(actor).map(|value| Ok(&**value.read()?)).transpose()
+        self.get(actor, &Place::Root)
     }
 
     pub fn row(&self, actor: &ActorName, row: &RowName) -> Result<Option<&[u8]>, Fault> {
-        self.rows.get(actor, row).map(|value| Ok(&**value.read()?)).transpose()
+        self.get(actor, &Place::Row(row.clone()))
+    }
+
+    pub fn get(&self, actor: &ActorName, place: &Place) -> Result<Option<&[u8]>, Fault> {
+        self.store.get(actor, place).map(|held| held.value().read()).transpose()
     }
 
     pub fn range(&self, actor: &ActorName, span: &Span<'_>) -> Result<crank_abi::Rows<'_>, Fault> {
@@ -92,24 +84,24 @@ impl Actors {
         if until <= from {
             return Ok(found);
         }
-        let (mut rows, mut bytes) = (self.rows.range(actor, from..until), 0);
-        while let Some((row, value)) = if span.reverse { rows.next_back() } else { rows.next() } {
+        let mut rows = self.store.range(actor, Place::Row(from), Some(Place::Row(until)));
+        let mut bytes = 0;
+        while let Some((row, held)) = if span.reverse { rows.next_back() } else { rows.next() } {
             if found.rows.len() >= span.limit as usize || bytes >= RANGE_BYTES_MAX {
                 found.more = true;
                 break;
             }
-            let (_, key) = row.map_and_key();
+            let ((_, key), value) = (place::map_and_key(row.name), held.value().read()?);
             bytes += key.len() + value.len();
-            found.rows.push((key, value.read()?));
+            found.rows.push((key, value));
         }
         Ok(found)
     }
 
     /// Where an actor has rows and timers.
     pub fn places(&self, actor: &ActorName) -> impl Iterator<Item = Place> {
-        let rows = self.rows.range(actor, ..).map(|(row, _)| Place::Row(row.clone()));
-        let timers = (actor.clone(), TimerId(0))..=(actor.clone(), TimerId(u64::MAX));
-        rows.chain(self.timers.range(timers).map(|((_, timer), _)| Place::Timer(*timer)))
+        let places = self.store.range(actor, Place::Root, None).map(|(path, _)| path.place());
+        places.filter(|place| *place != Place::Root)
     }
 
     /// Writes or removes a value, provisionally. Returns the one that was there, if it differs.
@@ -118,14 +110,24 @@ impl Actors {
         actor: &ActorName,
         place: Place,
         value: Option<&[u8]>,
-    ) -> Option<&Stored> {
-        let after = value.map(Stored::new);
-        let before = self.set(actor, &place, after.clone());
-        if before == after {
-            return None;
+    ) -> Option<Value<'_>> {
+        let large = value.filter(|value| value.len() > PAGED_VALUE_BYTES_MAX).map(Stored::new);
+        let after =
+            large.as_ref().map(Held::Large).or_else(|| Some(Held::Paged(Value::new(value?))));
+        if self.journal.capacity() == 0 {
+            (self.journal, self.copies) = (Vec::with_capacity(8), Vec::with_capacity(1024));
         }
-        self.journal.push(Written { actor: actor.clone(), place, before, after });
-        self.journal.last()?.before.as_ref()
+        let Self { store, journal, copies } = self;
+        let mut noted = None;
+        store.set(actor, &place, after, |before| {
+            if before.map(Held::value) != after.map(Held::value) {
+                noted = Some([before, after].map(|held| Some(Noted::of(held?, copies))));
+            }
+            noted.is_some()
+        });
+        let [before, after] = noted?;
+        journal.push(Change { actor: actor.clone(), place, before, after });
+        Some(journal.last()?.before.as_ref()?.held(copies).value())
     }
 
     /// Whether the crank under way has changed anything.
@@ -134,29 +136,53 @@ impl Actors {
     }
 
     /// The writes of the crank under way.
-    pub fn written(&self) -> &[Written] {
-        &self.journal
+    pub fn written(&self) -> impl DoubleEndedIterator<Item = Written<'_>> {
+        self.journal.iter().map(|Change { actor, place, before, after }| {
+            let [before, after] =
+                [before, after].map(|noted| Some(noted.as_ref()?.held(&self.copies).value()));
+            Written { actor, place, before, after }
+        })
     }
 
-    /// Keeps the crank's writes, and lists them.
-    pub fn commit(&mut self) -> impl Iterator<Item = Written> {
-        self.journal.drain(..)
+    /// Keeps the crank's writes.
+    pub fn commit(&mut self) {
+        self.journal.clear();
+        self.copies.clear();
     }
 
     pub fn roll_back(&mut self) {
-        while let Some(Written { actor, place, before, .. }) = self.journal.pop() {
-            self.set(&actor, &place, before);
+        while let Some(Change { actor, place, before, .. }) = self.journal.pop() {
+            let before = before.as_ref().map(|noted| noted.held(&self.copies));
+            self.store.set(&actor, &place, before, |_| true);
         }
+        self.copies.clear();
+    }
+
+    /// Gives back the journal's room at the end of a batch. By the next it would be cold.
+    pub fn rest(&mut self) {
+        assert!(!self.has_written(), "every crank is committed or rolled back");
+        (self.journal, self.copies) = Default::default();
+    }
+
+    /// What stands for an actor in [`Self::prefetch`].
+    pub fn tag(&self, actor: &ActorName) -> Tag {
+        self.store.tag(actor)
+    }
+
+    pub fn prefetch(&mut self, actors: &[Tag]) {
+        self.store.prefetch(actors);
+    }
+
+    /// About how much the next checkpoint will have to copy.
+    pub fn changed_bytes(&self) -> u64 {
+        self.store.changed_bytes()
     }
 
     /// For fault drills: garbles the crank's last write. Returns whether there was one.
     pub fn alter_last_write(&mut self, salt: u64) -> Result<bool, Fault> {
-        let last = self.journal.iter().rfind(|written| !matches!(written.place, Place::Timer(_)));
+        let last = self.written().rfind(|written| !matches!(written.place, Place::Timer(_)));
         let Some(Written { actor, place, after, .. }) = last else { return Ok(false) };
-        let mut altered = match after {
-            Some(after) => after.read()?.to_vec(),
-            None => Vec::new(),
-        };
+        let mut altered = after.map(Value::read).transpose()?.unwrap_or_default().to_vec();
         let noise = (xxh3_64(&salt.to_le_bytes()) | 1).to_le_bytes();
         altered.resize(altered.len().max(noise.len()), 0);
         altered.iter_mut().rev().zip(noise).for_each(|(byte, noise)| *byte ^= noise);
@@ -164,40 +190,43 @@ impl Actors {
         Ok(true)
     }
 
-    pub fn scrub_roots(&mut self, budget: &mut usize) -> Result<bool, Fault> {
-        self.roots.scrub(budget, Stored::check)
+    pub fn scrub_pages(&mut self, budget: &mut usize) -> Result<bool, Fault> {
+        self.store.scrub_pages(budget)
     }
 
-    pub fn scrub_rows(&mut self, budget: &mut usize) -> Result<bool, Fault> {
-        self.rows.scrub(budget)
+    pub fn scrub_large(&mut self, budget: &mut usize) -> Result<bool, Fault> {
+        self.store.scrub_large(budget)
+    }
+}
+
+impl Noted {
+    fn of(held: Held<'_>, copies: &mut Vec<u8>) -> Self {
+        match held {
+            Held::Paged(Value { checksum, bytes }) => {
+                copies.extend_from_slice(bytes);
+                Self::Copied { checksum, at: copies.len() - bytes.len()..copies.len() }
+            }
+            Held::Large(stored) => Self::Large(stored.clone()),
+        }
     }
 
-    pub fn scrub_timers(&mut self, budget: &mut usize) -> Result<bool, Fault> {
-        self.timers.scrub(budget, Stored::check)
-    }
-
-    fn set(&mut self, actor: &ActorName, place: &Place, value: Option<Stored>) -> Option<Stored> {
-        match (place, value) {
-            (Place::Root, Some(value)) => self.roots.insert(actor, value),
-            (Place::Root, None) => self.roots.remove(actor),
-            (Place::Row(row), Some(value)) => self.rows.insert(actor, row, value),
-            (Place::Row(row), None) => self.rows.remove(actor, row),
-            (Place::Timer(timer), value) => self.timers.set(&(actor.clone(), *timer), value),
+    fn held<'a>(&'a self, copies: &'a [u8]) -> Held<'a> {
+        match self {
+            Self::Copied { checksum, at } => {
+                Held::Paged(Value { checksum: *checksum, bytes: &copies[at.clone()] })
+            }
+            Self::Large(stored) => Held::Large(stored),
         }
     }
 }
 
 impl Part for Actors {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        self.roots.checkpoint(delta);
-        self.rows.checkpoint(delta);
-        self.timers.checkpoint(delta);
+        self.store.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.roots.list(listing);
-        self.rows.list(listing);
-        self.timers.list(listing);
+        self.store.list(listing);
     }
 }
 

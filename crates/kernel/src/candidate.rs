@@ -202,7 +202,7 @@ impl Crank<'_> {
                 return Ok(Conduct { ending: Some(Ending::Failed(failure.clone())), ..conduct });
             }
         }
-        let writes = self.state.actors.written().iter().filter_map(|it| Write::of(it).transpose());
+        let writes = self.state.actors.written().filter_map(|it| Write::of(&it).transpose());
         conduct.writes = Write::net(writes.collect::<Result<Vec<_>, _>>()?);
         for message in &effects.messages {
             conduct.sends.push(Sent::of(message, self.state.mail.slots)?);

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
-use bytes::Bytes;
-use serde::Serialize;
+use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::encoding::{append, decode_own, encode};
 use crate::{BatchIndex, Fault, RootSum};
@@ -52,6 +53,7 @@ pub(crate) enum Section {
     Quotas = 24,
     VatLimits = 25,
     Pauses = 26,
+    LargeValues = 30,
     Registry = 40,
 }
 
@@ -83,7 +85,40 @@ pub struct Delta {
     sections: Vec<SealSection>,
 }
 
-type SealSection = Box<dyn FnOnce(&mut RootSum, &mut Vec<Record>) + Send>;
+type SealSection = Box<dyn FnOnce(&mut Sealer<'_>) + Send>;
+
+/// Turns changes into records, and counts them into the root.
+pub(crate) struct Sealer<'a> {
+    sum: &'a mut RootSum,
+    /// All keys and values share one buffer, which costs less than an allocation for each.
+    bytes: Vec<u8>,
+    spans: Vec<(Range<usize>, Option<Range<usize>>)>,
+    scratch: Vec<u8>,
+}
+
+impl Sealer<'_> {
+    pub fn change<V: Serialize>(
+        &mut self,
+        section: Section,
+        key: &impl Serialize,
+        before: Option<V>,
+        after: Option<V>,
+    ) {
+        let Self { sum, bytes, spans, scratch } = self;
+        let start = bytes.len();
+        append(bytes, &(section as u8, key));
+        let middle = bytes.len();
+        after.iter().for_each(|value| append(bytes, value));
+        let (key, value) = bytes[start..].split_at(middle - start);
+        let (before, after) = (before.map(|it| encode(scratch, &it)), after.map(|_| value));
+        if before == after {
+            return bytes.truncate(start);
+        }
+        before.inspect(|value| sum.remove(key, value));
+        after.inspect(|value| sum.add(key, value));
+        spans.push((start..middle, after.map(|_| middle..bytes.len())));
+    }
+}
 
 impl Delta {
     pub(crate) fn new(batch: BatchIndex) -> Self {
@@ -98,10 +133,14 @@ impl Delta {
     /// Encodes the changes, in the order of their keys, and moves `sum` from the last checkpoint's
     /// records to this one's.
     pub fn seal(self, sum: &mut RootSum) -> Vec<Record> {
-        let mut records = Vec::new();
-        for seal_section in self.sections {
-            seal_section(sum, &mut records);
-        }
+        let mut sealer = Sealer { sum, bytes: Vec::new(), spans: Vec::new(), scratch: Vec::new() };
+        self.sections.into_iter().for_each(|seal_section| seal_section(&mut sealer));
+        let bytes = Bytes::from(sealer.bytes);
+        let record = |(key, value): (_, Option<_>)| Record {
+            key: bytes.slice(key),
+            value: value.map(|value| bytes.slice(value)),
+        };
+        let mut records: Vec<_> = sealer.spans.into_iter().map(record).collect();
         // A key that was removed and then written again has two changes, and the write stands.
         records.sort_by(|a, b| (&a.key, a.value.is_none()).cmp(&(&b.key, b.value.is_none())));
         records.dedup_by(|later, earlier| later.key == earlier.key);
@@ -113,31 +152,14 @@ impl Delta {
         section: Section,
         changes: impl Iterator<Item = Change<K, V>> + Send + 'static,
     ) {
-        self.sections.push(Box::new(move |sum, records| {
-            // All keys and values share one buffer, which costs less than an allocation for each.
-            let (mut bytes, mut before, mut spans) = (Vec::new(), Vec::new(), Vec::new());
-            for change in changes {
-                let start = bytes.len();
-                append(&mut bytes, &(section as u8, &change.key));
-                let middle = bytes.len();
-                change.after.iter().for_each(|value| append(&mut bytes, value));
-                let (key, after) = bytes[start..].split_at(middle - start);
-                let after = change.after.is_some().then_some(after);
-                let before = change.before.as_ref().map(|value| encode(&mut before, value));
-                if before == after {
-                    bytes.truncate(start);
-                    continue;
-                }
-                before.inspect(|value| sum.remove(key, value));
-                after.inspect(|value| sum.add(key, value));
-                spans.push((start..middle, after.map(|_| middle..bytes.len())));
-            }
-            let bytes = Bytes::from(bytes);
-            records.extend(spans.into_iter().map(|(key, value)| Record {
-                key: bytes.slice(key),
-                value: value.map(|value| bytes.slice(value)),
-            }));
-        }));
+        self.push_with(move |sealer| {
+            changes.for_each(|it| sealer.change(section, &it.key, it.before, it.after));
+        });
+    }
+
+    /// Leaves even the finding of some changes to the thread that seals.
+    pub(crate) fn push_with(&mut self, seal: impl FnOnce(&mut Sealer<'_>) + Send + 'static) {
+        self.sections.push(Box::new(seal));
     }
 }
 
@@ -162,6 +184,15 @@ impl Listing {
 #[derive(Default)]
 pub(crate) struct Saved(BTreeMap<Option<u8>, Vec<(Bytes, Bytes)>>);
 
+/// The key or the value of a saved record.
+pub(crate) struct Encoded(Bytes);
+
+impl Encoded {
+    pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> Result<T, Fault> {
+        decode_own(&self.0)
+    }
+}
+
 impl Saved {
     pub fn new(records: impl IntoIterator<Item = (Bytes, Bytes)>) -> Self {
         let mut saved = Self::default();
@@ -176,8 +207,16 @@ impl Saved {
         &mut self,
         section: Section,
     ) -> Result<BTreeMap<K, V>, Fault> {
+        self.each(section).map(|(key, value)| Ok((key.decode()?, value.decode()?))).collect()
+    }
+
+    /// Takes them as they lie, for a part that has no use for a sorted copy.
+    pub fn each(&mut self, section: Section) -> impl Iterator<Item = (Encoded, Encoded)> + use<> {
         let records = self.0.remove(&Some(section as u8)).unwrap_or_default().into_iter();
-        records.map(|(key, value)| Ok((decode_own(&key[1..])?, decode_own(&value)?))).collect()
+        records.map(|(mut key, value)| {
+            key.advance(1);
+            (Encoded(key), Encoded(value))
+        })
     }
 
     /// Checks that no record is left over.

@@ -114,6 +114,9 @@ impl Crank<'_> {
         if let Some(Image(image)) = image {
             let image = Stored::new(image);
             self.work.chain.add(Link::Task, &image.checksum().to_le_bytes());
+            if let Phase::New = task.phase {
+                task.actor = self.state.actors.tag(&ActorName::new(self.vat, run.actor));
+            }
             task.phase = Phase::Waiting { module: run.module, image };
             self.keep(task);
         } else {
@@ -157,12 +160,13 @@ impl Crank<'_> {
         {
             self.state.diverge = None;
         }
-        for written in self.state.actors.commit() {
+        for written in self.state.actors.written() {
             self.work.chain.add(Link::Write, &(&written.actor, &written.place, &written.after));
             if let Some(trace) = &mut self.trace {
                 trace.writes.extend(Write::of(&written)?);
             }
         }
+        self.state.actors.commit();
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! This file decides what a message means. [`commit`](crate::commit) runs the handler and keeps or
 //! drops what it did, and [`unwind`](crate::unwind) sees a failed task to its end.
 
+use std::mem;
 use std::sync::Arc;
 
 use crank_abi::{
@@ -12,11 +13,14 @@ use crank_abi::{
 use crate::actors::{ActorName, Place};
 use crate::apps::{Program, unknown_type};
 use crate::chain::Link;
+use crate::encoding::{decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::reader::{Reader, write_entry};
+use crate::rules::{EARLY_REPLIES_MAX, EARLY_REPLY_BYTES_MAX};
 use crate::state::State;
+use crate::stored::Stored;
 use crate::task::{Phase, Task, Wait, open_start};
 use crate::work::Work;
 use crate::{
@@ -64,7 +68,7 @@ impl Crank<'_> {
     pub fn spend_timer(&mut self, actor: Address<'_>, timer: TimerId) -> bool {
         let name = ActorName::new(self.vat, actor);
         let was_set = self.state.actors.write(&name, Place::Timer(timer), None).is_some();
-        self.state.actors.commit().for_each(drop);
+        self.state.actors.commit();
         was_set
     }
 
@@ -219,7 +223,15 @@ impl Crank<'_> {
                         Err(Failure { kind: FailureKind::Stalled, ..failure })
                     }
                 };
-                self.resume(task, call.id, reply)
+                let length = reply.as_ref().map_or_else(|it| it.message.len(), |it| it.len());
+                let has_room =
+                    task.early.len() < EARLY_REPLIES_MAX && length <= EARLY_REPLY_BYTES_MAX;
+                if !(has_room && task.awaits_more_of(call.party, place)) {
+                    return self.resume(task, call.id, reply);
+                }
+                task.early.push(Stored::new(encode(&mut self.work.scratch, &(call.id, reply))));
+                self.keep(task);
+                Ok(())
             }
         }
     }
@@ -241,7 +253,7 @@ impl Crank<'_> {
 
     fn resume(
         &mut self,
-        task: Task,
+        mut task: Task,
         call: CallId,
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
@@ -251,7 +263,14 @@ impl Crank<'_> {
         let program = self.state.apps.program(module)?.clone();
         let start = task.start.clone();
         let actor = open_start(&start)?.envelope.to;
-        let run = self.run(&task, &program, actor, Cause::Resume { call, reply })?;
+        let early = mem::take(&mut task.early);
+        let cause = if early.is_empty() {
+            Cause::Resume { call, reply }
+        } else {
+            let replies = early.iter().map(|reply| decode_own(reply.read()?));
+            Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
+        };
+        let run = self.run(&task, &program, actor, cause)?;
         self.conclude(task, run)
     }
 

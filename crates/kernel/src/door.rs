@@ -26,15 +26,15 @@ impl State {
         &mut self,
         attempt: Attempt,
         request: &Request,
+        claim: Claim,
         work: &mut Work,
     ) -> Result<(), Fault> {
         if let Some(problem) = self.eras.obstacle() {
             work.notices.push(Notice::Refused(attempt, problem));
             return Ok(());
         }
-        let claim = Claim::of(request);
         if self.check_key(attempt, claim, &mut work.notices)?
-            && let Err(problem) = self.queue_request(attempt, claim, request, &mut work.scratch)
+            && let Err(problem) = self.queue_request(attempt, claim, request, work)
         {
             work.notices.push(Notice::Refused(attempt, problem));
         }
@@ -46,7 +46,7 @@ impl State {
         attempt: Attempt,
         claim: Claim,
         Request { principal, key, actor, method, argument }: &Request,
-        scratch: &mut Vec<u8>,
+        work: &mut Work,
     ) -> Result<(), Problem> {
         if let Key::Text(key) = key {
             check_size("an idempotency key", key.len(), NAME_BYTES_MAX)?;
@@ -61,10 +61,11 @@ impl State {
             (Envelope { to, method, argument }, Manner::Request(attempt, claim));
         let body = Body::Start(Start { caller, envelope, manner, after_effects: false });
         let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
+        work.needs.note(vat, &body);
         self.mail.post(Message::new(
             lane,
             &Letter { source: Source::Request(attempt), body },
-            scratch,
+            &mut work.scratch,
         ));
         Ok(())
     }

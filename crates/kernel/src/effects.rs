@@ -1,5 +1,7 @@
 //! What a crank leaves behind, held back until it is committed.
 
+use std::ops::Range;
+
 use crate::Event;
 use crate::message::Message;
 use crate::stored::Stored;
@@ -13,6 +15,8 @@ pub(crate) struct Effects {
     pub alarms: Vec<(Due, Option<Message>)>,
     pub events: Vec<Event>,
     pub calls: Vec<OpenCall>,
+    /// The ids of the calls that were last said to be awaited together.
+    pub party: Range<u32>,
     pub undos: Vec<Stored>,
     pub clear_undo: bool,
     pub sent_one_way: bool,
@@ -35,6 +39,6 @@ impl Effects {
         self.undos.clear();
         self.answer.clear();
         (self.clear_undo, self.sent_one_way) = (false, false);
-        (self.sent_before_answer, self.draws) = (0, 0);
+        (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }
 }

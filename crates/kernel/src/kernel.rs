@@ -101,6 +101,12 @@ impl Kernel {
         delta
     }
 
+    /// About how many bytes [`checkpoint`](Self::checkpoint) would now copy, which is what it takes time for.
+    /// It depends on when this replica was restored, so no result may depend on it.
+    pub fn changed_bytes(&self) -> u64 {
+        self.state.actors.changed_bytes()
+    }
+
     /// Every record of the state, read from the state itself. This costs as much as the state is
     /// large: it is for tests and tools, and must equal all checkpoints laid over each other.
     pub fn records(&self) -> BTreeMap<Bytes, Bytes> {

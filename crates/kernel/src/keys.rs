@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::encoding::append;
-use crate::lookup::Lookup;
+use crate::index::{Index, Tag};
 use crate::stored::Stored;
 use crate::table::{HashedTable, Table};
 use crate::{BatchIndex, Fault, Hash, Key, KeyDigest, Outcome, Request, Time};
@@ -134,9 +134,11 @@ pub(crate) struct Keys {
     pages: Table<u64, Page>,
     open: Register<(), OpenPage>,
     /// Derived: from the start of each key's digest to the low half of its page's number.
-    index: Lookup<u32, u32>,
+    index: Index,
     /// Derived: the full pages, in the order in which they expire.
     expiry: BTreeSet<(Time, u64)>,
+    /// Derived: no later than the first of those. Every batch asks, and the tree is cold.
+    soonest: Time,
 }
 
 impl Keys {
@@ -144,10 +146,10 @@ impl Keys {
         let pages = Table::<u64, Page>::restore(Section::KeyPages, saved)?;
         let open = saved.take::<(), OpenPage>(Section::OpenKeyPage)?.remove(&());
         let open = Register::new(Section::OpenKeyPage, (), open);
-        let mut index = Lookup::new();
+        let mut index = Index::new();
         let full = pages.range(..).map(|(number, page)| (*number, page.items()));
         for (number, items) in full.chain([(open.number, Items(&open.pieces))]) {
-            items.each_digest(|digest| index.add(tag(digest), number as u32))?;
+            items.tags(&index)?.into_iter().for_each(|tag| index.add(tag, number as u32));
         }
         Ok(Self {
             window_ms,
@@ -155,6 +157,7 @@ impl Keys {
             ended: BTreeMap::new(),
             open,
             index,
+            soonest: Time(0),
             expiry: pages.range(..).map(|(number, page)| (page.latest, *number)).collect(),
             pages,
         })
@@ -180,6 +183,10 @@ impl Keys {
         clock.0.saturating_sub(from.0) > self.window_ms.saturating_add(self.step_ms())
     }
 
+    pub fn prefetch(&self, digest: KeyDigest) {
+        self.index.prefetch(tag(&self.index, digest));
+    }
+
     pub fn find(&self, digest: KeyDigest, now: Time) -> Result<Option<Known>, Fault> {
         let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
             Ok(Some(Known { fingerprint, owner, admitted, ended }))
@@ -191,8 +198,8 @@ impl Keys {
             return known(running, Some((*batch, Hash::default(), outcome.clone())));
         }
         // A key is admitted again only once it is past its window, so at most one page answers.
-        for low in self.index.get_all(&tag(digest)) {
-            let items = match (self.open.number as u32).wrapping_sub(*low) {
+        for low in self.index.get_all(tag(&self.index, digest)) {
+            let items = match (self.open.number as u32).wrapping_sub(low) {
                 0 => Items(&self.open.pieces),
                 age => {
                     let page = self.pages.get(&(self.open.number - u64::from(age)));
@@ -227,6 +234,7 @@ impl Keys {
         outcome: Outcome,
     ) -> Option<BatchIndex> {
         let running = self.running.remove(&digest)?;
+        self.prefetch(digest);
         self.ended.insert(digest, (running, batch, outcome));
         Some(running.admitted)
     }
@@ -252,7 +260,7 @@ impl Keys {
                 let fingerprint = running.fingerprint;
                 append(&mut piece, &Item::Key { digest, fingerprint, batches_run, ahead_ms });
                 open.latest = open.latest.max(from);
-                self.index.add(tag(digest), open.number as u32);
+                self.index.add(tag(&self.index, digest), open.number as u32);
                 if open.bytes + piece.len() >= PAGE_BYTES {
                     break;
                 }
@@ -271,22 +279,31 @@ impl Keys {
         let next = OpenPage { number, clock, ..OpenPage::default() };
         let OpenPage { number, latest, pieces, bytes, .. } = mem::replace(&mut *self.open, next);
         let mut items = Vec::with_capacity(bytes);
+        pieces.iter().for_each(Stored::prefetch);
         for piece in pieces {
             items.extend_from_slice(piece.read()?);
         }
         self.expiry.insert((latest, number));
+        self.soonest = self.soonest.min(latest);
         self.pages.insert(number, Page { latest, items: Stored::new(items) });
         Ok(())
     }
 
     fn expire(&mut self, clock: Time, pages: u64) -> Result<(), Fault> {
         for _ in 0..pages {
-            let oldest = self.expiry.first().filter(|(from, _)| self.has_expired(*from, clock));
-            let Some(&(_, number)) = oldest else { break };
+            if !self.has_expired(self.soonest, clock) {
+                break;
+            }
+            let number;
+            (self.soonest, number) = self.expiry.first().copied().unwrap_or((Time(u64::MAX), 0));
+            if !self.has_expired(self.soonest, clock) {
+                break;
+            }
             self.expiry.pop_first();
             let page = self.pages.remove(&number).expect("only kept pages are due to expire");
-            let here = |low: &u32| *low == number as u32;
-            page.items().each_digest(|digest| _ = self.index.remove_if(&tag(digest), here))?;
+            for tag in page.items().tags(&self.index)? {
+                self.index.remove(tag, number as u32);
+            }
         }
         Ok(())
     }
@@ -319,12 +336,16 @@ impl Items<'_> {
         Ok(())
     }
 
-    fn each_digest(&self, mut visit: impl FnMut(KeyDigest)) -> Result<(), Fault> {
+    /// The keys' tags, whose part of the index is fetched meanwhile.
+    fn tags(&self, index: &Index) -> Result<Vec<Tag>, Fault> {
+        let mut tags = Vec::with_capacity(256);
         self.each_item(|item| {
             if let Item::Key { digest, .. } = item {
-                visit(digest);
+                tags.push(tag(index, digest));
             }
-        })
+        })?;
+        tags.iter().for_each(|&tag| index.prefetch(tag));
+        Ok(tags)
     }
 
     fn find(
@@ -350,8 +371,8 @@ impl Items<'_> {
     }
 }
 
-fn tag(KeyDigest([a, b, c, d, ..]): KeyDigest) -> u32 {
-    u32::from_be_bytes([a, b, c, d])
+fn tag(index: &Index, KeyDigest([a, b, c, d, ..]): KeyDigest) -> Tag {
+    index.tag(&u32::from_be_bytes([a, b, c, d]))
 }
 
 impl Part for Keys {

@@ -11,44 +11,41 @@ use std::hash::{BuildHasher, Hash};
 use std::mem;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
+use smallvec::{SmallVec, smallvec};
 
 /// The average size of a shard. Splitting one takes about a tenth of a millisecond.
 const SHARD_ENTRIES: usize = 1024;
 
 pub(crate) struct Lookup<K, V> {
     /// Never empty.
-    shards: Vec<HashTable<(K, V)>>,
+    shards: SmallVec<[HashTable<(K, V)>; 1]>,
     hasher: DefaultHashBuilder,
     len: usize,
 }
 
 impl<K: Hash + Eq, V> Lookup<K, V> {
     pub fn new() -> Self {
-        Self { shards: vec![HashTable::new()], hasher: DefaultHashBuilder::default(), len: 0 }
+        Self::with_room_for(0)
     }
 
-    #[cfg(test)]
+    pub fn with_room_for(entries: usize) -> Self {
+        let first = HashTable::with_capacity(entries.min(SHARD_ENTRIES));
+        Self { shards: smallvec![first], hasher: DefaultHashBuilder::default(), len: 0 }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
+        if self.len == 0 {
+            return None;
+        }
         let (shard, hash) = self.locate(key);
         self.shards[shard].find(hash, |entry| entry.0 == *key).map(|entry| &entry.1)
     }
 
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let (shard, hash) = self.locate(key);
-        self.shards[shard].find_mut(hash, |entry| entry.0 == *key).map(|entry| &mut entry.1)
-    }
-
-    /// Every value that was added under a key.
-    pub fn get_all(&self, key: &K) -> impl Iterator<Item = &V> {
-        let (shard, hash) = self.locate(key);
-        self.shards[shard].iter_hash(hash).filter(|entry| entry.0 == *key).map(|entry| &entry.1)
-    }
-
-    /// Adds an entry, beside any that has the same key.
+    /// Adds an entry whose key is not there.
     pub fn add(&mut self, key: K, value: V) {
         self.len += 1;
         if self.len > self.shards.len() * SHARD_ENTRIES {
@@ -58,13 +55,11 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.remove_if(key, |_| true)
-    }
-
-    /// Removes one entry that has the key, and a value that is `wanted`.
-    pub fn remove_if(&mut self, key: &K, wanted: impl Fn(&V) -> bool) -> Option<V> {
+        if self.len == 0 {
+            return None;
+        }
         let (shard, hash) = self.locate(key);
-        let entry = self.shards[shard].find_entry(hash, |(at, value)| at == key && wanted(value));
+        let entry = self.shards[shard].find_entry(hash, |(at, _)| at == key);
         let ((_, value), _) = entry.ok()?.remove();
         self.len -= 1;
         Some(value)
@@ -79,6 +74,10 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
             (shards, skipped) = (rest, skipped - first.len());
         }
         shards.iter().flatten().skip(skipped)
+    }
+
+    pub fn into_unordered(self) -> impl Iterator<Item = (K, V)> {
+        self.shards.into_iter().flatten()
     }
 
     /// A key's shard and hash. The shard takes bits that its own table does not use.
@@ -119,14 +118,13 @@ mod tests {
 
     #[test]
     fn entries_outlive_every_split_and_no_shard_grows_with_the_whole() {
-        let mut lookup: Lookup<u32, u32> = (0..50_000).map(|value| (value / 2, value)).collect();
+        let mut lookup: Lookup<u32, u32> = (0..50_000).map(|value| (value, 2 * value)).collect();
         assert!(lookup.shards.iter().all(|shard| shard.len() < 3 * SHARD_ENTRIES));
         assert_eq!(lookup.unordered(12_345).count(), 50_000 - 12_345);
         for key in 0..25_000 {
-            assert_eq!(lookup.get_all(&key).sum::<u32>(), 4 * key + 1);
-            assert_eq!(lookup.remove_if(&key, |value| value % 2 == 1), Some(2 * key + 1));
-            assert_eq!(lookup.get(&key), Some(&(2 * key)));
+            assert_eq!(lookup.remove(&(2 * key + 1)), Some(4 * key + 2));
+            assert_eq!(lookup.get(&(2 * key)), Some(&(4 * key)));
         }
-        assert_eq!((lookup.len(), lookup.get(&25_000)), (25_000, None));
+        assert_eq!((lookup.len(), lookup.get(&1)), (25_000, None));
     }
 }

@@ -22,6 +22,7 @@ use self::levers::Levers;
 pub use self::levers::{Pause, Standing};
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::congestion::{Congestion, Load};
+use crate::lookahead::Needs;
 use crate::message::{Message, Sender};
 use crate::parcel::Frame;
 use crate::queue::Queue;
@@ -116,9 +117,9 @@ impl Mail {
     }
 
     /// Takes in a packet, however full this kernel is. Says whether its sender tells of lost batches.
-    pub fn receive(&mut self, packet: &Packet) -> bool {
+    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> bool {
         let peer = packet.from;
-        let Some(frames) = self.streams.receive(packet) else { return false };
+        let Some(frames) = self.streams.receive(packet, needs) else { return false };
         let mut tells_of_loss = false;
         for frame in frames {
             match frame {
@@ -212,7 +213,13 @@ impl Mail {
             self.fill_window(peer);
         }
         self.outboxes.values_mut().chain([&mut self.run_queue]).for_each(Queue::adopt_young);
+        self.run_queue.make_room(0);
         self.streams.flush()
+    }
+
+    /// Readies the run queue for about so many messages.
+    pub fn make_room(&mut self, messages: usize) {
+        self.run_queue.make_room(messages);
     }
 
     /// Why new work for a vat should be turned away, if it should.

@@ -94,6 +94,19 @@ impl Queue {
         }
     }
 
+    /// If the queue is empty, changes its memory for room for so many messages. It gives that back after
+    /// each batch, so that the kernels of one thread use the same memory in turn, and find it warm.
+    pub fn make_room(&mut self, messages: usize) {
+        if self.vats.is_empty() {
+            (self.vats, self.lanes) =
+                (Slab::with_capacity(messages), Slab::with_capacity(messages));
+            self.vat_places = Lookup::with_room_for(messages);
+            self.lane_places = Lookup::with_room_for(messages);
+            self.rotation = Rotation::with_room_for(messages);
+            self.young = Vec::with_capacity(messages);
+        }
+    }
+
     /// Adds a message at the end of its lane, and returns its vat's backlog.
     pub fn push(&mut self, message: Message) -> u64 {
         let (lane, weight, ticket) = (message.lane, message.weight(), self.clock.next_ticket());

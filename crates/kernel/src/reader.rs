@@ -3,7 +3,7 @@
 use crank_abi::{Address, Ask, Cause, Entry, Failure, FailureKind, LogLevel, Scene};
 use crank_sandbox::{End, Host, Module, Stop};
 
-use crate::actors::{ActorName, Actors, RowName, Span};
+use crate::actors::{ActorName, Actors, Place, RowName, Span};
 use crate::encoding::{append, decode, encode};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
@@ -114,7 +114,7 @@ impl Reader<'_> {
         match (ask, self.state) {
             (Ask::Get { map, key }, Some((actors, actor))) => {
                 check_row(map, key)?;
-                let value = actors.row(actor, &RowName::new(map, key))?;
+                let value = actors.get(actor, &Place::Row(RowName::new(map, key)))?;
                 append(answer, &value.map(serde_bytes::Bytes::new));
                 Ok(0)
             }

@@ -61,7 +61,7 @@ impl State {
             self.eras.peers.insert(peer, packet.era);
         }
         if !packet.is_tally() {
-            if !self.eras.is_reconciling() && self.mail.receive(packet) {
+            if !self.eras.is_reconciling() && self.mail.receive(packet, &mut work.needs) {
                 self.limit_waits(peer, at, work);
             }
         } else if packet.probe {

@@ -50,7 +50,11 @@ pub(crate) struct Rotation {
 
 impl Rotation {
     pub fn new() -> Self {
-        Self { front: None, rest: BinaryHeap::new() }
+        Self::with_room_for(0)
+    }
+
+    pub fn with_room_for(members: usize) -> Self {
+        Self { front: None, rest: BinaryHeap::with_capacity(members) }
     }
 
     pub fn len(&self) -> usize {

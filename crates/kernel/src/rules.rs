@@ -56,12 +56,17 @@ pub const MODULE_BYTES_MAX: usize = 16 << 20;
 pub const NAME_BYTES_MAX: usize = 255;
 /// The longest key of a row.
 pub(crate) const ROW_KEY_BYTES_MAX: usize = 1024;
+/// An actor's value that is larger is a record of another kind, so this decides roots.
+pub(crate) const PAGED_VALUE_BYTES_MAX: usize = 1024;
 /// A failure's message is cut to this length.
 pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
 /// A range scan stops once it has gathered this much.
 pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
 /// How many calls and sleeps a task may have open, and how many undo calls it may register.
 pub(crate) const TASK_CALLS_MAX: usize = 4096;
+/// How many of a join's replies wait in the kernel, and how large one may be. Beyond that the handler runs.
+pub(crate) const EARLY_REPLIES_MAX: usize = 64;
+pub(crate) const EARLY_REPLY_BYTES_MAX: usize = 4096;
 /// How many rows and timers one `Destroy` removes: what a crank's fuel can pay for.
 pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 

@@ -18,10 +18,13 @@ type Audience<'a> = Option<&'a mut dyn Observer>;
 impl State {
     pub fn run(&mut self, batch: &Batch, mut observer: Audience<'_>) -> Result<Outputs, Fault> {
         let index = self.head.batch.next();
+        let (claims, needs) = self.look_at_inputs(&batch.inputs);
         let mut work = Work {
+            claims: claims.into_iter(),
+            needs,
             seed: batch.seed,
             chain: Chain::new(self.head.version(), self.head.hash, self.id, index, batch),
-            notices: Vec::new(),
+            notices: Vec::with_capacity(batch.inputs.len()),
             events: Vec::new(),
             packets: Vec::new(),
             effects: Effects::default(),
@@ -41,6 +44,7 @@ impl State {
         }
         let fuel = if self.eras.is_reconciling() { 0 } else { batch.fuel };
         if fuel > 0 {
+            self.look_ahead(std::mem::take(&mut work.needs));
             work.fuel_used += self.ring_alarms() * self.head.rules()?.alarm_fuel;
         }
         while work.fuel_used < fuel
@@ -75,7 +79,10 @@ impl State {
         observer: &mut Audience<'_>,
     ) -> Result<(), Fault> {
         match input {
-            Input::Request(request) => self.take_request(attempt, request, work),
+            Input::Request(request) => {
+                let claim = work.claims.next().expect("every request was looked at");
+                self.take_request(attempt, request, claim, work)
+            }
             Input::Packet(packet) => match observer {
                 None => self.take_packet(packet, attempt, work),
                 Some(observer) => self.take_observed(packet, attempt, work, *observer),
@@ -164,6 +171,7 @@ impl State {
         if batch.fuel > 0 || !batch.inputs.is_empty() {
             self.keys.finish_batch(self.head.time, hash)?;
         }
+        self.actors.rest();
         let pressure = self.pressure();
         Ok(Outputs {
             batch: index,

@@ -120,16 +120,15 @@ impl State {
     /// Checks the next so many values of those that lie still for long. Queued messages do not,
     /// and are checked when they are read.
     pub fn scrub(&mut self, mut budget: usize) -> Result<(), Fault> {
-        const TABLES: u8 = 7;
+        const TABLES: u8 = 6;
         // One more than the tables, to end in the part of the first that came before the start.
         for _ in 0..=TABLES {
             let finished = match self.scrubbing {
-                0 => self.actors.scrub_roots(&mut budget),
-                1 => self.actors.scrub_rows(&mut budget),
-                2 => self.actors.scrub_timers(&mut budget),
-                3 => self.tasks.scrub(&mut budget, |task| task.check()),
-                4 => self.alarms.scrub(&mut budget, |message| message.letter.check()),
-                5 => self.keys.scrub(&mut budget),
+                0 => self.actors.scrub_pages(&mut budget),
+                1 => self.actors.scrub_large(&mut budget),
+                2 => self.tasks.scrub(&mut budget, |task| task.check()),
+                3 => self.alarms.scrub(&mut budget, |message| message.letter.check()),
+                4 => self.keys.scrub(&mut budget),
                 _ => self.apps.scrub(&mut budget),
             };
             if !finished? {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Fault;
+use crate::prefetch::prefetch_shared;
 
 /// Immutable bytes with a checksum, shared with any checkpoint that is being sealed.
 ///
@@ -29,6 +30,15 @@ impl Stored {
             return Err(Fault::Damaged("a stored value does not match its checksum".into()));
         }
         Ok(&self.bytes)
+    }
+
+    /// The bytes, for one who will check them itself.
+    pub fn unchecked(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn prefetch(&self) {
+        prefetch_shared(&self.bytes);
     }
 
     pub fn check(&self) -> Result<(), Fault> {

@@ -16,8 +16,10 @@ use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::encoding::encode;
 use crate::era::Tally;
+use crate::lookahead::Needs;
 use crate::message::{Body, Manner, Sender, Start};
 use crate::parcel::{Frame, Parcel};
+use crate::prefetch::prefetch;
 use crate::rules::ENCODING;
 use crate::slots::Slots;
 use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
@@ -91,6 +93,25 @@ impl Streams {
         Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged })
     }
 
+    /// Fetches the streams that these packets came on. A batch of many messages will send on most others.
+    pub fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a Packet>, messages: usize) {
+        if self.streams.len() <= 4 * messages {
+            return self.streams.iter().for_each(prefetch);
+        }
+        packets.filter_map(|packet| self.streams.get(packet.from.0 as usize)).for_each(prefetch);
+    }
+
+    /// Then the first few of the parcels that their acks will drop.
+    pub fn prefetch_acknowledged<'a>(&self, packets: impl Iterator<Item = &'a Packet> + Clone) {
+        let parcels = |packet: &Packet| {
+            let stream = self.streams.get(packet.from.0 as usize);
+            let acked = stream.map_or(0, |it| packet.ack.saturating_sub(it.position.acked).min(3));
+            stream.into_iter().flat_map(|it| &it.parcels).take(acked as usize)
+        };
+        packets.clone().flat_map(parcels).for_each(prefetch);
+        packets.flat_map(parcels).for_each(|parcel| parcel.frames.prefetch());
+    }
+
     /// Whether the stream to a peer has filled less than one `share`th of its window.
     pub fn has_room(&self, peer: KernelId, quotas: &Quotas, share: u64) -> bool {
         let position = self.position(peer);
@@ -105,12 +126,15 @@ impl Streams {
         position.unacknowledged_bytes += frame.len();
         self.unacknowledged += 1;
         self.owed(peer).frames += 1;
+        if self.outgoing.capacity() == 0 {
+            self.outgoing.reserve(64);
+        }
         self.outgoing.push((peer, frame));
     }
 
     /// Takes in a packet's ack, and returns those of its frames that come next. A packet that no
     /// kernel of this cluster could have written is ignored, as if it had been lost.
-    pub fn receive(&mut self, packet: &Packet) -> Option<Frames> {
+    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> Option<Frames> {
         let peer = packet.from;
         let stream = self.streams.get(peer.0 as usize)?;
         let Position { sent, received, .. } = *stream.position;
@@ -122,7 +146,7 @@ impl Streams {
         }
         let mut frames = Frames::new();
         if packet.first <= received + 1 && received < last {
-            self.unpack(packet, received + 1 - packet.first, &mut frames)?;
+            self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
             let position = &mut self.streams[peer.0 as usize].position;
             let checksum = frames.iter().rev().find_map(Frame::checksum);
             position.last_received = checksum.unwrap_or(position.last_received);
@@ -238,6 +262,7 @@ impl Streams {
 
     fn owed(&mut self, peer: KernelId) -> &mut Owed {
         self.streams[peer.0 as usize].owed.get_or_insert_with(|| {
+            self.creditors.reserve(if self.creditors.is_empty() { 64 } else { 1 });
             self.creditors.push(peer);
             Owed::default()
         })
@@ -294,12 +319,18 @@ impl Streams {
     }
 
     /// Reads and checks all of a packet's frames, and keeps those after the first so many.
-    fn unpack(&self, packet: &Packet, repeated: u64, frames: &mut Frames) -> Option<()> {
+    fn unpack(
+        &self,
+        packet: &Packet,
+        repeated: u64,
+        frames: &mut Frames,
+        needs: &mut Needs,
+    ) -> Option<()> {
         let (header, mut rest) = postcard::take_from_bytes::<(u8, u64)>(&packet.messages).ok()?;
         for number in 0..u64::from(packet.count) {
             let frame;
             (frame, rest) = postcard::take_from_bytes(rest).ok()?;
-            self.may_come_from(packet.from, &frame).then_some(())?;
+            self.may_come_from(packet.from, &frame, needs).then_some(())?;
             if number >= repeated {
                 frames.push(frame);
             }
@@ -307,7 +338,7 @@ impl Streams {
         (header == (ENCODING, self.slots.epoch) && rest.is_empty()).then_some(())
     }
 
-    fn may_come_from(&self, peer: KernelId, frame: &Frame) -> bool {
+    fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
             Frame::Loss => return true,
@@ -316,7 +347,10 @@ impl Streams {
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)
             && self.slots.owner(message.lane.to) == self.id
             && matches!(
-                message.open().map(|letter| letter.body),
+                message
+                    .open()
+                    .map(|letter| letter.body)
+                    .inspect(|it| needs.note(message.lane.to, it)),
                 Ok(Body::Reply(..)
                     | Body::Start(Start {
                         caller: Caller::Actor(_),

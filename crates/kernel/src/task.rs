@@ -9,7 +9,9 @@ use crank_abi::{CallId, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::id::TaskId;
+use crate::index::Tag;
 use crate::message::{Body, Handle, Message, Start, Verdict};
+use crate::prefetch::prefetch;
 use crate::stored::Stored;
 use crate::{Fault, Hash, Time};
 
@@ -28,12 +30,18 @@ pub(crate) struct Task {
     /// The open calls and sleeps, in the order of their ids.
     pub calls: Vec<OpenCall>,
     pub next_call: u32,
+    /// Replies that are kept from the handler until the rest of their party has ended, each encoded
+    /// with its call's id.
+    pub early: Vec<Stored>,
     /// Encoded envelopes, in the order in which they were registered.
     pub undos: Vec<Stored>,
     /// Whether it has changed anything, here or through its calls.
     pub effects: bool,
     /// Whether a failure now would leave it stalled.
     pub beyond_undo: bool,
+    /// Says only what to fetch ahead, so a restored task does without.
+    #[serde(skip)]
+    pub actor: Tag,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -54,6 +62,8 @@ pub(crate) struct OpenCall {
     pub wait: Wait,
     pub alarm: Option<Due>,
     pub covered: bool,
+    /// The first of the calls that are awaited together with it, or itself.
+    pub party: CallId,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +84,8 @@ impl Task {
             answered: false,
             calls: Vec::new(),
             next_call: 0,
+            early: Vec::new(),
+            actor: Tag::default(),
             undos: Vec::new(),
             effects: after_effects,
             beyond_undo: after_effects,
@@ -83,6 +95,25 @@ impl Task {
     /// The place of an open call in `calls`.
     pub fn find_call(&self, id: CallId) -> Option<usize> {
         self.calls.binary_search_by_key(&id, |call| call.id).ok()
+    }
+
+    /// Whether a call that was at this place in `calls` leaves another of its party to wait for. To miss
+    /// one costs only a run of the handler, so its neighbours alone are asked.
+    pub fn awaits_more_of(&self, party: CallId, place: usize) -> bool {
+        let neighbours = self.calls.iter().take(place + 1).skip(place.saturating_sub(1));
+        neighbours.into_iter().any(|call| call.party == party && call.wait != Wait::LateReply)
+    }
+
+    /// Fetches all that it holds, and returns what stands for its actor.
+    pub fn prefetch(&self) -> Tag {
+        if let Phase::Waiting { image, .. } = &self.phase {
+            image.prefetch();
+        }
+        self.start.letter.prefetch();
+        prefetch(&self.calls[..]);
+        prefetch(&self.undos[..]);
+        prefetch(&self.early[..]);
+        self.actor
     }
 
     /// Takes note of what a call that has ended did.
@@ -100,7 +131,7 @@ impl Task {
         if let Phase::Waiting { image, .. } = &self.phase {
             image.check()?;
         }
-        self.undos.iter().chain([&self.start.letter]).try_for_each(Stored::check)
+        self.undos.iter().chain(&self.early).chain([&self.start.letter]).try_for_each(Stored::check)
     }
 }
 

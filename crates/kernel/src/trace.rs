@@ -12,11 +12,10 @@ use bytes::Bytes;
 use crank_abi::{Caller, Failure, LogLevel, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::actors::{Place, Written};
+use crate::actors::{Place, Value, Written};
 use crate::id::ParseError;
 use crate::message::{Body, Message, Verdict};
 use crate::slots::Slots;
-use crate::stored::Stored;
 use crate::task::Due;
 use crate::{
     Attempt, BatchIndex, Event, Fault, Invocation, KernelId, Outcome, RequestId, Time, Trial,
@@ -210,13 +209,13 @@ impl Alarm {
 impl Write {
     /// Nothing for a timer's entry, which is the kernel's own.
     pub(crate) fn of(
-        Written { place, before, after, .. }: &Written,
+        Written { place, before, after, .. }: &Written<'_>,
     ) -> Result<Option<Self>, Fault> {
         if let Place::Timer(_) = place {
             return Ok(None);
         }
-        let copy = |value: &Stored| value.read().map(|bytes| Bytes::copy_from_slice(bytes));
-        let [before, after] = [before, after].map(|value| value.as_ref().map(copy).transpose());
+        let copy = |value: Value<'_>| value.read().map(Bytes::copy_from_slice);
+        let [before, after] = [before, after].map(|value| value.map(copy).transpose());
         Ok(Some(Self { row: row_of(place), before: before?, after: after? }))
     }
 

@@ -28,6 +28,7 @@ impl Crank<'_> {
                 task.calls.push(OpenCall { wait: Wait::LateReply, alarm: None, ..call });
             }
         }
+        task.early.clear();
         task.phase = Phase::Draining(failure);
         self.unwind(task)
     }
@@ -75,7 +76,13 @@ impl Crank<'_> {
         for undo in task.undos.iter().rev() {
             let id = CallId(task.next_call);
             task.next_call += 1;
-            task.calls.push(OpenCall { id, wait: Wait::LateReply, alarm: None, covered: true });
+            task.calls.push(OpenCall {
+                id,
+                wait: Wait::LateReply,
+                alarm: None,
+                covered: true,
+                party: id,
+            });
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
             let envelope = decode_own(undo.read()?)?;
             let message = self.address(actor, envelope, Manner::Call(handle), false);

@@ -4,10 +4,15 @@ use crank_abi::VatId;
 
 use crate::chain::Chain;
 use crate::effects::Effects;
+use crate::keys::Claim;
+use crate::lookahead::Needs;
 use crate::{Event, Notice, Packet};
 
 /// What the batch under way has produced, and the buffers that its cranks share.
 pub(crate) struct Work {
+    /// Those of the requests that are still to be taken in.
+    pub claims: std::vec::IntoIter<Claim>,
+    pub needs: Needs,
     pub seed: u64,
     pub chain: Chain,
     pub notices: Vec<Notice>,

@@ -50,6 +50,11 @@ impl Answers for Writer<'_, '_> {
             Ask::Sleep { duration_ms } => {
                 append(answer, &self.open_call(Wait::Sleep, Some(duration_ms))?);
             }
+            Ask::Together(count) => {
+                let next = self.task.next_call + self.effects.calls.len() as u32;
+                self.effects.party = next..next.saturating_add(count);
+                return Ok(0);
+            }
             Ask::Undo(envelope) => self.register_undo(envelope)?,
             Ask::ClearUndo => {
                 self.effects.undos.clear();
@@ -137,7 +142,9 @@ impl Writer<'_, '_> {
             self.effects.alarms.push((due, Some(self.crank.alarm(Body::Wake(self.task.id, id)))));
             due
         });
-        self.effects.calls.push(OpenCall { id, wait, alarm, covered: false });
+        let party = &self.effects.party;
+        let party = if party.contains(&id.0) { CallId(party.start) } else { id };
+        self.effects.calls.push(OpenCall { id, wait, alarm, covered: false, party });
         Ok(id)
     }
 

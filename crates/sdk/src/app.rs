@@ -63,6 +63,10 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
             crank::begin(&scene, None);
             task::deliver(call, reply);
         }
+        Entry::Deliver { scene, cause: Cause::ResumeAll(replies) } => {
+            crank::begin(&scene, None);
+            replies.into_iter().for_each(|(call, reply)| task::deliver(call, reply));
+        }
     }
     if !task::advance() {
         return DONE;

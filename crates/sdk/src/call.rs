@@ -24,6 +24,10 @@ pub struct Call<T> {
     result: PhantomData<fn() -> T>,
 }
 
+/// A call as a future, for a combinator that needs one: `call.into_future()`.
+#[must_use = "a call does nothing until it is awaited"]
+pub struct Calling<T>(Call<T>);
+
 enum Stage {
     /// Boxed, so that a call takes two words in a waiting task.
     Written(Box<Draft>),
@@ -133,11 +137,20 @@ impl Stage {
     }
 }
 
-impl<T: DeserializeOwned> Future for Call<T> {
+impl<T: DeserializeOwned> IntoFuture for Call<T> {
+    type Output = Result<T>;
+    type IntoFuture = Calling<T>;
+
+    fn into_future(self) -> Calling<T> {
+        Calling(self)
+    }
+}
+
+impl<T: DeserializeOwned> Future for Calling<T> {
     type Output = Result<T>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
-        let reply = ready!(self.stage.poll(context))?;
+        let reply = ready!(self.0.stage.poll(context))?;
         Poll::Ready(decode(&reply).map_err(|error| {
             // Not `FailureKind::Error`, which would say that the callee refused and did nothing.
             Error::of_kind(

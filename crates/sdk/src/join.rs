@@ -2,26 +2,51 @@
 //!
 //! Futures are polled in the order given, so their calls are sent in that order, in one crank.
 //! Both functions wait for every future, failed or not: nothing is left running behind the handler.
+//!
+//! Where all that is joined are bare calls, no reply but the last can move the handler on. The kernel is
+//! told so, and keeps the others for it, which saves restoring and storing the task for each.
 
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::Poll;
 
+use crank_abi::Ask;
 use futures_util::future::maybe_done;
+use serde::de::DeserializeOwned;
 
-/// Waits for two futures, and gives both results.
-pub fn join<A: Future, B: Future>(
-    first: A,
-    second: B,
-) -> impl Future<Output = (A::Output, B::Output)> {
-    futures_util::future::join(first, second)
+use crate::{Call, host};
+
+/// What can be joined: a [`Call`], or any future.
+pub trait Branch: IntoFuture {
+    /// Whether it makes one call when it is first polled, and does nothing with the reply but keep it.
+    #[doc(hidden)]
+    const IS_CALL: bool = false;
 }
 
-/// Waits for any number of futures, and gives their results in the same order.
+impl<F: Future> Branch for F {}
+
+impl<T: DeserializeOwned> Branch for Call<T> {
+    const IS_CALL: bool = true;
+}
+
+/// Waits for two calls or futures, and gives both results.
+pub async fn join<A: Branch, B: Branch>(first: A, second: B) -> (A::Output, B::Output) {
+    let both = futures_util::future::join(first.into_future(), second.into_future());
+    if A::IS_CALL && B::IS_CALL {
+        host::tell(&Ask::Together(2));
+    }
+    both.await
+}
+
+/// Waits for any number of calls or futures, and gives their results in the same order.
 // The `futures` crate's own turns to a scheduler above 30, which yields by waking itself. Here
 // only a reply ever wakes a task.
-pub async fn join_all<F: Future>(futures: impl IntoIterator<Item = F>) -> Vec<F::Output> {
-    let mut branches: Vec<_> = futures.into_iter().map(maybe_done).map(Box::pin).collect();
+pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B::Output> {
+    let futures = branches.into_iter().map(B::into_future);
+    let mut branches: Vec<_> = futures.map(maybe_done).map(Box::pin).collect();
+    if B::IS_CALL && branches.len() > 1 {
+        host::tell(&Ask::Together(branches.len() as u32));
+    }
     poll_fn(|context| {
         let mut finished = true;
         for branch in &mut branches {

@@ -52,13 +52,13 @@ mod scan;
 mod task;
 
 pub use actor::{Actor, Answer};
-pub use call::Call;
+pub use call::{Call, Calling};
 pub use context::{Caller, Context, Timer};
 pub use crank_abi::{FailureKind, LogLevel};
 pub use crankworks_macros::{actor, data, state};
 pub use encoding::Data;
 pub use error::{Error, Result, forbid};
-pub use join::{join, join_all};
+pub use join::{Branch, join, join_all};
 pub use key::{Key, WriteKey};
 pub use map::{Map, MapName};
 pub use migration::Migration;

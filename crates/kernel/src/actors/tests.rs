@@ -1,4 +1,11 @@
+use std::collections::BTreeMap;
+
+use crank_abi::{Address, TimerId, VatId};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
 use super::*;
+use crate::checkpoint::Section;
 use crate::shadow::Shadow;
 
 fn actor(id: &str) -> ActorName {
@@ -18,7 +25,7 @@ fn filled() -> Actors {
             }
         }
     }
-    actors.commit().for_each(drop);
+    actors.commit();
     actors
 }
 
@@ -64,15 +71,23 @@ fn writing_what_is_there_is_no_effect() {
     assert!(!actors.has_written());
 }
 
+/// Stores a value whose checksum is not its own: in a page, or apart.
+fn damage(actors: &mut Actors, id: &str, place: &Place, large: bool) {
+    let stored = Stored::new(vec![1; if large { 5000 } else { 1 }]).damaged();
+    let held = if large { Held::Large(&stored) } else { Held::Paged(Value::of(&stored)) };
+    actors.store.set(&actor(id), place, Some(held), |_| true);
+}
+
 #[test]
 fn the_scrub_finds_damage_in_any_root_or_row_however_small_its_steps() {
-    let damaged = || Stored::new([1]).damaged();
-    for (id, budget) in [("", 1), ("a", 3), ("ab", 7)] {
-        let mut actors = filled();
-        (0..50).for_each(|id| _ = actors.write(&actor(&id.to_string()), Place::Root, Some(b"1")));
-        actors.roots.insert(&actor(id), damaged());
-        actors.rows.insert(&actor(id), &RowName::new("n", b"m"), damaged());
-        for scrub in [Actors::scrub_roots, Actors::scrub_rows] {
+    for (id, budget) in [("", 1), ("a", 3), ("ab", 7), ("49", 2)] {
+        for (place, large) in [(Place::Root, false), (row("n", b"m"), false), (Place::Root, true)] {
+            let mut actors = filled();
+            for id in 0..50 {
+                actors.write(&actor(&id.to_string()), Place::Root, Some(b"1"));
+            }
+            damage(&mut actors, id, &place, large);
+            let scrub = if large { Actors::scrub_large } else { Actors::scrub_pages };
             let mut steps = (0..60).map(|_| scrub(&mut actors, &mut { budget }));
             let end = steps.find(|step| !matches!(step, Ok(false)));
             assert!(matches!(end, Some(Err(Fault::Damaged(_)))), "{end:?}");
@@ -81,8 +96,85 @@ fn the_scrub_finds_damage_in_any_root_or_row_however_small_its_steps() {
 }
 
 #[test]
-fn a_damaged_value_is_a_fault_when_it_is_read() {
-    let mut actors = filled();
-    actors.roots.insert(&actor("a"), Stored::new([1]).damaged());
-    assert!(matches!(actors.root(&actor("a")), Err(Fault::Damaged(_))));
+fn a_damaged_value_is_a_fault_when_it_is_read_even_after_a_write_over_it_was_rolled_back() {
+    for large in [false, true] {
+        let mut actors = filled();
+        damage(&mut actors, "a", &Place::Root, large);
+        assert!(matches!(actors.root(&actor("a")), Err(Fault::Damaged(_))));
+        actors.write(&actor("a"), Place::Root, Some(b"sound"));
+        actors.roll_back();
+        assert!(matches!(actors.root(&actor("a")), Err(Fault::Damaged(_))));
+    }
+}
+
+#[test]
+fn of_a_page_that_changed_only_the_values_that_did_are_written() {
+    let (mut actors, mut shadow) = (filled(), Shadow::default());
+    assert_eq!(shadow.follow(&mut actors).len(), 48);
+    for (key, value) in [(b"a", Some(&b"1"[..])), (b"z", Some(b"2")), (b"z", None), (b"m", None)] {
+        actors.write(&actor("a"), row("m", key), value);
+    }
+    assert_eq!(shadow.follow(&mut actors).len(), 2);
+}
+
+/// Actors grow to many pages and shrink to none, with values on both sides of every limit.
+#[test]
+fn pages_hold_what_a_tree_would_through_splits_roll_backs_and_restores() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let (mut actors, mut shadow) =
+        (Actors::restore(&mut Saved::default()).unwrap(), Shadow::default());
+    let mut model = BTreeMap::<(ActorName, Place), Vec<u8>>::new();
+    let key = |number: usize| [vec![7; number % 11 * (number % 97)], vec![number as u8]].concat();
+    for crank in 0..4000 {
+        let name = actor(["a", "ab", &"long".repeat(60)][random.random_range(0..3)]);
+        let mut changed = model.clone();
+        for _ in 0..random.random_range(1..12) {
+            let place = match random.random_range(0..10) {
+                0 => Place::Root,
+                1 => Place::Timer(TimerId(1 << random.random_range(0..20))),
+                map => row(["m", "n"][map % 2], &key(random.random_range(0..60))),
+            };
+            let length = [0, 9, 40, 41, 300, 1024, 1025][random.random_range(0..7)];
+            let grows = crank / 500 % 2 == 0 && random.random_ratio(3, 4);
+            let value = grows.then(|| vec![random.random_range(0..2); length]);
+            actors.write(&name, place.clone(), value.as_deref());
+            match value.clone() {
+                Some(value) => changed.insert((name.clone(), place.clone()), value),
+                None => changed.remove(&(name.clone(), place.clone())),
+            };
+            assert_eq!(actors.get(&name, &place).unwrap(), value.as_deref());
+        }
+        if random.random_ratio(1, 5) {
+            actors.roll_back();
+        } else {
+            actors.commit();
+            model = changed;
+        }
+        if random.random_ratio(1, 20) {
+            shadow.follow(&mut actors);
+            if random.random() {
+                actors = Actors::restore(&mut shadow.saved()).unwrap();
+            }
+        }
+
+        let own = || model.iter().filter(|((actor, _), _)| *actor == name);
+        let places = own().map(|((_, place), _)| place.clone());
+        assert!(actors.places(&name).eq(places.filter(|place| *place != Place::Root)));
+        let [from, until] = [(); 2].map(|()| key(random.random_range(0..60)));
+        let span = Span {
+            map: "m",
+            from: &from,
+            until: Some(&until),
+            reverse: random.random(),
+            limit: 99,
+        };
+        let within =
+            own().filter(|((_, place), _)| (row("m", &from)..row("m", &until)).contains(place));
+        let mut expected: Vec<_> = within.map(|(_, value)| &value[..]).collect();
+        if span.reverse {
+            expected.reverse();
+        }
+        let found = actors.range(&name, &span).unwrap().rows;
+        assert!(found.iter().map(|(_, value)| *value).eq(expected));
+    }
 }

@@ -58,8 +58,8 @@ fn exchange([a, b]: &mut [Mail; 2]) {
         if packets.iter().all(Vec::is_empty) {
             return;
         }
-        packets[0].iter().for_each(|packet| _ = b.receive(packet));
-        packets[1].iter().for_each(|packet| _ = a.receive(packet));
+        packets[0].iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default()));
+        packets[1].iter().for_each(|packet| _ = a.receive(packet, &mut Needs::default()));
     }
 }
 
@@ -80,7 +80,8 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
         }
         let arrived = |packet: &mut Packet| packet.to != peer && random.random_bool(0.5);
         for packet in network.extract_if(.., arrived).collect::<Vec<_>>() {
-            (0..random.random_range(0..3)).for_each(|_| _ = mine.receive(&packet));
+            (0..random.random_range(0..3))
+                .for_each(|_| _ = mine.receive(&packet, &mut Needs::default()));
         }
         // Slow at first, so that the vats grow busy and full.
         for got in (0..step / 1500).map_while(|_| deliver(mine)) {
@@ -106,15 +107,15 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
 fn an_ack_is_not_acked_but_a_probe_and_a_gap_are_answered() {
     let [mut a, mut b] = pair();
     a.post(message(0, 1, 0));
-    b.receive(&a.flush().unwrap()[0]);
+    b.receive(&a.flush().unwrap()[0], &mut Needs::default());
     let ack = b.flush().unwrap().remove(0);
     assert_eq!((ack.ack, ack.count, ack.resend), (1, 0, false));
-    a.receive(&ack);
+    a.receive(&ack, &mut Needs::default());
     assert_eq!((a.flush().unwrap(), a.streams.unacknowledged()), (vec![], 0));
 
-    a.receive(&Packet { probe: true, ..ack.clone() });
+    a.receive(&Packet { probe: true, ..ack.clone() }, &mut Needs::default());
     assert!(matches!(a.flush().unwrap()[..], [Packet { first: 2, resend: false, .. }]));
-    a.receive(&Packet { first: 2, ..ack });
+    a.receive(&Packet { first: 2, ..ack }, &mut Needs::default());
     assert!(matches!(a.flush().unwrap()[..], [Packet { ack: 0, resend: true, .. }]));
 }
 
@@ -142,7 +143,7 @@ fn a_flood_leaves_room_in_the_window_for_others() {
     let mut packets = a.flush().unwrap();
     a.post(message(2, 3, 0));
     packets.extend(a.flush().unwrap());
-    packets.iter().for_each(|packet| _ = b.receive(packet));
+    packets.iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default()));
     assert_eq!(b.run_queue.backlog(VatId(3)), 1);
 }
 
@@ -227,7 +228,10 @@ fn no_packet_panics_a_kernel() {
                 3 => bytes.truncate(random.random_range(0..bytes.len())),
                 _ => bytes[random.random_range(0..packet.messages.len())] = random.random(),
             }
-            b.receive(&Packet { messages: bytes.into(), ack: number, ..packet });
+            b.receive(
+                &Packet { messages: bytes.into(), ack: number, ..packet },
+                &mut Needs::default(),
+            );
         }
         while let Some(message) = deliver(&mut b) {
             message.open().expect("only letters that open are taken in");

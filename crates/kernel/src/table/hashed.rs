@@ -1,16 +1,23 @@
-//! A table for entries that are only ever found by their key.
+//! A table for short-lived entries that are only ever found by their key.
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
+use std::mem;
 
 use crate::Fault;
 use crate::changes::{Changes, Tracked};
 use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
 use crate::lookup::Lookup;
 
-/// Like a [`Table`](super::Table), but it has no order and is several times faster when cold.
+/// Like a [`Table`](super::Table), but it has no order, and an entry costs no tracking unless it lives to
+/// see a checkpoint.
+///
+/// Invariant: no key is both `young` and `old`.
 pub(crate) struct HashedTable<K, V> {
-    entries: Lookup<K, Tracked<V>>,
+    /// What was written since the last checkpoint.
+    young: Lookup<K, V>,
+    /// What that checkpoint holds, and is still so.
+    old: Lookup<K, Tracked<V>>,
     changes: Changes<K, V>,
     /// How many entries the scrub has passed. One that moves meanwhile may wait for the next round.
     scrubbed: usize,
@@ -19,31 +26,29 @@ pub(crate) struct HashedTable<K, V> {
 impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
     pub fn restore(section: Section, saved: &mut Saved) -> Result<Self, Fault> {
         let saved = saved.take::<K, V>(section)?.into_iter();
-        let entries = saved.map(|(key, value)| (key, Tracked::saved(value))).collect();
-        Ok(Self { entries, changes: Changes::new(section), scrubbed: 0 })
+        let old = saved.map(|(key, value)| (key, Tracked::saved(value))).collect();
+        Ok(Self { young: Lookup::new(), old, changes: Changes::new(section), scrubbed: 0 })
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.entries.get(key).map(|tracked| &**tracked)
+        self.young.get(key).or_else(|| self.old.get(key).map(|tracked| &**tracked))
     }
 
     /// Every entry, in the order of the keys. This sorts them all, so it is for rare occasions.
     pub fn sorted(&self) -> impl Iterator<Item = (&K, &V)> {
-        let entries = self.entries.unordered(0).map(|(key, tracked)| (key, &**tracked));
-        entries.collect::<BTreeMap<_, _>>().into_iter()
+        self.unordered(0).collect::<BTreeMap<_, _>>().into_iter()
     }
 
     /// Returns the value that was there.
     pub fn insert(&mut self, key: &K, value: V) -> Option<V> {
-        if let Some(tracked) = self.entries.get_mut(key) {
-            return Some(self.changes.replace(key, tracked, value));
-        }
-        self.entries.add(key.clone(), self.changes.insert(key.clone(), value));
-        None
+        let before = self.remove(key);
+        self.young.add(key.clone(), value);
+        before
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        self.entries.remove(key).map(|tracked| self.changes.remove(key, tracked))
+        let young = self.young.remove(key);
+        young.or_else(|| self.old.remove(key).map(|tracked| self.changes.remove(key, tracked)))
     }
 
     /// Checks further values while the budget lasts. Returns whether it came to the end.
@@ -52,26 +57,34 @@ impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
         budget: &mut usize,
         check: impl Fn(&V) -> Result<(), Fault>,
     ) -> Result<bool, Fault> {
-        for (_, value) in self.entries.unordered(self.scrubbed) {
-            if *budget == 0 {
-                return Ok(false);
-            }
+        let mut passed = self.scrubbed;
+        for (_, value) in self.unordered(passed).take(*budget) {
             check(value)?;
-            (*budget, self.scrubbed) = (*budget - 1, self.scrubbed + 1);
+            (*budget, passed) = (*budget - 1, passed + 1);
         }
-        self.scrubbed = 0;
-        Ok(true)
+        let finished = passed >= self.old.len() + self.young.len();
+        self.scrubbed = if finished { 0 } else { passed };
+        Ok(finished)
+    }
+
+    fn unordered(&self, skipped: usize) -> impl Iterator<Item = (&K, &V)> {
+        let young = self.young.unordered(skipped.saturating_sub(self.old.len()));
+        let old = self.old.unordered(skipped).map(|(key, tracked)| (key, &**tracked));
+        old.chain(young.map(|(key, value)| (key, value)))
     }
 }
 
 impl<K: Field + Hash + Ord, V: Field> Part for HashedTable<K, V> {
     fn checkpoint(&mut self, delta: &mut Delta) {
+        for (key, value) in mem::replace(&mut self.young, Lookup::new()).into_unordered() {
+            self.old.add(key.clone(), self.changes.insert(key, value));
+        }
         self.changes.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        for (key, value) in self.entries.unordered(0) {
-            listing.push(self.changes.section(), key, &**value);
+        for (key, value) in self.unordered(0) {
+            listing.push(self.changes.section(), key, value);
         }
     }
 }

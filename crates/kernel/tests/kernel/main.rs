@@ -6,6 +6,7 @@ mod fairness;
 mod fate;
 mod features;
 mod isolation;
+mod joins;
 mod keys;
 mod levers;
 mod lost_batches;

@@ -97,7 +97,7 @@ fn an_operator_finishes_a_stalled_tasks_work_and_gives_its_request_a_final_outco
     cluster.time.0 += 86_400_000;
     cluster.tell(&a, &[]);
     let ask = |who: &str| cluster.query(0, &Query::Request(task.request.unwrap(), who.into()));
-    let Answer::Request(RequestState::Finished(end)) = ask("alice") else { panic!("forgotten") };
+    let Answer::Request(RequestState::Finished(end)) = ask("exchange") else { panic!("forgotten") };
     assert_eq!((end.outcome, (end.batch, end.hash)), (outcome, receipt));
     assert_eq!(ask("mallory"), Answer::Request(RequestState::Absent));
     cluster.assert_replays(1);

@@ -1,0 +1,204 @@
+//! mimalloc, behind a few blocks of each size that this thread has just freed.
+//!
+//! mimalloc is quick, and good at freeing on one thread what another allocated, which a node does all day.
+//! But it goes once through all of a page's holes before it uses a block again. In a heap of gigabytes those
+//! holes are cold, so a message that lives for a microsecond would wait for main memory as it is made. The
+//! block that was freed last is still in the cache, and is handed out first.
+
+#![allow(unsafe_code, reason = "an allocator")]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr::{self, null_mut};
+
+use mimalloc::MiMalloc;
+
+/// Every kept block is aligned to this, and a multiple of it.
+const GRAIN: usize = 16;
+const LARGEST_BYTES: usize = 64 << 10;
+const CLASSES: usize = class_of(LARGEST_BYTES) + 1;
+/// A thread keeps no more blocks of one size than this...
+const DEPTH: usize = 64;
+/// ...nor, unless that is less than two, more than make this. Under 2 MiB in all, and mostly far less.
+const KEPT_BYTES: usize = 32 << 10;
+
+/// Name this as a program's `#[global_allocator]`.
+pub struct Allocator;
+
+/// Freed blocks of one size, in a ring, so that the oldest makes room for the newest.
+///
+/// Invariant: the `count` places before `top` hold blocks of the class, which nobody else has.
+struct Recent {
+    top: Cell<usize>,
+    count: Cell<usize>,
+    blocks: [Cell<*mut u8>; DEPTH],
+}
+
+struct Shelves([Recent; CLASSES]);
+
+thread_local! {
+    static SHELVES: Shelves = const { Shelves([const { Recent::new() }; CLASSES]) };
+}
+
+/// Sizes are rounded up to the grain, and from 128 bytes on to four steps a doubling, as mimalloc's are.
+#[inline(always)]
+const fn class_of(size: usize) -> usize {
+    let grains = (size - 1) / GRAIN;
+    let shift = (grains | 4).ilog2() as usize - 2;
+    4 * shift + (grains >> shift)
+}
+
+#[inline(always)]
+const fn layout_of(class: usize) -> Layout {
+    let grains = if class < 4 { class + 1 } else { (class % 4 + 5) << (class / 4 - 1) };
+    // SAFETY: the grain is a power of two, and no class is large.
+    unsafe { Layout::from_size_align_unchecked(grains * GRAIN, GRAIN) }
+}
+
+#[inline(always)]
+fn class_for(layout: Layout) -> Option<usize> {
+    (layout.size() <= LARGEST_BYTES && layout.align() <= GRAIN).then(|| class_of(layout.size()))
+}
+
+impl Recent {
+    const fn new() -> Self {
+        Self {
+            top: Cell::new(0),
+            count: Cell::new(0),
+            blocks: [const { Cell::new(null_mut()) }; _],
+        }
+    }
+
+    #[inline(always)]
+    fn take_newest(&self) -> Option<*mut u8> {
+        self.count.set(self.count.get().checked_sub(1)?);
+        self.top.set(self.top.get().wrapping_sub(1));
+        Some(self.blocks[self.top.get() % DEPTH].get())
+    }
+
+    /// Returns the oldest block, if that had to make room.
+    #[inline(always)]
+    fn keep(&self, block: *mut u8, size: usize) -> Option<*mut u8> {
+        let (top, count) = (self.top.get(), self.count.get());
+        let is_full = count == DEPTH || (count >= 2 && count.wrapping_mul(size) >= KEPT_BYTES);
+        let oldest = is_full.then(|| self.blocks[top.wrapping_sub(count) % DEPTH].get());
+        self.blocks[top % DEPTH].set(block);
+        self.top.set(top.wrapping_add(1));
+        self.count.set(count + usize::from(!is_full));
+        oldest
+    }
+}
+
+impl Drop for Shelves {
+    fn drop(&mut self) {
+        for (class, recent) in self.0.iter().enumerate() {
+            while let Some(block) = recent.take_newest() {
+                // SAFETY: by the invariant on `Recent`.
+                unsafe { MiMalloc.dealloc(block, layout_of(class)) }
+            }
+        }
+    }
+}
+
+// SAFETY: a layout with a class always gets a block of that class's whole layout, which is at least as large
+// and as aligned. Such a block has one owner: the program, or one thread's shelf. All else is mimalloc's.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let class = class_for(layout);
+        // A thread that is ending has no shelves.
+        let kept = class.and_then(|class| SHELVES.try_with(|it| it.0[class].take_newest()).ok()?);
+        // SAFETY: neither layout is empty.
+        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) })
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: neither layout is empty.
+        unsafe { MiMalloc.alloc_zeroed(class_for(layout).map_or(layout, layout_of)) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let class = class_for(layout);
+        let keep =
+            |class: usize| SHELVES.try_with(|it| it.0[class].keep(block, layout.size())).ok();
+        if let Some(spare) = class.and_then(keep).unwrap_or(Some(block)) {
+            // SAFETY: mimalloc gave it out for this layout.
+            unsafe { MiMalloc.dealloc(spare, class.map_or(layout, layout_of)) }
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: by this trait's contract; and a new block never overlaps a live one.
+        unsafe {
+            let wanted = Layout::from_size_align_unchecked(size, layout.align());
+            match (class_for(layout), class_for(wanted)) {
+                (None, None) => MiMalloc.realloc(block, layout, size),
+                (before, after) if before == after => block,
+                _ => {
+                    let moved = self.alloc(wanted);
+                    if !moved.is_null() {
+                        ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
+                        self.dealloc(block, layout);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn every_size_has_the_smallest_class_that_holds_it() {
+        for size in 1..=LARGEST_BYTES {
+            let class = class_of(size);
+            assert!(size <= layout_of(class).size());
+            assert!(class == 0 || size > layout_of(class - 1).size());
+        }
+    }
+
+    #[test]
+    fn the_block_that_was_freed_last_is_used_first() {
+        let blocks: Vec<_> = (0..3 * DEPTH).map(|_| Box::new([1_u8; 100])).collect();
+        let last = blocks[blocks.len() - 1].as_ptr();
+        drop(blocks);
+        let next = Box::new([2_u8; 110]);
+        assert_eq!(next.as_ptr(), last);
+    }
+
+    #[test]
+    fn blocks_keep_their_contents_as_they_are_resized_and_passed_between_threads() {
+        let (to_check, made) = channel::<(Vec<u8>, u8)>();
+        for seed in 0..8 {
+            let (to_check, mut rng) = (to_check.clone(), fastrand::Rng::with_seed(seed));
+            std::thread::spawn(move || {
+                let mut live: Vec<_> = (0..200).map(|_| (Vec::new(), rng.u8(1..))).collect();
+                for _ in 0..5000 {
+                    let (block, mark) = &mut live[rng.usize(..200)];
+                    assert!(block.iter().all(|byte| byte == mark));
+                    let size = rng.usize(..4 * LARGEST_BYTES) >> rng.u8(..18);
+                    if rng.bool() {
+                        to_check.send((std::mem::replace(block, vec![0; size]), *mark)).unwrap();
+                        assert!(block.iter().all(|&byte| byte == 0));
+                        block.fill(*mark);
+                    }
+                    block.resize(size, *mark);
+                    block.shrink_to_fit();
+                }
+                to_check.send((Vec::new(), 0)).unwrap();
+            });
+        }
+        drop(to_check);
+        let sound = |(block, mark): &(Vec<u8>, u8)| assert!(block.iter().all(|byte| byte == mark));
+        assert_eq!(made.iter().inspect(sound).filter(|(_, mark)| *mark == 0).count(), 8);
+    }
+}

@@ -1,0 +1,248 @@
+//! Some of one actor's values, in order, in one piece of memory.
+//!
+//! ```text
+//! page  = count, the length of the actor's name, that name, where each entry ends, the entries
+//! entry = kind, flag and length of the path; checksum of the value; path; value
+//! ```
+//!
+//! Most actors are a single page, so all that a crank can want of one can be fetched before it runs,
+//! without knowing what it will ask for. There is no slack inside: a write moves what lies after it.
+
+use std::cmp::Ordering;
+
+use serde::{Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::place::Path;
+use crate::Fault;
+use crate::stored::Stored;
+
+/// A page is split beyond this size.
+pub(super) const PAGE_BYTES: usize = 4096;
+/// The longest name or path that a page can spell. Those that pass the rules are far shorter.
+pub(super) const SPELLING_BYTES_MAX: usize = (1 << LENGTH_BITS) - 1;
+
+const HEAD_BYTES: usize = 4;
+const ENTRY_HEAD_BYTES: usize = 6;
+const LENGTH_BITS: usize = 13;
+const ELSEWHERE: usize = 1 << LENGTH_BITS;
+
+/// An actor's value, with the checksum that it was stored with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Value<'a> {
+    pub(super) checksum: u32,
+    pub(super) bytes: &'a [u8],
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Entry<'a> {
+    pub path: Path<'a>,
+    /// Nothing if it is too large for a page, and is kept elsewhere.
+    pub value: Option<Value<'a>>,
+}
+
+/// A page to read.
+#[derive(Clone, Copy)]
+pub(super) struct Page<'a> {
+    pub actor: &'a [u8],
+    ends: &'a [[u8; 2]],
+    entries: &'a [u8],
+}
+
+impl<'a> Value<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { checksum: xxh3_64(bytes) as u32, bytes }
+    }
+
+    pub(super) fn of(stored: &'a Stored) -> Self {
+        Self { checksum: stored.checksum() as u32, bytes: stored.unchecked() }
+    }
+
+    /// The bytes, if they are still what was written.
+    pub fn read(self) -> Result<&'a [u8], Fault> {
+        if Self::new(self.bytes).checksum != self.checksum {
+            return Err(Fault::Damaged("a stored value does not match its checksum".into()));
+        }
+        Ok(self.bytes)
+    }
+}
+
+impl Serialize for Value<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.bytes)
+    }
+}
+
+impl<'a> Page<'a> {
+    #[inline]
+    pub fn open(bytes: &'a [u8]) -> Self {
+        let (actor, rest) = bytes[HEAD_BYTES..].split_at(number(&bytes[2..]));
+        let (ends, entries) = rest.split_at(2 * number(bytes));
+        Self { actor, ends: ends.as_chunks().0, entries }
+    }
+
+    pub fn len(self) -> usize {
+        self.ends.len()
+    }
+
+    #[inline(always)]
+    pub fn entry(self, at: usize) -> Entry<'a> {
+        let entry = &self.entries[self.start(at)..number(&self.ends[at])];
+        let ([low, high, checksum @ ..], rest) =
+            entry.split_first_chunk::<ENTRY_HEAD_BYTES>().expect("an entry has a head");
+        let (head, checksum) = (number(&[*low, *high]), u32::from_le_bytes(*checksum));
+        let (name, bytes) = rest.split_at(head & SPELLING_BYTES_MAX);
+        Entry {
+            path: Path { kind: (head >> (LENGTH_BITS + 1)) as u8, name },
+            value: (head & ELSEWHERE == 0).then_some(Value { checksum, bytes }),
+        }
+    }
+
+    pub fn entries(self) -> impl Iterator<Item = Entry<'a>> {
+        (0..self.len()).map(move |at| self.entry(at))
+    }
+
+    /// Where a path is, or else where it would go.
+    pub fn find(self, path: Path<'_>) -> Result<usize, usize> {
+        // The root comes first, if it is there.
+        let (mut low, mut high) = (0, if path.kind == 0 { self.len().min(1) } else { self.len() });
+        while low < high {
+            let middle = (low + high) / 2;
+            match compare(self.entry(middle).path, path) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => high = middle,
+            }
+        }
+        Err(low)
+    }
+
+    #[inline(always)]
+    fn start(self, at: usize) -> usize {
+        at.checked_sub(1).map_or(0, |before| number(&self.ends[before]))
+    }
+}
+
+/// The order of paths, eight bytes at a time. They are too short to be worth a call of `memcmp`.
+#[inline(always)]
+fn compare(left: Path<'_>, right: Path<'_>) -> Ordering {
+    let common = left.name.len().min(right.name.len());
+    if left.kind != right.kind || common < 8 {
+        return (left.kind.cmp(&right.kind)).then_with(|| left.name.iter().cmp(right.name));
+    }
+    let word =
+        |name: &[u8], at: usize| u64::from_be_bytes(*name[at..].first_chunk().expect("it fits"));
+    let mut at = 0;
+    loop {
+        let order = word(left.name, at).cmp(&word(right.name, at));
+        if order.is_ne() || at + 8 == common {
+            return order.then(left.name.len().cmp(&right.name.len()));
+        }
+        at = (at + 8).min(common - 8);
+    }
+}
+
+/// A page of these entries, which are in order.
+pub(super) fn write<'a>(actor: &[u8], entries: impl Iterator<Item = Entry<'a>> + Clone) -> Vec<u8> {
+    let (count, bytes) =
+        entries.clone().fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.bytes()));
+    let mut page = Vec::with_capacity(with_slack(HEAD_BYTES + actor.len() + 2 * count + bytes));
+    page.extend([count, actor.len()].map(spelt).as_flattened());
+    page.extend(actor);
+    let mut end = 0;
+    for entry in entries.clone() {
+        end += entry.bytes();
+        page.extend(spelt(end));
+    }
+    let mut at = page.len();
+    page.resize(at + bytes, 0);
+    for entry in entries {
+        entry.write(&mut page[at..][..entry.bytes()]);
+        at += entry.bytes();
+    }
+    page
+}
+
+/// Replaces or removes the entry that [`Page::find`] found, or adds one where it found none.
+pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Option<Entry<'_>>) {
+    let (old, Ok(at) | Err(at)) = (Page::open(page), found);
+    let (ends_at, count) = (HEAD_BYTES + old.actor.len(), old.len());
+    let (start, end) = (old.start(at), old.start(at + usize::from(found.is_ok())));
+    let (entries_at, bytes) = (ends_at + 2 * count, entry.map_or(0, Entry::bytes));
+    let (was, is) = (usize::from(found.is_ok()), usize::from(entry.is_some()));
+    let (new_count, old_bytes) = (count + is - was, page.len());
+    let new_entries_at = ends_at + 2 * new_count;
+    let new_bytes = new_entries_at + (old_bytes - entries_at) + bytes - (end - start);
+
+    if (new_count, new_bytes) != (count, old_bytes) {
+        if new_bytes > page.capacity() {
+            page.reserve_exact(with_slack(new_bytes) - old_bytes);
+        }
+        page.resize(new_bytes.max(old_bytes), 0);
+        // The later ends and the earlier entries lie together, and move if the count changes.
+        let middle = (ends_at + 2 * (at + was)..entries_at + start, ends_at + 2 * (at + is));
+        let tail = (entries_at + end..old_bytes, new_entries_at + start + bytes);
+        for (from, to) in if is > was { [tail, middle] } else { [middle, tail] } {
+            if from.start != to && !from.is_empty() {
+                page.copy_within(from, to);
+            }
+        }
+        page.truncate(new_bytes);
+        page[..2].copy_from_slice(&spelt(new_count));
+        let (ends, _) = page[ends_at + 2 * at..new_entries_at].as_chunks_mut::<2>();
+        let (own, later) = ends.split_at_mut(is);
+        own.fill(spelt(start + bytes));
+        let shift = bytes.wrapping_sub(end - start) as u16;
+        for end in later {
+            *end = u16::from_le_bytes(*end).wrapping_add(shift).to_le_bytes();
+        }
+        if 4 * new_bytes < page.capacity() {
+            page.shrink_to(with_slack(new_bytes));
+        }
+    }
+    if let Some(entry) = entry {
+        entry.write(&mut page[new_entries_at + start..][..bytes]);
+    }
+}
+
+/// Takes the upper half, by size, out of a page of two entries or more.
+pub(super) fn split(page: &mut Vec<u8>) -> Vec<u8> {
+    let whole = Page::open(page);
+    let lower = whole.ends.partition_point(|end| number(end) <= whole.entries.len() / 2);
+    let lower = lower.clamp(1, whole.len() - 1);
+    let [lower, upper] = [0..lower, lower..whole.len()]
+        .map(|half| write(whole.actor, half.map(|at| whole.entry(at))));
+    *page = lower;
+    upper
+}
+
+impl Entry<'_> {
+    fn bytes(self) -> usize {
+        ENTRY_HEAD_BYTES + self.path.name.len() + self.value.map_or(0, |value| value.bytes.len())
+    }
+
+    fn write(self, room: &mut [u8]) {
+        let Value { checksum, bytes } = self.value.unwrap_or(Value { checksum: 0, bytes: &[] });
+        let kind = usize::from(self.path.kind) << (LENGTH_BITS + 1);
+        let flag = if self.value.is_some() { 0 } else { ELSEWHERE };
+        room[..2].copy_from_slice(&spelt(kind | flag | self.path.name.len()));
+        room[2..ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        let (name, value) = room[ENTRY_HEAD_BYTES..].split_at_mut(self.path.name.len());
+        name.copy_from_slice(self.path.name);
+        value.copy_from_slice(bytes);
+    }
+}
+
+/// Numbers lengthen as they grow, and rows come and go. A little room saves moving the page for that.
+fn with_slack(bytes: usize) -> usize {
+    (bytes + bytes / 16).next_multiple_of(16)
+}
+
+#[inline(always)]
+fn number(bytes: &[u8]) -> usize {
+    u16::from_le_bytes(*bytes.first_chunk().expect("a number has two bytes")).into()
+}
+
+fn spelt(number: usize) -> [u8; 2] {
+    u16::try_from(number).expect("a page is split long before it is that large").to_le_bytes()
+}

@@ -1,0 +1,99 @@
+//! The names of actors, and of the places where each keeps its values.
+
+use crank_abi::{Address, TimerId, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+
+/// An actor's slot, which tells whose records must move with it; its type after its length; its id.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ActorName(Name);
+
+/// Names a row among those of its actor: the map's name after its length, and then the key.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RowName(Name);
+
+/// Where an actor keeps one value.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Place {
+    Root,
+    Row(RowName),
+    /// Holds when the timer is due, for as long as it is still to be delivered.
+    Timer(TimerId),
+}
+
+/// A place as a page spells it. Paths are in the same order as their places.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Path<'a> {
+    pub kind: u8,
+    pub name: &'a [u8],
+}
+
+impl ActorName {
+    pub fn new(vat: VatId, Address { actor_type, id }: Address<'_>) -> Self {
+        let [high, low] = vat.slot().0.to_be_bytes();
+        let length =
+            u8::try_from(actor_type.len()).expect("names are checked before they are used");
+        Self(Name::of([&[high, low, length], actor_type.as_bytes(), id.as_bytes()]))
+    }
+
+    pub(super) fn of(bytes: &[u8]) -> Self {
+        Self(Name::of([bytes]))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.0.bytes()
+    }
+}
+
+impl RowName {
+    pub fn new(map: &str, key: &[u8]) -> Self {
+        let length = u8::try_from(map.len()).expect("names are checked before they are used");
+        Self(Name::of([&[length], map.as_bytes(), key]))
+    }
+
+    /// The first name after all of a map's rows.
+    pub fn end_of(map: &str) -> Self {
+        let mut end = Self::new(map, &[]).0.bytes().to_vec();
+        // The last byte is of the name, or the length of an empty one, and UTF-8 has no 0xff.
+        *end.last_mut().expect("it starts with a length") += 1;
+        Self(Name::of([&end]))
+    }
+
+    pub fn map_and_key(&self) -> (&[u8], &[u8]) {
+        map_and_key(self.0.bytes())
+    }
+}
+
+pub(super) fn map_and_key(row: &[u8]) -> (&[u8], &[u8]) {
+    let (length, rest) = row.split_first().expect("it starts with a length");
+    rest.split_at(usize::from(*length))
+}
+
+impl Place {
+    /// A timer's number is spelt into `room`.
+    #[inline]
+    pub(super) fn path<'a>(&'a self, room: &'a mut [u8; 8]) -> Path<'a> {
+        match self {
+            Self::Root => Path { kind: 0, name: &[] },
+            Self::Row(row) => Path { kind: 1, name: row.0.bytes() },
+            Self::Timer(timer) => {
+                *room = timer.0.to_be_bytes();
+                Path { kind: 2, name: room }
+            }
+        }
+    }
+}
+
+impl Path<'_> {
+    pub fn place(self) -> Place {
+        match self.kind {
+            0 => Place::Root,
+            1 => Place::Row(RowName(Name::of([self.name]))),
+            _ => {
+                let number = self.name.try_into().expect("a timer's number has eight bytes");
+                Place::Timer(TimerId(u64::from_be_bytes(number)))
+            }
+        }
+    }
+}
