@@ -66,7 +66,7 @@ impl Origin for Cluster {
 fn archive(id: u32, script: &[Recorded]) -> (MemoryStore, Vec<Recorded>) {
     let store = MemoryStore::default();
     let (kernel, sandbox, tuning) = (KernelId(id), SANDBOX.clone(), Tuning::tiny());
-    let config = ArchiveConfig { kernel, settings: settings(2), sandbox, peers: vec![], tuning };
+    let config = ArchiveConfig { kernel, settings: settings(2), sandbox, tuning };
     let mut archive = Archive::new(config, Arc::new(store.clone()));
     let mut reports = archive.handle(Order::Load { at_least: BatchIndex(0) }).unwrap().reports;
     let Report::Loaded { mut kernel, .. } =

@@ -123,7 +123,7 @@ fn keep(id: KernelId) -> Kept {
 
 fn archive(kernel: KernelId, store: Arc<MemoryStore>) -> Archive {
     let (settings, sandbox, tuning) = (settings(), SANDBOX.clone(), Tuning::tiny());
-    Archive::new(ArchiveConfig { kernel, settings, sandbox, peers: Vec::new(), tuning }, store)
+    Archive::new(ArchiveConfig { kernel, settings, sandbox, tuning }, store)
 }
 
 fn store_of(files: Files) -> Arc<MemoryStore> {

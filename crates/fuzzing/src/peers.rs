@@ -112,10 +112,8 @@ impl World {
         let (boot, shard, timing) = (self.serial, Shard::whole(), Timing::default());
         let config = Config { me, boot, shard, placement, timing, limits };
         let archive = |(kernel, store): (u32, &MemoryStore)| {
-            let peers = NODES.into_iter().filter(|&peer| peer != me).collect();
             let (settings, sandbox, tuning) = (settings(), SANDBOX.clone(), Tuning::tiny());
-            let config =
-                ArchiveConfig { kernel: KernelId(kernel), settings, sandbox, peers, tuning };
+            let config = ArchiveConfig { kernel: KernelId(kernel), settings, sandbox, tuning };
             Archive::new(config, Arc::new(store.clone()))
         };
         let archives = (0..).zip(&disk.stores).map(archive).collect();

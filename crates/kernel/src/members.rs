@@ -44,6 +44,11 @@ impl Members {
         Self { wanted: wanted.to_vec(), voters: sorted(wanted), ..Self::default() }
     }
 
+    /// Whether anything is known of the group.
+    pub fn is_known(&self) -> bool {
+        !self.voters.is_empty()
+    }
+
     /// Whether the voters are the wanted ones, and no change is under way.
     pub fn is_settled(&self) -> bool {
         !self.is_joint() && self.voters.len() == self.wanted.len() && self.learners().count() == 0
@@ -87,10 +92,21 @@ impl Members {
     }
 
     /// The furthest point that a majority of each set of voters has reached.
-    pub fn reached<T: Ord + Default>(&self, progress: impl Fn(NodeId) -> T) -> T {
-        let points = self.halves().flatten().map(|&node| progress(node));
-        let common = points.filter(|point| self.is_quorum(|node| progress(node) >= *point));
-        common.max().unwrap_or_default()
+    pub fn reached<T: Ord>(&self, progress: impl Fn(NodeId) -> T) -> Option<T> {
+        let by_half = self.halves().map(|half| {
+            let mut points: Vec<T> = half.iter().map(|&node| progress(node)).collect();
+            points.sort_unstable();
+            points.into_iter().nth(half.len().saturating_sub(1) / 2)
+        });
+        by_half.min()?
+    }
+
+    /// Whether it could be a group's: it has voters, and no list has a node twice or one numbered 0.
+    pub fn is_sound(&self) -> bool {
+        let rises =
+            |nodes: &[NodeId]| nodes.is_sorted_by(|a, b| a < b) && !nodes.contains(&NodeId(0));
+        let is_filled = !self.voters.is_empty() && !self.wanted.is_empty();
+        is_filled && self.halves().all(rises) && rises(&sorted(&self.wanted))
     }
 
     /// The first step, at batch `since`: take up a new placement. It drops any learner that is not in it.
@@ -149,7 +165,7 @@ mod tests {
     fn learners_count_for_nothing() {
         let members = moving(&[1, 2, 3], &[1, 4, 5]);
         assert!(!members.is_quorum(|node| [1, 4, 5].contains(&node.0)));
-        assert_eq!(members.reached(|node| node.0), 2);
+        assert_eq!(members.reached(|node| node.0), Some(2));
         assert!(!members.is_settled());
     }
 
@@ -159,7 +175,8 @@ mod tests {
         for (agreeing, enough) in [([1, 2, 3], false), ([3, 4, 5], false), ([2, 3, 4], true)] {
             assert_eq!(joint.is_quorum(|node| agreeing.contains(&node.0)), enough);
         }
-        assert_eq!((joint.reached(|node| node.0), joint.reached(|node| 9 - node.0)), (2, 5));
+        assert_eq!(joint.reached(|node| node.0), Some(2));
+        assert_eq!(joint.reached(|node| 9 - node.0), Some(5));
         assert_eq!(joint.all().collect::<Vec<_>>(), nodes(&[5, 4, 3, 1, 2]));
 
         let settled = joint.leave_joint(BatchIndex(7));

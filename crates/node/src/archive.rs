@@ -22,7 +22,7 @@ pub enum Order {
     /// If that is damaged or too old, fetch one from a peer, for as long as it takes. The state
     /// before the first batch counts as a kept checkpoint.
     ///
-    /// Until this is answered, the replica sends nothing but `Peer` and `Tick`.
+    /// Until this is answered, the replica sends nothing but `Peer`, `Peers`, `Erase` and `Tick`.
     Load {
         /// The log begins after this batch, so an earlier checkpoint is of no use.
         at_least: BatchIndex,
@@ -42,6 +42,10 @@ pub enum Order {
     Preserve(Evidence),
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
+    /// The nodes to fetch from, from now on. At first there are none.
+    Peers(Vec<NodeId>),
+    /// The replica has left its group: give up any load, and delete every checkpoint and all history.
+    Erase,
     /// About a second has passed: retry, fill gaps in the history, scrub.
     Tick,
 }
@@ -61,6 +65,8 @@ pub enum Report {
     Kept(BatchIndex),
     /// The answer to `LookBeyond`, if there is such a checkpoint: its batch.
     Beyond(BatchIndex),
+    /// The answer to `Erase`.
+    Erased,
     /// The history here is durable and has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.
     History(BatchIndex),
@@ -111,6 +117,8 @@ impl std::fmt::Debug for Order {
             Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
+            Self::Peers(nodes) => write!(formatter, "Peers({nodes:?})"),
+            Self::Erase => write!(formatter, "Erase"),
             Self::Tick => write!(formatter, "Tick"),
         }
     }
@@ -123,6 +131,7 @@ impl std::fmt::Debug for Report {
             Self::Sealed(checkpoint) => write!(formatter, "Sealed({checkpoint:?})"),
             Self::Kept(batch) => write!(formatter, "Kept({batch})"),
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
+            Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),
             Self::Lacking(batch) => write!(formatter, "Lacking({batch:?})"),
             Self::Broken(reason) => write!(formatter, "Broken({reason})"),

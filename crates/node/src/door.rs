@@ -53,7 +53,7 @@ impl Door {
         operation: Operation,
         here: bool,
     ) {
-        let refusal = if cx.config.placement.group(kernel).is_empty() {
+        let refusal = if cx.config.placement.wanted(kernel).is_none() {
             Some(Problem::new(Code::WrongKernel, format!("there is no kernel {kernel}")))
         } else if self.count >= cx.config.limits.operations {
             cx.remark(kernel, Remark::DoorFull);

@@ -30,6 +30,16 @@ pub struct Now {
     pub wall: Time,
 }
 
+/// No term or index gets near this, and nothing below it overflows.
+pub(crate) const BOUND: u64 = 1 << 62;
+
+impl Position {
+    /// Whether any log could have it.
+    pub(crate) fn is_plausible(&self) -> bool {
+        self.term.max(self.index.0) < BOUND && (self.term == 0) == (self.index.0 == 0)
+    }
+}
+
 impl Add<Duration> for Instant {
     type Output = Self;
 

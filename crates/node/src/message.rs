@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
-use crate::{Operation, Reply, rejoin};
+use crate::{Members, Operation, Position, Reply, rejoin};
 
 /// One message about one kernel. Drivers encode and carry it without looking inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -23,14 +23,23 @@ pub(crate) enum Body {
     /// Between confirmed replicas. It counts only if `stamp` is the receiver's too.
     Group { stamp: rejoin::Stamp, reading: Reading, speech: Speech },
     /// Between replicas, about who has restarted and what its disk must hold.
-    Rejoin(rejoin::Hello),
+    Rejoin(Box<rejoin::Hello>),
     /// Between the replicas' archives.
     Archive(Bytes),
 
-    /// From any node to a replica.
-    WhoLeads,
+    /// To one who spoke to a node as a member: it has no replica, and needs a hello to start one.
+    Absent,
+    /// To the leader, from a replica that it does not speak to.
+    AmINeeded { boot: u64 },
+    /// The answer, if it is not.
+    Dismissal(Dismissal),
+
+    /// From any node to a replica. The members that it knows of are from batch `since`.
+    WhoLeads { since: BatchIndex },
     /// The answer, which only the leader gives.
     Leading { term: u64 },
+    /// And from any replica, even one that has left, which knows of later members.
+    Referral(Arc<Members>),
     /// To one who took this replica for the leader of the given term, which is over.
     NotLeading { term: u64 },
 
@@ -115,6 +124,19 @@ pub(crate) struct Verdict {
     pub roll_call: bool,
 }
 
+/// A leader's word that a replica is no member, and holds nothing that the members lack.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Dismissal {
+    /// The asker's. A later one may have lost the log that would show this to be out of date.
+    pub boot: u64,
+    /// That was so at this committed entry. A log that goes further may have been taken on again.
+    pub as_of: Position,
+    /// A committed entry that is no later than the members' checkpoints.
+    pub start: Position,
+    /// The members from there on.
+    pub members: Arc<Members>,
+}
+
 /// One try at an operation.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Forward {
@@ -179,13 +201,15 @@ impl fmt::Display for Message {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "k{} ", self.kernel)?;
         match &self.body {
-            Body::Group { speech: Speech::Raft(RaftMessage { term, verb }), .. } => match verb {
-                Verb::Append { after, entries, commit } => {
-                    let (after, count) = (after.index, entries.len());
-                    write!(out, "t{term} Append {count} after {after}, commit {commit}")
+            Body::Group { speech: Speech::Raft(RaftMessage { term, verb, .. }), .. } => {
+                match verb {
+                    Verb::Append { after, entries, commit } => {
+                        let (after, count) = (after.index, entries.len());
+                        write!(out, "t{term} Append {count} after {after}, commit {commit}")
+                    }
+                    other => write!(out, "t{term} {other:?}"),
                 }
-                other => write!(out, "t{term} {other:?}"),
-            },
+            }
             Body::Group { speech: Speech::Testimony(said), .. } => {
                 write!(out, "Testimony ran {}, released {}", said.hashes.last(), said.released)
             }

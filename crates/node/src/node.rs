@@ -24,6 +24,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     cx: Context,
     door: Door,
+    /// None is ever removed: one that has left its group stays, empty, to say so.
     replicas: BTreeMap<KernelId, Replica>,
     /// The replicas that something has happened to. A poll visits only these, so that its cost does not
     /// grow with the number of idle ones.
@@ -37,8 +38,11 @@ pub struct Node {
 impl Node {
     /// A node that has just started, with whatever logs its disk held.
     pub fn new(config: Config, mut logs: BTreeMap<KernelId, SavedLog>, now: Now) -> Self {
-        let hosted: Vec<_> =
-            config.placement.hosted_by(config.me).filter(|&id| config.shard.has(id)).collect();
+        let hosts = |id: &KernelId| {
+            let is_saved = logs.get(id).is_some_and(|log| log.label.is_some() || log.damaged);
+            config.shard.has(*id) && (is_saved || config.placement.group(*id).contains(&config.me))
+        };
+        let hosted: Vec<_> = config.placement.kernels().filter(hosts).collect();
         let mut cx = Context::new(config, now);
         let replicas = hosted
             .into_iter()
@@ -90,7 +94,15 @@ impl Node {
             Event::Intervene(kernel, what) => {
                 self.with(kernel, |replica, cx| replica.intervene(cx, what))
             }
-            Event::Place(kernel, wanted) => _ = self.cx.config.placement.place(kernel, wanted),
+            Event::Place(kernel, wanted) => {
+                let is_here = wanted.members.contains(&self.cx.config.me);
+                if self.cx.config.placement.place(kernel, wanted) {
+                    if is_here {
+                        self.host(kernel);
+                    }
+                    self.with(kernel, Replica::placed);
+                }
+            }
             Event::Drain => {
                 self.cx.draining = true;
                 self.with_each(|_, _| {});
@@ -125,14 +137,14 @@ impl Node {
         self.cx.routes.deadline().map_or(deadline, |ask| ask.min(deadline))
     }
 
-    /// How each replica here is doing.
+    /// How each replica here is doing. One that its group has dismissed is no longer here.
     pub fn status(&self) -> Vec<ReplicaStatus> {
-        self.replicas.values().map(Replica::status).collect()
+        self.replicas.values().filter(|it| !it.is_retired()).map(Replica::status).collect()
     }
 
     /// The leader of a kernel, as last heard.
     pub fn leader(&self, kernel: KernelId) -> Option<NodeId> {
-        match self.replicas.get(&kernel) {
+        match self.replicas.get(&kernel).filter(|it| !it.is_retired()) {
             Some(replica) => replica.leader().map(|(node, _)| node),
             None => self.cx.routes.leader(kernel).map(|leader| leader.node),
         }
@@ -180,23 +192,51 @@ impl Node {
             self.with_each(|replica, cx| replica.peer_found(cx, kernel));
         }
         for (kernel, ask) in self.cx.routes.poll(self.cx.now.steady) {
-            let asked = match ask {
-                Ask::Leader(node) => vec![node],
-                Ask::Group => self.cx.config.placement.group(kernel).to_vec(),
+            let (me, routes) = (self.cx.config.me, &self.cx.routes);
+            let asked: BTreeSet<NodeId> = match ask {
+                Ask::Leader(node) => [node].into(),
+                Ask::Group => {
+                    let wanted = self.cx.config.placement.group(kernel).iter().copied();
+                    wanted.chain(routes.holders(kernel)).chain([me]).collect()
+                }
             };
-            asked.into_iter().for_each(|node| self.cx.send(node, kernel, Body::WhoLeads));
+            let since = routes.members_since(kernel);
+            asked.into_iter().for_each(|node| self.cx.send(node, kernel, Body::WhoLeads { since }));
+        }
+    }
+
+    /// Starts a blank replica of a kernel, unless there is one here or it is for another shard.
+    fn host(&mut self, kernel: KernelId) {
+        if self.cx.config.shard.has(kernel) {
+            let blank = || Replica::new(&mut self.cx, kernel, SavedLog::default());
+            self.replicas.entry(kernel).or_insert_with(blank);
         }
     }
 
     fn receive(&mut self, from: NodeId, Message { kernel, body }: Message) {
+        if self.cx.config.placement.wanted(kernel).is_none() {
+            return;
+        }
         match body {
-            Body::Group { stamp, reading, speech } => {
-                self.with(kernel, |replica, cx| {
-                    replica.hear_peer(cx, from, (stamp, reading), speech)
-                });
-            }
+            Body::Group { stamp, reading, speech } => match self.replicas.get_mut(&kernel) {
+                Some(replica) if !replica.is_retired() => {
+                    replica.hear_peer(&mut self.cx, from, (stamp, reading), speech);
+                    self.stirred.insert(kernel);
+                }
+                _ => self.cx.send(from, kernel, Body::Absent),
+            },
             Body::Rejoin(hello) => {
+                if hello.summons {
+                    self.host(kernel);
+                }
                 self.with(kernel, |replica, cx| replica.hear_hello(cx, from, &hello))
+            }
+            Body::Absent => self.with(kernel, |replica, cx| replica.summon(cx, from)),
+            Body::AmINeeded { boot } => {
+                self.with(kernel, |replica, cx| replica.consider_dismissal(cx, from, boot))
+            }
+            Body::Dismissal(dismissal) => {
+                self.with(kernel, |replica, cx| replica.hear_dismissal(cx, dismissal))
             }
             Body::Archive(bytes) => {
                 self.with(kernel, |replica, cx| replica.order(cx, Order::Peer(from, bytes)))
@@ -208,22 +248,23 @@ impl Node {
                 self.heard_leader(kernel, from, leading);
                 self.door.returned(&mut self.cx, kernel, slip, response);
             }
-            Body::WhoLeads => {
-                if let Some(term) = self.replicas.get(&kernel).and_then(Replica::leading) {
+            Body::WhoLeads { since } => {
+                let Some(replica) = self.replicas.get(&kernel) else { return };
+                if replica.committed_members().since > since {
+                    self.cx.send(from, kernel, Body::Referral(replica.committed_members().clone()));
+                }
+                if let Some(term) = replica.leading() {
                     self.cx.send(from, kernel, Body::Leading { term });
                 }
             }
             Body::Leading { term } => self.heard_leader(kernel, from, Some(term)),
+            Body::Referral(members) => self.cx.routes.referred(kernel, members),
             Body::NotLeading { term } => {
-                if self.cx.config.placement.group(kernel).contains(&from) {
-                    self.cx.routes.ended(kernel, term);
-                    self.cx.routes.want(kernel, self.cx.now.steady);
-                }
+                self.cx.routes.ended(kernel, term);
+                self.cx.routes.want(kernel, self.cx.now.steady);
             }
             Body::Stream { term, your_term, packet } => {
-                if packet.to != kernel
-                    || !self.cx.config.placement.group(packet.from).contains(&from)
-                {
+                if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
                     return;
                 }
                 self.heard_leader(packet.from, from, Some(term));
@@ -236,9 +277,7 @@ impl Node {
     }
 
     fn heard_leader(&mut self, kernel: KernelId, node: NodeId, term: Option<u64>) {
-        if let Some(term) = term
-            && self.cx.config.placement.group(kernel).contains(&node)
-        {
+        if let Some(term) = term {
             self.cx.routes.heard(kernel, Leader { node, term }, self.cx.now.steady);
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crank_kernel::KernelId;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{Members, NodeId};
 
 /// Where one kernel's replicas are wanted.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,7 @@ impl Placement {
     pub fn place(&mut self, kernel: KernelId, wanted: Wanted) -> bool {
         let is_older = |known: &&mut Wanted| known.epoch < wanted.epoch || known.members.is_empty();
         let known = self.groups.get_mut(kernel.0 as usize).filter(is_older);
-        known.filter(|_| !wanted.members.is_empty()).map(|known| *known = wanted).is_some()
+        let is_sound = Members::founders(&wanted.members).is_sound();
+        known.filter(|_| is_sound).map(|known| *known = wanted).is_some()
     }
 }

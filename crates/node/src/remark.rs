@@ -41,6 +41,19 @@ pub enum Remark {
     #[error("its successor did not take over")]
     HandoverFailed,
 
+    #[error("takes up a new placement: {0}")]
+    Aimed(String),
+    #[error("gives up on node {0} as a learner")]
+    LearnerDropped(NodeId),
+    #[error("has its learners ready, and begins the change: {0}")]
+    EnteredJoint(String),
+    #[error("ends the change: {0}")]
+    LeftJoint(String),
+    #[error("is no member any more, and deletes its data")]
+    Retired,
+    #[error("had left its group, and is wanted again")]
+    Recalled,
+
     #[error("loaded the checkpoint of batch {0}")]
     Loaded(BatchIndex),
     #[error("kept the checkpoint of batch {0}")]
@@ -96,6 +109,9 @@ impl Remark {
             Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | ArchiveBroken(_) => Level::WARN,
             Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
+            Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {
+                Level::INFO
+            }
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
             | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,
             PacketDropped(_) | DoorFull | Overloaded | InputRefused | ForwardedAgain

@@ -2,13 +2,21 @@
 //!
 //! Nothing is broadcast. A node learns of leaders from the traffic that it has with them, and asks a
 //! kernel's replicas only while it has something for that kernel and has not heard from its leader.
+//!
+//! Replicas move, and the placement may be out of date. So any that is asked, even one that has left its
+//! group, refers the asker to the latest members that it knows of, and those are asked in turn.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::KernelId;
+use crank_kernel::{BatchIndex, KernelId};
 
-use crate::{Config, Instant, NodeId, Timing};
+use crate::{Config, Instant, Members, NodeId, Timing};
+
+/// A leader that is heard all the time is still asked this often, in election timeouts. If it dies, its
+/// members of a moment ago are the ones to ask.
+const REFRESH_ELECTIONS: u32 = 8;
 
 /// A leader, and the term in which it leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -35,6 +43,10 @@ struct Route {
     /// Since when it has had one, and has not heard from a leader.
     unanswered_since: Option<Instant>,
     next_ask: Instant,
+    last_ask: Instant,
+    /// The latest members heard of, and the last leader, whose term may be over.
+    members: Arc<Members>,
+    last_leader: Option<NodeId>,
 }
 
 pub struct Routes {
@@ -101,10 +113,32 @@ impl Routes {
         let awaited = route.unanswered_since.take().is_some();
         let known = route.leader.replace((leader, now)).map(|(known, _)| known);
         route.least_term = leader.term;
-        route.next_ask = now + self.timing.heartbeat * 2;
+        route.last_leader = Some(leader.node);
+        if now - route.last_ask < self.timing.election * REFRESH_ELECTIONS {
+            route.next_ask = now + self.timing.heartbeat * 2;
+        }
         if known != Some(leader) || (changed && awaited) {
             self.found.push(kernel);
         }
+    }
+
+    /// A replica has named the members.
+    pub fn referred(&mut self, kernel: KernelId, members: Arc<Members>) {
+        let route = &mut self.routes[kernel.0 as usize];
+        if members.since > route.members.since {
+            (route.members, route.next_ask) = (members, Instant::default());
+        }
+    }
+
+    /// The batch from which the latest members heard of date.
+    pub fn members_since(&self, kernel: KernelId) -> BatchIndex {
+        self.routes[kernel.0 as usize].members.since
+    }
+
+    /// Whom it has heard of as holding a kernel.
+    pub fn holders(&self, kernel: KernelId) -> impl Iterator<Item = NodeId> {
+        let route = &self.routes[kernel.0 as usize];
+        route.members.all().chain(route.last_leader)
     }
 
     /// A leader says that its term is over.
@@ -150,7 +184,7 @@ impl Routes {
                 continue;
             }
             if route.next_ask <= now {
-                route.next_ask = now + pause;
+                (route.last_ask, route.next_ask) = (now, now + pause);
                 if live.is_none() {
                     route.unanswered_since.get_or_insert(now);
                 }

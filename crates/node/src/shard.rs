@@ -53,7 +53,10 @@ impl Shards {
 
     /// The shard that a message is for, or nothing if it is news of a leader, which any may need.
     pub fn of_message(&self, message: &Message) -> Option<usize> {
-        let is_news = matches!(message.body, Body::Leading { .. } | Body::NotLeading { .. });
+        let is_news = matches!(
+            message.body,
+            Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral(_)
+        );
         (!is_news || self.count == 1).then(|| self.of_kernel(message.kernel))
     }
 }

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crank_kernel::{KernelId, Sandbox};
 use crank_node::archive::Order;
@@ -22,11 +24,24 @@ use crate::{Settings, StartError};
 /// only a few at a time.
 const ORDERS_MAX: usize = 32;
 
-/// The archives of all of a node's replicas.
+/// An archive for every kernel, since any may come to this node. One that is given no order costs nothing.
 pub struct Archives {
+    histories: Histories,
     seats: BTreeMap<KernelId, Arc<Mutex<Seat>>>,
     /// Holds each archive at most once.
     pool: Arc<Pool<Turn>>,
+}
+
+/// The histories of the replicas that are here, for any thread to read.
+#[derive(Clone)]
+pub struct Histories(Arc<BTreeMap<KernelId, (Reader, AtomicBool)>>);
+
+impl Histories {
+    /// A kernel's, if this node has a replica of it.
+    pub fn get(&self, kernel: KernelId) -> Option<Reader> {
+        let (reader, is_here) = self.0.get(&kernel)?;
+        is_here.load(Relaxed).then(|| reader.clone())
+    }
 }
 
 /// Invariant: while the archive is here, no order is.
@@ -47,25 +62,21 @@ impl Archives {
     /// Starts the threads. Also returns a reader of each history, for any thread to use.
     pub fn start(
         settings: &Settings,
-        me: crank_node::NodeId,
         placement: &Placement,
         folder: &Folder,
         sandbox: &Sandbox,
         inbox: &Inbox,
         metrics: &Arc<Metrics>,
-    ) -> Result<(Self, BTreeMap<KernelId, Reader>), StartError> {
+    ) -> Result<(Self, Histories), StartError> {
         let (mut seats, mut readers) = (BTreeMap::new(), BTreeMap::new());
-        for kernel in placement.hosted_by(me) {
-            let store: Arc<dyn Store> =
-                Arc::new(folder.store(kernel).map_err(StartError::storage)?);
-            readers
-                .insert(kernel, Reader::new(kernel, settings.kernel.clone(), Arc::clone(&store)));
-            let group = placement.group(kernel).iter().copied();
+        for kernel in placement.kernels() {
+            let store: Arc<dyn Store> = Arc::new(folder.store_on_demand(kernel));
+            let reader = Reader::new(kernel, settings.kernel.clone(), Arc::clone(&store));
+            readers.insert(kernel, (reader, AtomicBool::new(false)));
             let config = ArchiveConfig {
                 kernel,
                 settings: settings.kernel.clone(),
                 sandbox: sandbox.clone(),
-                peers: group.filter(|&node| node != me).collect(),
                 tuning: Tuning::default(),
             };
             let idle = Some(Box::new(Archive::new(config, store)));
@@ -74,11 +85,15 @@ impl Archives {
         let (inbox, metrics) = (inbox.clone(), Arc::clone(metrics));
         let work = move |turn: Turn, pool: &_| turn.take(pool, &inbox, &metrics);
         let pool = Pool::start("archive", settings.threads.archives.min(seats.len()), work)?;
-        Ok((Self { seats, pool }, readers))
+        let histories = Histories(Arc::new(readers));
+        Ok((Self { histories: histories.clone(), seats, pool }, histories))
     }
 
     /// Passes on an order. Never blocks.
     pub fn order(&self, kernel: KernelId, order: Order) {
+        if matches!(order, Order::Load { .. } | Order::LookBeyond(_) | Order::Erase) {
+            self.histories.0[&kernel].1.store(!matches!(order, Order::Erase), Relaxed);
+        }
         let mut seat = self.seats[&kernel].lock();
         if let Some(archive) = seat.idle.take() {
             let seat = Arc::clone(&self.seats[&kernel]);

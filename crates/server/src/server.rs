@@ -145,13 +145,15 @@ fn start(
     let sandbox =
         Sandbox::new(Optimize::Speed).map_err(|fault| StartError::Sandbox(fault.to_string()))?;
 
-    let shards = Shards::new(&placement, me, settings.threads.shards.min(hosted.len()).max(1));
+    // A node that has only just joined holds nothing yet, and may be given any number.
+    let most = if hosted.is_empty() { placement.kernels().len() } else { hosted.len() };
+    let shards = Shards::new(&placement, me, settings.threads.shards.min(most).max(1));
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
     let (archives, histories) =
-        Archives::start(&settings, me, &placement, folder, &sandbox, &inbox, &metrics)?;
+        Archives::start(&settings, &placement, folder, &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
-    let runs = Runs::start(&hosted, settings.threads.runs, &inbox)?;
+    let runs = Runs::new(placement.kernels().len(), settings.threads.runs, &inbox);
     let saved_version = map.version();
     let control = Arc::new(Control::new(map, inbox.clone(), settings.request_timeout));
     tokio::spawn(Arc::clone(&control).keep(memo, me, saved_version));

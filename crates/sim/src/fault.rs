@@ -72,6 +72,8 @@ pub enum Fault {
     ClockDrift,
     /// A replica silently computes something else, and is repaired after it halts.
     Diverge,
+    /// A kernel is wanted on other nodes, or on more or fewer, and the nodes hear of it late or not at all.
+    Move,
 }
 
 /// A set of kinds of fault.
@@ -89,7 +91,12 @@ impl Fault {
         let share = chance.pick(&[0.1, 0.2, 0.3, 0.5, 0.8]);
         // These stop a kernel for long or for good, so they would hide every other bug there.
         let is_rare = |fault| matches!(fault, Self::MajorityWipe | Self::Hibernation);
-        let odds = |fault| if is_rare(fault) { 0.03 } else { share };
+        let odds = |fault| match fault {
+            _ if is_rare(fault) => 0.03,
+            // This one gives every other new ground to strike.
+            Self::Move => 0.5,
+            _ => share,
+        };
         Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

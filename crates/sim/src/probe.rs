@@ -39,6 +39,11 @@ pub(crate) enum Probe {
     PacketRepeatedInLog,
     WrongClockLed,
     WorkedUnderSiege,
+    ElectedInJointGroup,
+    ChangedUnderStalePlacement,
+    ReplacedUnderSiege,
+    AbandonedUnderSiege,
+    SpoiledAfterChange,
 }
 
 /// Where a probe is.

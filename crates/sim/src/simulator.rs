@@ -132,6 +132,14 @@ impl Run {
             self.demand("recover", |run| run.world.has_recovered());
             if self.nemesis.besiege(&mut self.world) {
                 self.clients.plan(&self.world, 12, ms(1_500));
+                if self.chance.one_in(2) && self.nemesis.invite_victim(&mut self.world) {
+                    self.pass(ms(700), |_| false);
+                }
+                if self.nemesis.replace_victims(&mut self.world) {
+                    let kernels = self.nemesis.unbesieged(&self.world);
+                    let are_placed = |run: &Self| kernels.iter().all(|&id| run.world.is_placed(id));
+                    self.demand("replace a minority", are_placed);
+                }
                 self.demand("work without a minority", |run| run.clients.are_done());
                 self.world.probes.reach(Probe::WorkedUnderSiege);
                 self.nemesis.relent(&mut self.world);

@@ -17,12 +17,14 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(goldenscript::Command)]
 enum Command {
-    /// Starts a cluster in which every node holds every kernel, and deploys Tidewater.
+    /// Starts a cluster, in which by default every node holds every kernel, and deploys Tidewater.
     Cluster {
         #[arg(key)]
         nodes: u64,
         #[arg(key)]
         kernels: Option<u32>,
+        #[arg(key)]
+        replicas: Option<usize>,
     },
     /// Node, actor, method and argument. Waits for the answer.
     Call(Node, String, String, Value, #[arg(key = "key")] Option<String>),
@@ -46,6 +48,8 @@ enum Command {
     Diverge(Node),
     Repair(Node),
     Vouch(Vec<Node>),
+    /// Wants kernel 0 on these nodes, and tells only those that are up.
+    Place(Vec<Node>),
     /// Lets so many seconds pass.
     Wait(u64),
     /// Shows how late the time of kernel 0's committed batches has been.
@@ -76,7 +80,13 @@ impl goldenscript::Runner for Stage {
         let world = &mut self.world;
         let ids = |nodes: &[Node]| nodes.iter().map(|node| node.0).collect::<Vec<_>>().into_iter();
         match command {
-            Command::Cluster { nodes, kernels } => self.found(*nodes, kernels.unwrap_or(1)),
+            Command::Cluster { nodes, kernels, replicas } => {
+                self.found(Shape::new(
+                    *nodes,
+                    kernels.unwrap_or(1),
+                    replicas.unwrap_or(*nodes as usize),
+                ));
+            }
             Command::Call(node, actor, method, argument, key) => {
                 return Ok(self.call(*node, call(actor, method, argument.clone()), key.clone()));
             }
@@ -104,6 +114,11 @@ impl goldenscript::Runner for Stage {
             Command::Vouch(nodes) => {
                 ids(nodes).for_each(|id| world.intervene(id, KernelId(0), Intervention::Vouch));
             }
+            Command::Place(nodes) => {
+                world.place(KernelId(0), ids(nodes).collect());
+                let up: Vec<_> = world.shape.node_ids().filter(|&id| world.is_up(id)).collect();
+                up.into_iter().for_each(|node| world.inform(node));
+            }
             Command::Wait(seconds) => self.wait(Duration::from_secs(*seconds)),
             Command::Lateness => {
                 let seconds = world.judge.worst_lateness_ms(KernelId(0)) / 1000;
@@ -121,8 +136,8 @@ impl goldenscript::Runner for Stage {
 }
 
 impl Stage {
-    fn found(&mut self, nodes: u64, kernels: u32) {
-        self.world = world(&self.app, Shape::new(nodes, kernels, nodes as usize));
+    fn found(&mut self, shape: Shape) {
+        self.world = world(&self.app, shape);
         self.wait(ms(3_000));
         for command in self.app.deploy() {
             for kernel in self.world.shape.placement.kernels() {
@@ -152,11 +167,15 @@ impl Stage {
 
     fn status(&self) -> String {
         let line = |node| match self.world.status(node, KernelId(0)) {
+            None if self.world.is_up(node) => format!("n{node} has no replica\n"),
             None => format!("n{node} is down\n"),
             Some(status) => {
                 let leads = if status.leader == Some(node) { ", leads" } else { "" };
                 let reason = status.reason.map(|reason| format!(": {reason}")).unwrap_or_default();
-                format!("n{node} {:?}{leads}{reason}\n", status.state)
+                let has_moved = status.members.epoch > 0;
+                let members =
+                    if has_moved { format!(" ({})", status.members) } else { String::new() };
+                format!("n{node} {:?}{leads}{members}{reason}\n", status.state)
             }
         };
         self.world.shape.node_ids().map(line).collect()

@@ -64,8 +64,7 @@ fn archive() {
         Settings { key_window_ms: Settings::new(1).key_window_ms, ..script::settings(1) };
     let script = script::script(kernel, settings.clone(), BATCHES, TRADES);
     let store = Arc::new(Counted(folder.store(kernel).unwrap(), Mutex::default()));
-    let config =
-        ArchiveConfig { kernel, settings, sandbox, peers: vec![], tuning: Tuning::default() };
+    let config = ArchiveConfig { kernel, settings, sandbox, tuning: Tuning::default() };
     let mut archive = Archive::new(config, store.clone());
 
     let mut kernel = load(&mut archive);

@@ -142,10 +142,13 @@ impl Folder {
 
     /// The store for one kernel's archive. Ask once for each kernel, and clone the answer.
     pub fn store(&self, kernel: KernelId) -> Result<ObjectStore, StoreError> {
-        let path = self.path.join(KERNELS).join(kernel.to_string());
-        let store = ObjectStore::create(&path)?;
-        sweep(&path).map_err(|error| StoreError::Failed(format!("{}: {error}", path.display())))?;
-        Ok(store)
+        open_store(&self.path, kernel)
+    }
+
+    /// The same, but the disk is not touched until the store is used.
+    pub fn store_on_demand(&self, kernel: KernelId) -> impl crate::Store + use<> {
+        let folder = self.path.clone();
+        crate::store::OnDemand::new(move || open_store(&folder, kernel))
     }
 
     /// A watch on the disk's free space.
@@ -169,6 +172,13 @@ impl IdentityFile {
             return None;
         })
     }
+}
+
+fn open_store(folder: &Path, kernel: KernelId) -> Result<ObjectStore, StoreError> {
+    let path = folder.join(KERNELS).join(kernel.to_string());
+    let store = ObjectStore::create(&path)?;
+    sweep(&path).map_err(|error| StoreError::Failed(format!("{}: {error}", path.display())))?;
+    Ok(store)
 }
 
 /// The log is made before the identity, so a folder with an identity and no log has lost it.

@@ -3,10 +3,13 @@
 //! This wraps raft-rs and leaves it the log's safety and nothing else. It is never ticked: when to
 //! campaign, beat or step down is decided in `replica::office`, from our clock and our seed.
 
+mod members;
+mod roll;
 mod store;
 mod wire;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::BatchIndex;
@@ -14,9 +17,10 @@ use raft::eraftpb::HardState;
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 use serde::{Deserialize, Serialize};
 
+use self::roll::Roll;
 use self::store::Store;
 pub use self::wire::{Ballot, RaftMessage, Verb};
-use crate::{Entry, NodeId, Position, WriteId};
+use crate::{Entry, Members, NodeId, Position, WriteId};
 
 /// Appends that a leader sends to one follower ahead of its acks, and the size of each: together,
 /// how fast a follower catches up and how much memory a slow one can pin.
@@ -55,6 +59,9 @@ struct Unsynced {
 
 pub struct Consensus {
     raw: RawNode<Store>,
+    roll: Roll,
+    /// The members that raft-rs was last given.
+    tracked: Arc<Members>,
     /// To be written, if anything is.
     changes: Option<Changes>,
     unsynced: VecDeque<Unsynced>,
@@ -73,7 +80,8 @@ struct Tenure {
 }
 
 impl Consensus {
-    pub fn new(me: NodeId, group: &[NodeId], memory: Memory, entries: Vec<Entry>) -> Self {
+    /// `members` are those where the log starts.
+    pub fn new(me: NodeId, members: Arc<Members>, memory: Memory, entries: Vec<Entry>) -> Self {
         let hard = HardState {
             term: memory.term,
             vote: memory.vote.map_or(INVALID_ID, |node| node.0),
@@ -92,12 +100,31 @@ impl Consensus {
             max_inflight_msgs: APPENDS_IN_FLIGHT,
             ..Default::default()
         };
-        let store = Store::new(memory.base, entries, hard, group);
+        let store = Store::new(memory.base, entries, hard, me);
+        let mut roll = Roll::new(members);
+        roll.follow(roll::named_in(store.after(memory.base.index)), |_| true);
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raw = RawNode::new(&config, store, &silent).expect("the configuration is constant");
-        let (unsynced, outgoing, confirmed) = Default::default();
+        let (tracked, changes, unsynced, outgoing, confirmed, tenure) = Default::default();
         let synced_term = memory.term;
-        Self { raw, changes: None, unsynced, synced_term, outgoing, confirmed, tenure: None }
+        let mut consensus = Self {
+            raw,
+            roll,
+            tracked,
+            changes,
+            unsynced,
+            synced_term,
+            outgoing,
+            confirmed,
+            tenure,
+        };
+        consensus.track_members();
+        consensus
+    }
+
+    /// Drops all that was saved, for the log that this was made with.
+    pub fn clear_disk(&mut self) {
+        self.changes = Some(Changes { clear: true, ..Changes::default() });
     }
 
     pub fn term(&self) -> u64 {
@@ -185,8 +212,10 @@ impl Consensus {
             *last = self.last().max(*last);
         }
         let (led, inherited) = (self.leads(), self.last());
+        let tidings = self.tidings(&mut message);
         // raft-rs only errs to say that it ignored the message.
-        let _ = self.raw.step(message.into_raft(from, self.raw.store().voters()));
+        let _ = self.raw.step(message.into_raft(from, self.me()));
+        self.heed(tidings);
         if self.leads() && !led {
             self.tenure = Some(Tenure { term: self.term(), inherited, disowned: false });
         }
@@ -214,6 +243,7 @@ impl Consensus {
 
     /// Starts a pre-vote.
     pub fn campaign(&mut self) {
+        assert!(self.members().is_known(), "only a group that is known has a majority");
         let _ = self.raw.campaign();
     }
 
@@ -236,9 +266,10 @@ impl Consensus {
     }
 
     /// Drops the log, and goes on from a later batch that is known to be committed.
-    pub fn skip_to(&mut self, base: Position) {
-        let snapshot = wire::snapshot(base, self.raw.store().voters());
-        self.raw.raft.restore(snapshot);
+    pub fn skip_to(&mut self, base: Position, members: Arc<Members>) {
+        if self.raw.raft.restore(wire::snapshot(base, self.me())) {
+            self.start_with(members);
+        }
     }
 
     /// Forgets all that a peer has acknowledged or voted, for it may have forgotten too.
@@ -290,6 +321,7 @@ impl Consensus {
         let through = through.min(BatchIndex(self.raw.raft.raft_log.applied));
         if through > self.base() {
             self.raw.mut_store().cut(through);
+            self.roll.cut(through);
             self.changes.get_or_insert_default().cut = Some(through);
         }
     }
@@ -369,10 +401,14 @@ impl Consensus {
         std::mem::take(&mut self.confirmed)
     }
 
+    fn me(&self) -> NodeId {
+        NodeId(self.raw.raft.id)
+    }
+
     fn convert(&self, messages: Vec<raft::eraftpb::Message>) -> Vec<(NodeId, RaftMessage)> {
         let mut converted: Vec<_> = messages
             .into_iter()
-            .map(|message| (NodeId(message.to), RaftMessage::from_raft(message)))
+            .map(|message| (NodeId(message.to), self.name_members(RaftMessage::from_raft(message))))
             .collect();
         // raft-rs visits peers in the order of a hash map.
         converted.sort_by_key(|(to, _)| *to);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crank_kernel::BatchIndex;
-use raft::eraftpb::{self, ConfState, HardState, Snapshot};
+use raft::eraftpb::{self, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::wire;
@@ -22,15 +22,14 @@ pub struct Store {
 
 impl Store {
     /// A log that continues from `base` with as many of `entries` as do.
-    pub fn new(base: Position, entries: Vec<Entry>, hard: HardState, group: &[NodeId]) -> Self {
-        let voters = ConfState::from((group.iter().map(|node| node.0), []));
+    pub fn new(base: Position, entries: Vec<Entry>, hard: HardState, me: NodeId) -> Self {
         let entries = entries
             .into_iter()
             .filter(|entry| entry.position.index > base.index)
             .zip(base.index.0 + 1..)
             .map_while(|(entry, index)| (entry.position.index.0 == index).then_some(entry))
             .collect();
-        let mut store = Self { base, entries, initial: RaftState::new(hard, voters) };
+        let mut store = Self { base, entries, initial: RaftState::new(hard, wire::alone(me)) };
         let (base, last) = (base.index.0, store.last().index.0);
         store.initial.hard_state.commit = store.initial.hard_state.commit.clamp(base, last);
         store
@@ -42,10 +41,6 @@ impl Store {
 
     pub fn last(&self) -> Position {
         self.entries.back().map_or(self.base, |entry| entry.position)
-    }
-
-    pub fn voters(&self) -> &ConfState {
-        &self.initial.conf_state
     }
 
     /// The entries after the given one, which must not have been cut past.
@@ -122,7 +117,7 @@ impl raft::Storage for Store {
 
     /// A snapshot carries no state. It only tells a follower where the log now starts; the follower's
     /// archive then fetches a checkpoint from whichever peer has one.
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(wire::snapshot(self.base, self.voters()))
+    fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
+        Ok(wire::snapshot(self.base, NodeId(to)))
     }
 }

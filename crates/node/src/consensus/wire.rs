@@ -4,13 +4,14 @@
 //! with sixteen fields can say many things that make it panic. These variants say only what we use.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::id::era_of;
-use crate::{Entry, NodeId, Position};
+use crate::id::{BOUND, era_of};
+use crate::{Entry, Members, NodeId, Position};
 
 /// About what an entry costs to send beyond its batch, so that empty ones count towards size limits.
 pub const ENTRY_OVERHEAD_BYTES: u64 = 32;
@@ -20,6 +21,8 @@ pub const ENTRY_OVERHEAD_BYTES: u64 = 32;
 pub struct RaftMessage {
     pub term: u64,
     pub verb: Verb,
+    /// With a `SkipTo`, or an `Append` from the very start: who the members are there.
+    pub members: Option<Arc<Members>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,10 +97,10 @@ impl RaftMessage {
             MessageType::MsgTimeoutNow => Verb::TakeOver,
             other => unreachable!("only a leader is asked to do what would send {other:?}"),
         };
-        Self { term: message.term, verb }
+        Self { term: message.term, verb, members: None }
     }
 
-    pub fn into_raft(self, from: NodeId, voters: &ConfState) -> eraftpb::Message {
+    pub fn into_raft(self, from: NodeId, to: NodeId) -> eraftpb::Message {
         let mut message = eraftpb::Message { from: from.0, term: self.term, ..Default::default() };
         message.msg_type = match self.verb {
             Verb::Append { after, entries, commit } => {
@@ -116,7 +119,7 @@ impl RaftMessage {
                 MessageType::MsgAppendResponse
             }
             Verb::SkipTo(base) => {
-                message.set_snapshot(snapshot(base, voters));
+                message.set_snapshot(snapshot(base, to));
                 MessageType::MsgSnapshot
             }
             Verb::Heartbeat { commit, round } => {
@@ -177,13 +180,10 @@ impl RaftMessage {
     /// Whether a correct peer could have said this to a replica in `term` whose log ends at `last`.
     /// raft-rs panics on much that fails this test.
     pub fn is_plausible(&self, term: u64, last: BatchIndex) -> bool {
-        /// No term or index gets near this, and nothing below it overflows.
-        const BOUND: u64 = 1 << 62;
-        let sound = |at: &Position| {
-            at.term <= self.term && at.index.0 < BOUND && (at.term == 0) == (at.index.0 == 0)
-        };
+        let sound = |at: &Position| at.term <= self.term && at.is_plausible();
         let within = |index: u64| index <= last.0 || self.term != term;
         (1..BOUND).contains(&self.term)
+            && self.members.as_ref().is_none_or(|members| members.is_sound())
             && match &self.verb {
                 Verb::Append { after, entries, .. } => {
                     let mut previous = *after;
@@ -197,7 +197,7 @@ impl RaftMessage {
                 }
                 Verb::Appended { through } => within(*through),
                 Verb::Rejected { after, hint } => within(*after) && within(hint.index.0),
-                Verb::SkipTo(base) => sound(base) && base.term > 0,
+                Verb::SkipTo(base) => sound(base) && base.term > 0 && self.members.is_some(),
                 Verb::Heartbeat { commit, .. } => *commit <= last.0 || self.term < term,
                 Verb::AskVote { last, .. } => sound(last),
                 Verb::Alive { .. } | Verb::Vote { .. } | Verb::TakeOver => true,
@@ -219,11 +219,16 @@ pub fn from_raft_entry(entry: eraftpb::Entry) -> Entry {
     Entry { position, batch: entry.data }
 }
 
-pub fn snapshot(base: Position, voters: &ConfState) -> Snapshot {
+/// What raft-rs takes the members to be, for the moment until it is handed the real ones.
+pub fn alone(me: NodeId) -> ConfState {
+    ConfState::from(([me.0], []))
+}
+
+pub fn snapshot(base: Position, receiver: NodeId) -> Snapshot {
     let mut snapshot = Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (base.term, base.index.0);
-    metadata.set_conf_state(voters.clone());
+    metadata.set_conf_state(alone(receiver));
     snapshot
 }
 

@@ -23,8 +23,8 @@
 //!   election, by timeout or by transfer, unless [`Rejoin::may_campaign`].
 //! - After every call that takes `&mut self`, carry out each [`Directive`] before stepping Raft
 //!   again, and then send each [`Hello`].
-//!
-//! The group's membership is fixed for the life of a [`Rejoin`].
+//! - Count a majority by the last members that the log names, committed or not, and name new ones only
+//!   once those are committed, and an entry of the leader's own term too.
 
 #[cfg(test)]
 mod model;
@@ -35,14 +35,15 @@ mod verdict;
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Position};
+use crate::{Members, NodeId, Position};
 use roster::Roster;
 pub use roster::{Boot, Greeting, Stamp};
 use verdict::Verdict;
-pub use verdict::{Disk, Log, Loss, Testimony};
+pub use verdict::{Disk, Log, Loss, Testimony, Tip};
 
 /// How many ticks peers get to answer before a replica settles for fewer than all of them. One
 /// that is merely the slowest would otherwise be suspected, and have to be introduced again.
@@ -63,7 +64,11 @@ pub struct Rejoin {
     /// A [`Directive::MarkWhole`] has been given, and is not yet saved.
     marking: bool,
     /// `None` while it abstains, and the start of the log once the log has reached it.
-    floor: Option<Position>,
+    floor: Option<Tip>,
+    /// Until it has caught up: the members that are named by the furthest log or floor heard of.
+    latest: Arc<Members>,
+    /// Where its replicas are wanted. They are asked too, in case all that it remembers have gone.
+    hints: Vec<NodeId>,
     /// Until it has caught up: the furthest entry that any witness has known to be committed.
     committed: Position,
     /// What was known to be committed when it last asked afresh because no log seemed to hold that.
@@ -84,10 +89,12 @@ pub struct Hello {
     pub greeting: Greeting,
     /// How far the sender has got.
     pub testimony: Testimony,
+    /// Whether it takes the receiver for a member, which must then have a replica to answer with.
+    pub summons: bool,
 }
 
 /// What the replica must do next.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Directive {
     /// This peer may have restarted, so what it has promised so far must not be counted any more.
     /// A leader forgets how much of its log the peer holds, and a candidate forgets its vote. Any
@@ -100,7 +107,7 @@ pub enum Directive {
     },
     /// Only after [`Rejoin::vouch`]: drop the log and go on from this position, as a follower in its
     /// term that has already voted. Some member holds a checkpoint of that batch.
-    Resume(Position),
+    Resume(Tip),
     /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
     /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
     MarkWhole,
@@ -128,13 +135,15 @@ pub enum Standing {
 }
 
 impl Rejoin {
-    /// Starts out abstaining. `peers` are the group's other members.
-    pub fn new(me: NodeId, peers: &[NodeId], boot: Boot, disk: Disk) -> Self {
+    /// Starts out abstaining.
+    pub fn new(me: NodeId, boot: Boot, disk: Disk) -> Self {
         Self {
-            roster: Roster::new(me, peers, boot),
+            roster: Roster::new(me, boot),
             disk,
             marking: false,
             floor: None,
+            latest: Arc::default(),
+            hints: Vec::new(),
             committed: Position::default(),
             sought: Position::default(),
             loss: None,
@@ -144,11 +153,20 @@ impl Rejoin {
         }
     }
 
-    /// Takes a peer's message. One from outside the group is ignored.
-    pub fn handle(&mut self, from: NodeId, hello: &Hello, log: Log) {
+    /// Notes where the group is wanted. Nothing but time is lost if that is wrong.
+    pub fn hint(&mut self, wanted: &[NodeId]) {
+        self.hints = wanted.to_vec();
+    }
+
+    /// Greets a peer that has no replica to hear Raft's messages with.
+    pub fn summon(&mut self, peer: NodeId) {
+        self.roster.ask(peer);
+    }
+
+    /// Takes another replica's message, whether or not that is known to be a member.
+    pub fn handle(&mut self, from: NodeId, hello: &Hello, log: &Log) {
         let met_before = self.roster.edition();
-        let renewed = self.roster.greet(from, hello);
-        self.forget(renewed);
+        self.answer(from, hello);
         if self.has_reached_floor() {
             return;
         }
@@ -161,8 +179,15 @@ impl Rejoin {
         self.judge(log);
     }
 
+    /// Takes a message as a witness only, for a replica that has left its group and has no wish to join.
+    pub fn answer(&mut self, from: NodeId, hello: &Hello) {
+        let renewed = self.roster.greet(from, hello);
+        self.forget(renewed);
+    }
+
     /// Asks again, unless it has caught up. Call it at the start, and then about once a heartbeat.
-    pub fn tick(&mut self, log: Log) {
+    pub fn tick(&mut self, log: &Log) {
+        self.turn_to_members(log);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
         self.judge(log);
         if !self.has_reached_floor() {
@@ -183,7 +208,7 @@ impl Rejoin {
     }
 
     /// The mark that [`Directive::MarkWhole`] asked for is synced. Only now do peers hear of it.
-    pub fn marked(&mut self, log: Log) {
+    pub fn marked(&mut self, log: &Log) {
         self.marking = false;
         if self.disk != Disk::Whole {
             self.disk = Disk::Whole;
@@ -198,10 +223,11 @@ impl Rejoin {
     }
 
     /// The next message to send, and to whom.
-    pub fn poll_hello(&mut self, log: Log) -> Option<(NodeId, Hello)> {
+    pub fn poll_hello(&mut self, log: &Log) -> Option<(NodeId, Hello)> {
         assert!(self.directives.is_empty(), "directives come first, as they change the testimony");
         let (to, greeting) = self.roster.poll_greeting()?;
-        Some((to, Hello { greeting, testimony: self.testimony(log) }))
+        let summons = log.members.contains(to) || self.latest.contains(to);
+        Some((to, Hello { greeting, testimony: self.testimony(log), summons }))
     }
 
     /// What a Raft message for `to` must carry.
@@ -217,7 +243,7 @@ impl Rejoin {
 
     /// Whether it may vote, or pre-vote, for a log that ends at `last`. Raft's rules still apply.
     pub fn may_vote_for(&self, last: Position) -> bool {
-        self.floor.is_some_and(|floor| last >= floor)
+        self.floor.as_ref().is_some_and(|floor| last >= floor.last)
     }
 
     /// Whether it may stand for election, with a log that ends at `last`.
@@ -237,22 +263,41 @@ impl Rejoin {
 
     /// Where it stands, for reports.
     pub fn standing(&self) -> Standing {
-        match (&self.loss, self.floor) {
+        match (&self.loss, &self.floor) {
             _ if self.is_caught_up() => Standing::CaughtUp,
             _ if self.has_reached_floor() => Standing::Saving,
             (Some(loss), _) => Standing::Shut(loss.clone()),
-            (None, Some(floor)) => Standing::Behind { floor },
-            (None, None) => Standing::Waiting { unheard: self.roster.unheard() },
+            (None, Some(floor)) => Standing::Behind { floor: floor.last },
+            (None, None) => Standing::Waiting { unheard: self.unheard(&[]) },
         }
     }
 
     fn has_reached_floor(&self) -> bool {
-        self.floor == Some(Position::default())
+        self.floor.as_ref().is_some_and(|floor| floor.last == Position::default())
     }
 
-    fn testimony(&self, log: Log) -> Testimony {
+    /// The voters that have not answered, and any of `others`. If no voter is known, the wanted.
+    fn unheard(&self, others: &[NodeId]) -> Vec<NodeId> {
+        let guessed = self.hints.iter().filter(|_| !self.latest.is_known());
+        let mut nodes: Vec<_> =
+            self.latest.halves().flatten().chain(guessed).chain(others).collect();
+        nodes.sort();
+        nodes.dedup();
+        nodes.into_iter().copied().filter(|&node| !self.roster.has_heard(node)).collect()
+    }
+
+    fn turn_to_members(&mut self, log: &Log) {
+        let hints = if self.has_reached_floor() { &[] } else { &self.hints[..] };
+        self.roster.turn_to(log.members.all().chain(self.latest.all()).chain(hints.to_vec()));
+    }
+
+    fn testimony(&self, log: &Log) -> Testimony {
         let committed = log.committed.max(self.committed);
-        Testimony { log: Log { committed, ..log }, disk: self.disk, floor: self.floor }
+        Testimony {
+            log: Log { committed, ..log.clone() },
+            disk: self.disk,
+            floor: self.floor.clone(),
+        }
     }
 
     /// Voids every answer so far, and any that is on its way.
@@ -269,7 +314,7 @@ impl Rejoin {
     }
 
     /// Draws what follows from the answers so far.
-    fn judge(&mut self, log: Log) {
+    fn judge(&mut self, log: &Log) {
         if self.has_reached_floor() {
             return;
         }
@@ -277,13 +322,18 @@ impl Rejoin {
         heard.push((self.roster.me(), self.testimony(log)));
         self.committed = verdict::furthest(&heard, |witness| witness.log.committed);
 
-        let members = self.roster.members();
-        let verdict = if heard.len() < members && self.patience_ticks > 0 {
+        self.latest = verdict::furthest_tip(&heard, Testimony::reach).members;
+        self.turn_to_members(log);
+
+        let has_heard_all = self.unheard(&self.hints).is_empty();
+        let verdict = if !has_heard_all && self.patience_ticks > 0 {
             Verdict::Wait
+        } else if has_heard_all && !self.latest.is_known() && !self.hints.is_empty() {
+            Verdict::Shut(Loss::Everything)
         } else if self.vouched {
-            verdict::on_trust(&heard, members)
+            verdict::on_trust(&heard)
         } else {
-            verdict::on_evidence(&heard, members)
+            verdict::on_evidence(&heard)
         };
         if self.vouched && matches!(verdict, Verdict::Join { .. } | Verdict::Resume { .. }) {
             // The operator's word holds for those who can be reached now, not after some later cut.
@@ -304,7 +354,7 @@ impl Rejoin {
             Verdict::Shut(loss) => self.loss = Some(loss),
             Verdict::Join { term, floor } => self.join(term, floor),
             Verdict::Resume { term, start } => {
-                self.join(term, start);
+                self.join(term, start.clone());
                 self.directives.push_back(Directive::Resume(start));
             }
         }
@@ -313,19 +363,19 @@ impl Rejoin {
         }
     }
 
-    fn join(&mut self, term: u64, floor: Position) {
+    fn join(&mut self, term: u64, floor: Tip) {
         if !self.has_joined() {
             self.directives.push_back(Directive::Join { term });
             self.roster.tell_all();
         }
         // Each verdict is safe by itself, so the lowest is. A floor that an uncommitted entry set,
         // on a disk that has lost it since, would otherwise never be reached.
-        self.floor = Some(self.floor.map_or(floor, |earlier| earlier.min(floor)));
+        self.floor = Some(self.floor.take().filter(|it| it.last < floor.last).unwrap_or(floor));
     }
 
     fn finish(&mut self) {
-        self.floor = Some(Position::default());
-        (self.committed, self.sought) = Default::default();
+        self.floor = Some(Tip::default());
+        (self.committed, self.sought, self.latest) = Default::default();
         self.loss = None;
         self.roster.drop_testimonies();
         // Even a disk that bears the mark is marked again, to learn when its entries are synced.

@@ -18,6 +18,9 @@
 //!
 //! Nothing here is saved, and replicas never need to agree. An ordinary restart renews the passes
 //! of the restarted replica and of no other, so the rest of the group does not notice.
+//!
+//! A replica cannot tell a stranger from a member that its own log has yet to name, so it keeps a link
+//! to whoever speaks to it. No link is ever dropped, or an old pass would become valid again.
 
 #[cfg(test)]
 pub(super) mod counters;
@@ -69,7 +72,10 @@ pub(super) struct Roster {
     met: Met,
     /// How often `met` has changed.
     edition: u64,
+    /// At most one for each node of the cluster.
     links: BTreeMap<NodeId, Link>,
+    /// Those that it speaks to unasked.
+    peers: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -95,18 +101,23 @@ enum Owed {
 }
 
 impl Roster {
-    pub fn new(me: NodeId, peers: &[NodeId], boot: Boot) -> Self {
-        assert!(!peers.contains(&me), "a replica is not its own peer");
-        let links = peers.iter().map(|&peer| (peer, Link::default())).collect();
-        Self { me, boot, met: Met::new(), edition: 0, links }
+    pub fn new(me: NodeId, boot: Boot) -> Self {
+        Self { me, boot, met: Met::new(), edition: 0, links: BTreeMap::new(), peers: Vec::new() }
     }
 
     pub fn me(&self) -> NodeId {
         self.me
     }
 
-    pub fn members(&self) -> usize {
-        self.links.len() + 1
+    /// Sets whom it speaks to unasked. Any that are new to it are greeted.
+    pub fn turn_to(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.peers.clear();
+        for node in nodes.filter(|&node| node != self.me) {
+            if !self.peers.contains(&node) {
+                self.peers.push(node);
+            }
+            self.links.entry(node).or_insert(Link { owed: Owed::Question, ..Link::default() });
+        }
     }
 
     pub fn edition(&self) -> u64 {
@@ -117,7 +128,7 @@ impl Roster {
     pub fn greet(&mut self, from: NodeId, hello: &Hello) -> Vec<NodeId> {
         let Greeting { stamp, issued, met, wants_answer } = &hello.greeting;
         let shows_pass = self.shows_pass(from, *stamp);
-        let Some(link) = self.links.get_mut(&from) else { return Vec::new() };
+        let link = self.link(from);
 
         let offered = Pass { issuer: stamp.sender, serial: *issued };
         let is_new_pass =
@@ -148,14 +159,14 @@ impl Roster {
         // Only a witness that has met this boot will spread the news of it.
         let has_met_me = met.get(&self.me) == Some(&self.boot);
         if self.shows_pass(from, *stamp) && self.has_met(from, stamp.sender) && has_met_me {
-            self.link(from).testimony = Some(hello.testimony);
+            self.link(from).testimony = Some(hello.testimony.clone());
         }
     }
 
     /// Whether a Raft message is current. If not, its sender is asked to greet this replica.
     pub fn check(&mut self, from: NodeId, stamp: Stamp) -> bool {
         let is_alive = self.shows_pass(from, stamp) && self.has_met(from, stamp.sender);
-        let Some(link) = self.links.get_mut(&from) else { return false };
+        let link = self.link(from);
         let is_current = is_alive && link.has_read(stamp.edition);
         if !is_current {
             link.owe(Owed::Question);
@@ -188,11 +199,15 @@ impl Roster {
     }
 
     pub fn tell_all(&mut self) {
-        self.links.values_mut().for_each(|link| link.owe(Owed::Word));
+        self.owe_all(Owed::Word);
     }
 
     pub fn ask_all(&mut self) {
-        self.links.values_mut().for_each(|link| link.owe(Owed::Question));
+        self.owe_all(Owed::Question);
+    }
+
+    pub fn ask(&mut self, peer: NodeId) {
+        self.link(peer).owe(Owed::Question);
     }
 
     pub fn drop_testimonies(&mut self) {
@@ -200,12 +215,18 @@ impl Roster {
     }
 
     pub fn testimonies(&self) -> Vec<(NodeId, Testimony)> {
-        self.links.iter().filter_map(|(&peer, link)| Some((peer, link.testimony?))).collect()
+        self.links
+            .iter()
+            .filter_map(|(&peer, link)| Some((peer, link.testimony.clone()?)))
+            .collect()
     }
 
-    pub fn unheard(&self) -> Vec<NodeId> {
-        let silent = self.links.iter().filter(|(_, link)| link.testimony.is_none());
-        silent.map(|(&peer, _)| peer).collect()
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        node == self.me || self.links.get(&node).is_some_and(|link| link.testimony.is_some())
+    }
+
+    fn owe_all(&mut self, owed: Owed) {
+        self.peers.iter().for_each(|&peer| self.links.entry(peer).or_default().owe(owed));
     }
 
     fn meet(&mut self, peer: NodeId, boot: Boot) {
@@ -248,7 +269,7 @@ impl Roster {
     }
 
     fn link(&mut self, peer: NodeId) -> &mut Link {
-        self.links.get_mut(&peer).expect("only members are met")
+        self.links.entry(peer).or_default()
     }
 }
 

@@ -54,7 +54,7 @@ impl Group {
         for _ in 0..ticks {
             for (place, member) in self.members.iter_mut().enumerate() {
                 if member.is_up {
-                    member.rejoin.tick(member.log);
+                    member.rejoin.tick(&member.log);
                     flying.extend(member.obey(place));
                 }
             }
@@ -62,7 +62,7 @@ impl Group {
                 count += 1;
                 let member = &mut self.members[to];
                 if member.is_up {
-                    member.rejoin.handle(node(from), &hello, member.log);
+                    member.rejoin.handle(node(from), &hello, &member.log);
                     flying.extend(member.obey(to));
                 }
             }
@@ -82,11 +82,12 @@ impl Group {
 
 impl Member {
     fn boot(place: usize, members: usize, boots: u64, disk: Disk, length: u64) -> Self {
-        let peers: Vec<_> = (0..members).filter(|&peer| peer != place).map(node).collect();
-        let rejoin = Rejoin::new(node(place), &peers, Boot(boots * 10 + place as u64), disk);
+        let founders: Vec<_> = (0..members).map(node).collect();
+        let rejoin = Rejoin::new(node(place), Boot(boots * 10 + place as u64), disk);
         let log = Log {
             term: at(length).term,
             last: at(length),
+            members: Arc::new(Members::founders(&founders)),
             committed: at(0),
             checkpoint: Some(at(0).index),
         };
@@ -95,14 +96,14 @@ impl Member {
 
     fn obey(&mut self, place: usize) -> Vec<(usize, usize, Hello)> {
         while let Some(directive) = self.rejoin.poll_directive() {
-            self.directives.push(directive);
+            self.directives.push(directive.clone());
             match directive {
-                Directive::MarkWhole if self.syncs => self.rejoin.marked(self.log),
-                Directive::Resume(start) => self.log.last = start,
+                Directive::MarkWhole if self.syncs => self.rejoin.marked(&self.log),
+                Directive::Resume(start) => self.log.last = start.last,
                 _ => {}
             }
         }
-        let hellos = std::iter::from_fn(|| self.rejoin.poll_hello(self.log));
+        let hellos = std::iter::from_fn(|| self.rejoin.poll_hello(&self.log));
         hellos.map(|(to, hello)| (place, to.0 as usize - 1, hello)).collect()
     }
 }
@@ -195,6 +196,31 @@ fn a_group_whose_logs_are_lost_resumes_from_its_furthest_checkpoint() {
 }
 
 #[test]
+fn a_group_that_has_run_is_never_founded_again() {
+    let mut group = Group::new(&[(Disk::Blank, 0); 3]);
+    for member in &mut group.members {
+        member.log.members = Arc::default();
+        member.rejoin.hint(&[0, 1, 2].map(node));
+    }
+    group.tick(100);
+    assert!((0..3).all(|place| group.standing(place).starts_with("shut: no replica remembers")));
+}
+
+#[test]
+fn what_only_a_learner_holds_sets_no_floor() {
+    let mut group =
+        Group::new(&[(Disk::Whole, 7), (Disk::Whole, 7), (Disk::Whole, 7), (Disk::Whole, 9)]);
+    let members =
+        Members::founders(&[0, 1, 2].map(node)).aim(BatchIndex(5), 1, &[0, 1, 3].map(node));
+    for member in &mut group.members {
+        member.log.members = Arc::new(members.clone());
+        member.rejoin.hint(&members.wanted);
+    }
+    group.tick(1);
+    assert!((0..4).all(|place| group.standing(place) == "caught up"));
+}
+
+#[test]
 fn a_lone_damaged_disk_is_not_a_new_group() {
     let mut group = Group::new(&[(Disk::Damaged, 0)]);
     group.tick(100);
@@ -221,7 +247,8 @@ fn a_new_group_waits_for_its_slowest_disk() {
     assert!(group.members.iter().all(|member| !member.rejoin.has_joined()));
 
     group.members[2].syncs = true;
-    group.members[2].rejoin.marked(Log::default());
+    let slowest = &mut group.members[2];
+    slowest.rejoin.marked(&slowest.log);
     group.tick(1);
     assert!((0..3).all(|place| group.standing(place) == "caught up"));
 }
@@ -231,11 +258,11 @@ fn an_answer_from_before_a_commit_is_no_evidence_that_it_is_lost() {
     let mut group = Group::running(&[5, 5, 5]);
     group.restart(2, Disk::Whole, 5);
     let restarted = &mut group.members[2];
-    restarted.rejoin.tick(restarted.log);
+    restarted.rejoin.tick(&restarted.log);
     let (mut flying, mut length) = (VecDeque::from(restarted.obey(2)), 5);
     while let Some((from, to, hello)) = flying.pop_front() {
         let member = &mut group.members[to];
-        member.rejoin.handle(node(from), &hello, member.log);
+        member.rejoin.handle(node(from), &hello, &member.log);
         flying.extend(member.obey(to));
         // For a while node 1 commits a batch after each answer, and node 2 knows it by hearsay.
         if to == 0 && length < 15 {

@@ -7,11 +7,18 @@
 //!   two, or three of four. Each remembers, in its log or in its floor.
 //! - Hear from **every** member, joined or not. Each majority holds a good disk, so long as only a
 //!   minority are bad. This is how a whole group restarts, and how a new one forms.
+//!
+//! The replica may also have forgotten who the members are. So those that it must hear are the ones named
+//! by the **furthest log heard of**, whoever's that is, and in a joint group it must hear enough of both
+//! halves. That suffices because no group can be left without a majority of its own voters: had the
+//! group moved on, one of these witnesses would have shown a further log, which names others to hear.
+
+use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Position};
+use crate::{Members, NodeId, Position};
 
 /// What a replica's disk says of itself. This is all that the protocol saves.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,27 +34,38 @@ pub enum Disk {
 }
 
 /// Where a replica stands, counting what it has not saved yet.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Log {
     /// Its current term.
     pub term: u64,
     /// Its last entry, or else its checkpoint. In a new group, the default.
     pub last: Position,
+    /// The last that its log names, committed or not. A blank disk knows none, unless it is to found.
+    pub members: Arc<Members>,
     /// The last entry that it knows to be committed.
     pub committed: Position,
     /// Its newest checkpoint, which may have outlived its log. `None` while that is being loaded.
     pub checkpoint: Option<BatchIndex>,
 }
 
+/// Where some log ends, and who the members are by then.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tip {
+    /// Its last entry.
+    pub last: Position,
+    /// The last members that it names.
+    pub members: Arc<Members>,
+}
+
 /// What a witness says of itself.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Testimony {
     /// Its log. `committed` includes hearsay, and so may lie beyond `last`.
     pub log: Log,
     /// Its disk.
     pub disk: Disk,
     /// Its floor, if it has joined.
-    pub floor: Option<Position>,
+    pub floor: Option<Tip>,
 }
 
 /// Evidence that more than a minority of a group's disks have gone bad.
@@ -72,13 +90,30 @@ pub enum Loss {
         /// The end of the furthest log that is left.
         survives: Position,
     },
+    /// The group has run, but every replica that is wanted has a blank disk.
+    #[error("no replica remembers the group, so all of its batches may be lost")]
+    Everything,
+}
+
+impl Testimony {
+    /// The end of its log.
+    pub(super) fn tip(&self) -> Tip {
+        Tip { last: self.log.last, members: Arc::clone(&self.log.members) }
+    }
+
+    /// The furthest that it answers for: its log, or its floor.
+    pub fn reach(&self) -> Tip {
+        self.floor.clone().filter(|floor| floor.last > self.log.last).unwrap_or_else(|| self.tip())
+    }
 }
 
 impl Loss {
     /// The end of the furthest log that is left.
     pub fn survives(&self) -> Position {
-        let (Self::Disks { survives, .. } | Self::Batches { survives, .. }) = self;
-        *survives
+        match self {
+            Self::Disks { survives, .. } | Self::Batches { survives, .. } => *survives,
+            Self::Everything => Position::default(),
+        }
     }
 }
 
@@ -90,74 +125,111 @@ pub(super) enum Verdict {
     Found,
     Join {
         term: u64,
-        floor: Position,
+        floor: Tip,
     },
     /// A checkpoint lies beyond every log, so each log starts again here.
     Resume {
         term: u64,
-        start: Position,
+        start: Tip,
     },
     Shut(Loss),
 }
 
+pub(super) type Witness = (NodeId, Testimony);
+
 /// Each witness's testimony, the replica's own last.
-type Heard = [(NodeId, Testimony)];
+type Heard = [Witness];
 
 /// The verdict that keeps every promise.
-pub(super) fn on_evidence(heard: &Heard, members: usize) -> Verdict {
-    let majority = members / 2 + 1;
-    if heard.len() == members {
-        return of_all(heard, majority);
+pub(super) fn on_evidence(heard: &Heard) -> Verdict {
+    let members = furthest_tip(heard, Testimony::tip).members;
+    if members.is_known() && members.halves().all(|half| among(heard, half).count() == half.len()) {
+        return of_all(heard, &members);
     }
     let (_, peers) = heard.split_last().expect("a replica hears itself");
-    let joined = peers.iter().filter(|(_, witness)| witness.floor.is_some()).count();
-    if joined + majority <= members {
+    let is_overlapped = |half: &[NodeId]| {
+        let joined = among(peers, half).filter(|(_, witness)| witness.floor.is_some()).count();
+        let is_all = among(heard, half).count() == half.len();
+        joined + majority(half) > half.len() || (is_all && lost(heard, half).len() < majority(half))
+    };
+    let members = furthest_tip(heard, Testimony::reach).members;
+    if !members.is_known() || !members.halves().all(is_overlapped) {
         return Verdict::Wait;
     }
-    let floor = furthest(heard, |witness| witness.log.last.max(witness.floor.unwrap_or_default()));
+    let floor = furthest_tip(voters(heard, &members), Testimony::reach);
     Verdict::Join { term: highest_term(heard), floor }
 }
 
 /// The verdict once an operator has written off whatever these witnesses do not hold.
-pub(super) fn on_trust(heard: &Heard, members: usize) -> Verdict {
-    let checkpoints = heard.iter().map(|(_, witness)| witness.log.checkpoint);
-    let Some(checkpoints) = checkpoints.collect::<Option<Vec<_>>>() else {
-        return on_evidence(heard, members);
+pub(super) fn on_trust(heard: &Heard) -> Verdict {
+    let members = furthest_tip(heard, Testimony::tip).members;
+    let checkpoints = voters(heard, &members).map(|(_, witness)| witness.log.checkpoint);
+    let Some(index) = checkpoints.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())
+    else {
+        return on_evidence(heard);
     };
-    let index = checkpoints.into_iter().max().unwrap_or_default();
-    let last = furthest(heard, |witness| witness.log.last);
+    let last = furthest_tip(voters(heard, &members), Testimony::tip).last;
     if index > last.index {
         // The batch's own term went with the logs. No log reaches it, so the last that is left will do:
         // every member picks the same, and it is of the era that is ending.
-        let start = Position { term: last.term.max(1), index };
+        let start = Tip { last: Position { term: last.term.max(1), index }, members };
         return Verdict::Resume { term: highest_term(heard) + 1, start };
     }
-    by_logs(heard)
+    by_logs(heard, &members)
 }
 
-fn by_logs(heard: &Heard) -> Verdict {
-    Verdict::Join { term: highest_term(heard), floor: furthest(heard, |witness| witness.log.last) }
+/// Only voters set a floor. What a learner alone holds was not committed, and it may never be back.
+fn by_logs(heard: &Heard, members: &Members) -> Verdict {
+    let floor = furthest_tip(voters(heard, members), Testimony::tip);
+    Verdict::Join { term: highest_term(heard), floor }
 }
 
 /// With every log in view floors are beside the point: what no log holds was not committed.
-fn of_all(heard: &Heard, majority: usize) -> Verdict {
-    let survives = furthest(heard, |witness| witness.log.last);
+fn of_all(heard: &Heard, members: &Members) -> Verdict {
+    let survives = furthest_tip(voters(heard, members), Testimony::tip).last;
     let committed = furthest(heard, |witness| witness.log.committed);
-    let lost = heard.iter().filter(|(_, witness)| witness.disk != Disk::Whole);
-    let mut nodes: Vec<NodeId> = lost.map(|&(node, _)| node).collect();
-    nodes.sort();
-    let damaged = heard.iter().filter(|(_, witness)| witness.disk == Disk::Damaged).count();
-    let is_new = survives == Position::default() && damaged < majority;
+    let founders = &members.voters;
+    let damaged = among(heard, founders).filter(|(_, witness)| witness.disk == Disk::Damaged);
+    let (_, own) = heard.last().expect("a replica hears itself");
+    let may_found = own.log.members.is_known() && damaged.count() < majority(founders);
+    let too_many = |half| Some(lost(heard, half)).filter(|nodes| nodes.len() >= majority(half));
 
     if committed > survives {
         Verdict::Shut(Loss::Batches { committed, survives })
-    } else if is_new && !nodes.is_empty() {
+    } else if survives == Position::default() && may_found && !lost(heard, founders).is_empty() {
         Verdict::Found
-    } else if nodes.len() >= majority {
+    } else if let Some(nodes) = members.halves().find_map(too_many) {
         Verdict::Shut(Loss::Disks { nodes, survives })
     } else {
-        by_logs(heard)
+        by_logs(heard, members)
     }
+}
+
+fn majority(half: &[NodeId]) -> usize {
+    half.len() / 2 + 1
+}
+
+fn among<'a>(heard: &'a Heard, half: &[NodeId]) -> impl Iterator<Item = &'a Witness> {
+    heard.iter().filter(|(node, _)| half.contains(node))
+}
+
+fn voters<'a>(heard: &'a Heard, members: &Members) -> impl Iterator<Item = &'a Witness> {
+    heard.iter().filter(|&&(node, _)| members.is_voter(node))
+}
+
+/// Those whose disks are known to be bad.
+fn lost(heard: &Heard, half: &[NodeId]) -> Vec<NodeId> {
+    let is_bad = |node: &NodeId| among(heard, &[*node]).any(|(_, it)| it.disk != Disk::Whole);
+    half.iter().copied().filter(is_bad).collect()
+}
+
+/// Of logs that are all empty, any that knows of members is the furthest.
+pub(super) fn furthest_tip<'a>(
+    heard: impl IntoIterator<Item = &'a Witness>,
+    tip: impl Fn(&Testimony) -> Tip,
+) -> Tip {
+    let tips = heard.into_iter().map(|(_, witness)| tip(witness));
+    tips.max_by_key(|tip| (tip.last, tip.members.is_known(), tip.members.epoch)).unwrap_or_default()
 }
 
 fn highest_term(heard: &Heard) -> u64 {

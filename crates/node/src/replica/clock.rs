@@ -9,13 +9,14 @@
 //! fresh. So every message says what time its sender has kept, and a replica does not listen to one who
 //! is far behind until that one has had time to hear of it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::Time;
 
 use crate::message::Reading;
-use crate::{Instant, NodeId, Now};
+use crate::{Instant, Members, NodeId, Now};
 
 /// Clocks that are this close are taken to be right, when there is nothing else to go by.
 const AGREEMENT_MS: u64 = 10_000;
@@ -110,16 +111,17 @@ impl Clock {
         self.known = Some((time, now.steady));
     }
 
-    /// The group's time, if a majority's clocks, ours among them, were read within `fresh`.
-    pub fn read(&mut self, now: Now, majority: usize, fresh: Duration) -> Option<Time> {
-        let advanced = |reading| advance(reading, now.steady);
-        let recent = self.readings.values().filter(|(_, at)| now.steady - *at <= fresh);
-        let walls = recent.map(|(reading, at)| advanced((reading.wall, *at)));
-        let mut times: Vec<_> = walls.chain([now.wall]).collect();
-        times.sort();
+    /// The group's time, if a majority of the voters' clocks were read within `fresh`. Ours always was.
+    pub fn read(&mut self, now: Now, group: (NodeId, &Members), fresh: Duration) -> Option<Time> {
+        let ((me, members), advanced) = (group, |reading| advance(reading, now.steady));
+        let time_of = |node| {
+            let recent = self.readings.get(&node).filter(|(_, at)| now.steady - *at <= fresh);
+            let wall = recent.map(|(reading, at)| advanced((reading.wall, *at)));
+            if node == me { Some(now.wall) } else { wall }
+        };
         // A majority of clocks has reached `low`, and a majority has not passed `high`.
-        let high = *times.get(majority - 1)?;
-        let low = times[times.len() - majority].min(high);
+        let Reverse(high) = members.reached(|node| time_of(node).map(Reverse))??;
+        let low = members.reached(time_of)??.min(high);
         let time = match self.known {
             Some(known) => advanced(known).clamp(low, high),
             None if high.0 - low.0 <= AGREEMENT_MS => low,
@@ -152,7 +154,8 @@ mod tests {
 
     fn read(clock: &mut Clock, ms: u64, wall: u64) -> Option<u64> {
         let now = Now { steady: at(ms), wall: Time(wall) };
-        clock.read(now, 2, Duration::from_secs(1)).map(|time| time.0)
+        let members = Members::founders(&[1, 2, 3].map(NodeId));
+        clock.read(now, (NodeId(1), &members), Duration::from_secs(1)).map(|time| time.0)
     }
 
     fn follow(clock: &mut Clock, ms: u64, wall: u64, word: u64) {
@@ -205,6 +208,13 @@ mod tests {
     #[test]
     fn one_clock_alone_tells_no_time() {
         assert_eq!(read(&mut Clock::default(), 0, NOON), None);
+    }
+
+    #[test]
+    fn a_learners_clock_tells_nothing() {
+        let mut clock = Clock::default();
+        hear(&mut clock, 4, 0, NOON);
+        assert_eq!(read(&mut clock, 0, NOON), None);
     }
 
     #[test]

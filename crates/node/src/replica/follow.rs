@@ -12,7 +12,7 @@ use crate::routes::Leader;
 const TESTIMONY_HASHES: u64 = 64;
 
 /// A follower that is further behind than this is catching up.
-const KEEPING_UP: u64 = 64;
+pub const KEEPING_UP: u64 = 64;
 
 impl Replica {
     pub(super) fn hear_verdict(&mut self, cx: &mut Context, from: NodeId, verdict: Verdict) {

@@ -8,8 +8,8 @@ use crate::message::{Body, Reading, Speech};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
 use crate::{NodeId, Remark, Write, WriteId};
 
-/// Election timeouts without a leader before a replica that has no kernel will stand. If its log is
-/// the longest, nobody else can be elected, so it leads just long enough to pass that log on.
+/// Election timeouts without a leader before a replica that has no kernel, or no vote, will stand. If its
+/// log is the longest, nobody else may be able to win, so it leads just long enough to pass that log on.
 const CARETAKER_PATIENCE: u32 = 5;
 
 /// How far the disk has got with a change to the label that something waits for.
@@ -28,14 +28,27 @@ impl Replica {
         }
         if self.mark == Mark::Written(write) {
             self.mark = Mark::Settled;
-            self.rejoin.marked(self.log_summary());
+            self.rejoin.marked(&self.log_summary());
             self.obey_rejoin(cx);
         }
     }
 
     pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
-        self.rejoin.handle(from, hello, self.log_summary());
+        self.heed_summons(cx, hello);
+        if self.is_retired() {
+            self.rejoin.answer(from, hello);
+        } else {
+            self.rejoin.handle(from, hello, &self.log_summary());
+        }
         self.obey_rejoin(cx);
+    }
+
+    /// A node that it has spoken to has no replica.
+    pub fn summon(&mut self, cx: &mut Context, peer: NodeId) {
+        if self.members.contains(peer) {
+            self.rejoin.summon(peer);
+            self.obey_rejoin(cx);
+        }
     }
 
     pub fn hear_peer(
@@ -115,6 +128,7 @@ impl Replica {
         {
             self.leave_office(cx);
         }
+        self.follow_members(cx);
         self.roll_back_if_overtaken(cx);
         if self.consensus.leads() && self.lead.is_none() {
             self.take_office(cx);
@@ -132,15 +146,16 @@ impl Replica {
     }
 
     fn may_campaign(&self, cx: &Context) -> bool {
-        self.rejoin.may_campaign(self.consensus.last()) && !cx.draining && !self.is_left_out()
+        let is_barred = cx.draining || self.is_left_out() || !self.members.is_known();
+        self.rejoin.may_campaign(self.consensus.last()) && !is_barred
     }
 
     pub(super) fn campaign_if_due(&mut self, cx: &mut Context) {
-        if self.lead.is_some() || cx.now.steady < self.office.campaign_at() {
+        if self.lead.is_some() || self.is_retired() || cx.now.steady < self.office.campaign_at() {
             return;
         }
         let timing = cx.config.timing;
-        let patience = match self.executor.has_kernel() {
+        let patience = match self.executor.has_kernel() && self.members.is_voter(cx.config.me) {
             false => timing.election * CARETAKER_PATIENCE,
             true if self.consensus.has_disowned() => timing.election * CARETAKER_PATIENCE,
             true if cx.is_fit() => std::time::Duration::ZERO,
@@ -171,6 +186,7 @@ impl Replica {
         rejoin::Log {
             term: consensus.term(),
             last: consensus.last(),
+            members: consensus.members().clone(),
             committed: consensus.last_committed(),
             checkpoint: (self.executor.has_kernel() || self.label.halt.is_some())
                 .then(|| self.keeper.kept_batch()),
@@ -189,14 +205,16 @@ impl Replica {
                 }
                 Directive::Join { term } => {
                     cx.remark(self.id, Remark::Joined);
-                    // A replica with no peers leads before its new term is synced, so its last boot
+                    // A replica that needs no other's vote leads before its new term is synced, so its last boot
                     // may have led in a term that the disk never saw.
-                    self.consensus.abstain_through(term + u64::from(self.peers.is_empty()));
+                    let is_alone = self.members.is_quorum(|node| node == cx.config.me);
+                    self.consensus.abstain_through(term + u64::from(is_alone));
                     self.office.vacant(cx);
                 }
                 Directive::Resume(start) => {
-                    self.consensus.abstain_through(start.term);
-                    self.consensus.skip_to(start);
+                    self.consensus.abstain_through(start.last.term);
+                    self.consensus.skip_to(start.last, start.members);
+                    self.follow_members(cx);
                 }
                 Directive::MarkWhole => {
                     (self.label.disk, self.label_changed) = (Disk::Whole, true);
@@ -204,8 +222,9 @@ impl Replica {
                 }
             }
         }
-        while let Some((to, hello)) = self.rejoin.poll_hello(self.log_summary()) {
-            cx.send(to, self.id, Body::Rejoin(hello));
+        let log = self.log_summary();
+        while let Some((to, hello)) = self.rejoin.poll_hello(&log) {
+            cx.send(to, self.id, Body::Rejoin(Box::new(hello)));
         }
     }
 
@@ -216,6 +235,7 @@ impl Replica {
         if changes.is_some() || self.label_changed {
             let changes = changes.unwrap_or_default();
             self.label.raft = self.consensus.memory();
+            self.label.members.clone_from(self.consensus.members_at(self.consensus.base()));
             self.label_changed = false;
             for mark in [&mut self.mark, &mut self.halt_mark] {
                 if *mark == Mark::Due {

@@ -1,16 +1,18 @@
 //! The leader's count of what its followers computed.
 //!
 //! The leader has one vote like any other. If the others agree among themselves and not with it, it is
-//! the leader that has diverged.
+//! the leader that has diverged. Learners are heard and answered, but no majority counts them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 
 use super::gate::Gate;
 use crate::archive::Checkpoint;
 use crate::message::{Hashes, Testimony};
-use crate::{Instant, NodeId};
+use crate::{Instant, Members, NodeId};
 
 /// How many agreed checkpoints are remembered, for followers that are that many behind.
 const CHECKPOINTS_REMEMBERED: usize = 16;
@@ -19,7 +21,9 @@ const CHECKPOINTS_REMEMBERED: usize = 16;
 const VERDICT_HASHES: usize = 1024;
 
 pub struct Jury {
-    majority: usize,
+    me: NodeId,
+    members: Arc<Members>,
+    /// One for each of the other members.
     jurors: BTreeMap<NodeId, Juror>,
     /// Oldest first.
     agreed: VecDeque<Checkpoint>,
@@ -48,9 +52,20 @@ pub enum Finding {
 }
 
 impl Jury {
-    pub fn new(followers: &[NodeId]) -> Self {
-        let jurors = followers.iter().map(|&node| (node, Juror::default())).collect();
-        Self { majority: super::majority(followers), jurors, agreed: VecDeque::new() }
+    pub fn new(me: NodeId, members: &Arc<Members>) -> Self {
+        let (jurors, agreed) = Default::default();
+        let mut jury = Self { me, members: Arc::default(), jurors, agreed };
+        jury.seat(members);
+        jury
+    }
+
+    /// Counts among these from now on.
+    pub fn seat(&mut self, members: &Arc<Members>) {
+        self.members = Arc::clone(members);
+        self.jurors.retain(|&node, _| members.contains(node));
+        for node in members.all().filter(|&node| node != self.me) {
+            self.jurors.entry(node).or_default();
+        }
     }
 
     pub fn jurors(&self) -> impl Iterator<Item = (NodeId, &Juror)> {
@@ -75,17 +90,18 @@ impl Jury {
     }
 
     pub fn count(&mut self, gate: &Gate) -> Finding {
-        let dissents: Vec<_> =
-            self.jurors.values_mut().filter_map(|juror| juror.compare(gate)).collect();
-        if dissents.len() >= self.majority {
-            // The first that enough of them contest. They must also agree with each other.
-            let mut contested = dissents;
-            contested.sort();
+        let dissent = |(&node, juror): (&NodeId, &mut Juror)| Some((node, juror.compare(gate)?));
+        let dissents: BTreeMap<_, _> = self.jurors.iter_mut().filter_map(dissent).collect();
+        // The first that enough of them contest. They must also agree with each other.
+        if !dissents.is_empty()
+            && let Some(Some(Reverse(&contested))) =
+                self.members.reached(|node| dissents.get(&node).map(Reverse))
+        {
             for (batch, hash) in self.jurors.values().flat_map(|juror| juror.said.hashes.iter()) {
-                let alike = |juror: &&Juror| juror.said.hashes.get(batch) == Some(hash);
+                let hash_of = |node| self.jurors.get(&node)?.said.hashes.get(batch);
                 let against_us = gate.hash(batch).is_some_and(|ours| ours != hash);
-                if against_us && self.jurors.values().filter(alike).count() >= self.majority {
-                    return Finding::Outvoted(contested[self.majority - 1].min(batch));
+                if against_us && self.members.is_quorum(|node| hash_of(node) == Some(hash)) {
+                    return Finding::Outvoted(contested.min(batch));
                 }
             }
         }
@@ -103,7 +119,8 @@ impl Jury {
         let said = || self.jurors.values().map(|juror| &juror.said);
         let all_sealed = || said().flat_map(|said| &said.sealed).chain(sealed);
         let has_majority = |checkpoint: &&Checkpoint| {
-            all_sealed().filter(|other| other == checkpoint).count() >= self.majority
+            let sealed_by = |node| self.jurors.get(&node).map_or(sealed, |it| &it.said.sealed);
+            self.members.is_quorum(|node| sealed_by(node).contains(checkpoint))
         };
         let all_kept = said().filter_map(|said| said.kept).chain(kept);
         for checkpoint in all_sealed().filter(has_majority).copied().chain(all_kept) {
@@ -135,9 +152,9 @@ impl Jury {
         ours: BatchIndex,
         theirs: impl Fn(&Juror) -> BatchIndex,
     ) -> BatchIndex {
-        let mut reached: Vec<_> = self.jurors.values().map(theirs).chain([ours]).collect();
-        reached.sort_by(|a, b| b.cmp(a));
-        reached[self.majority - 1]
+        self.members
+            .reached(|node| self.jurors.get(&node).map_or(ours, &theirs))
+            .unwrap_or_default()
     }
 }
 

@@ -1,9 +1,12 @@
 //! What a replica saves beside its entries.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::upkeep::Halt;
+use crate::Members;
 use crate::consensus::Memory;
 use crate::rejoin::Disk;
 
@@ -14,6 +17,10 @@ const FORMAT_VERSION: u8 = 1;
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Label {
     pub raft: Memory,
+    /// The members where the log starts.
+    pub members: Arc<Members>,
+    /// It has left its group, and its log is only the record of that.
+    pub retired: bool,
     pub disk: Disk,
     pub halt: Option<Halt>,
 }

@@ -20,7 +20,7 @@ use crate::door::LONGEST_RETRY;
 use crate::id::era_of;
 use crate::message::{Response, Speech, Verdict};
 use crate::routes::Leader;
-use crate::{Instant, NodeId, Remark, Reply};
+use crate::{Instant, Members, NodeId, Remark, Reply};
 
 /// Batches without inputs that may wait to be run while the kernel has work left over. Two keep it
 /// busy; more would only stand in the way of new requests.
@@ -55,6 +55,7 @@ pub struct Lead {
     wake: Option<Instant>,
     /// Whether it has cut a batch.
     has_cut: bool,
+    has_named_members: bool,
     /// Until then, inputs gather.
     gather_until: Instant,
 }
@@ -68,12 +69,12 @@ impl Lead {
         self.streams.take_idle_acks().for_each(|ack| self.intake.push_packet(ack));
     }
 
-    /// How many followers that were heard from lately pass a test.
-    pub fn count(&self, cx: &Context, test: impl Fn(&Juror) -> bool) -> usize {
-        let lately = |juror: &Juror| {
-            cx.since(juror.heard.unwrap_or(self.elected)) < cx.config.timing.election
-        };
-        self.jury.jurors().filter(|(_, juror)| lately(juror) && test(juror)).count()
+    /// Whether a member is this one, or was heard from lately and passes a test.
+    pub fn has(&self, cx: &Context, node: NodeId, test: impl Fn(&Juror) -> bool) -> bool {
+        node == cx.config.me || {
+            let juror = self.jury.juror(node);
+            cx.since(juror.heard.unwrap_or(self.elected)) < cx.config.timing.election && test(juror)
+        }
     }
 }
 
@@ -94,7 +95,7 @@ impl Replica {
             intake: Intake::default(),
             pace: Pace::default(),
             reads: Reads::default(),
-            jury: Jury::new(&self.peers),
+            jury: Jury::new(cx.config.me, &self.members),
             streams: Streams::new(self.id, term),
             succession: Default::default(),
             next_beat: now,
@@ -103,6 +104,7 @@ impl Replica {
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
+            has_named_members: false,
             gather_until: now,
         });
         if self.executor.has_kernel() {
@@ -142,7 +144,8 @@ impl Replica {
     /// Why this leader can take no new operation, if it cannot.
     pub(super) fn obstacle(&self, cx: &Context, writes: bool) -> Option<&'static str> {
         let lead = self.lead.as_ref()?;
-        let with_us = |test: fn(&Juror) -> bool| lead.count(cx, test) + 1 >= self.majority();
+        let with_us =
+            |test: fn(&Juror) -> bool| self.members.is_quorum(|it| lead.has(cx, it, test));
         if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
             Some("no majority of its replicas is running")
         } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
@@ -264,7 +267,9 @@ impl Replica {
                 lead.gather_until = cx.now.steady + limits.gather * share / BUSY_INPUTS;
             }
             let (fuel, seed) = (lead.pace.fuel(&limits, cx.now.steady), cx.random.next_u64());
-            let batch = Batch { members: None, time, fuel, seed, checkpoint, inputs };
+            let is_first = !std::mem::replace(&mut lead.has_named_members, true);
+            let members = (checkpoint || is_first).then(|| Members::clone(&self.members));
+            let batch = Batch { members, time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             lead.stirred = cx.now.steady;
             lead.pace.proposed(last.next(), cx.now.steady);
@@ -294,13 +299,13 @@ impl Replica {
 
     /// Does what is periodic, if it is time. Returns whether to call the roll.
     pub(super) fn beat(&mut self, cx: &mut Context) -> bool {
-        let (now, timing, majority) = (cx.now.steady, cx.config.timing, self.majority());
+        let (now, timing) = (cx.now.steady, cx.config.timing);
         if self.lead.as_ref().is_none_or(|lead| now < lead.next_beat) {
             return false;
         }
         let is_resting = self.is_resting(cx);
         let lead = self.lead.as_mut().expect("it leads");
-        if lead.count(cx, |_| true) + 1 < majority {
+        if !self.members.is_quorum(|node| lead.has(cx, node, |_| true)) {
             cx.remark(self.id, Remark::LostMajority);
             self.resign(cx);
             return false;
@@ -339,8 +344,8 @@ impl Replica {
         };
         cx.since(lead.stirred) > cx.config.timing.election
             && released == self.consensus.last().index
-            && lead.count(cx, is_level) == self.peers.len()
-            && cx.config.placement.group(self.id)[0] == cx.config.me
+            && self.peers.iter().all(|&peer| lead.has(cx, peer, is_level))
+            && self.members.wanted[0] == cx.config.me
             && cx.is_fit()
     }
 
@@ -380,6 +385,6 @@ impl Replica {
 
     fn group_time(&mut self, cx: &Context) -> Option<Time> {
         self.lead.as_ref()?;
-        self.clock.read(cx.now, self.majority(), cx.config.timing.election)
+        self.clock.read(cx.now, (cx.config.me, &self.members), cx.config.timing.election)
     }
 }

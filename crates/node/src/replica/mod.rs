@@ -8,7 +8,8 @@
 //! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
-//! (towards its archive) and `vouch`. Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
+//! (towards its archive), `membership`, `retirement` and `vouch`.
+//! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
 mod executor;
@@ -20,14 +21,18 @@ mod jury;
 mod keeper;
 mod label;
 mod lead;
+mod membership;
 mod office;
 mod pace;
 mod reads;
+mod retirement;
 mod serve;
 mod streams;
 mod succession;
 mod upkeep;
 mod vouch;
+
+use std::sync::Arc;
 
 use crank_kernel::{Answer, BatchIndex, Hash, KernelId};
 use rand_core::Rng;
@@ -46,8 +51,8 @@ use crate::context::Context;
 use crate::message::Response;
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
 use crate::{
-    Effect, Instant, Intervention, NodeId, Position, Ran, Remark, ReplicaState, ReplicaStatus,
-    Reply, SavedLog,
+    Effect, Instant, Intervention, Members, NodeId, Position, Ran, Remark, ReplicaState,
+    ReplicaStatus, Reply, SavedLog,
 };
 
 /// The most batches in one run. The first one's outputs wait for the last, so it is few, unless the
@@ -57,8 +62,11 @@ const BATCHES_A_RUN_WHEN_BEHIND: usize = 32;
 
 pub struct Replica {
     id: KernelId,
-    /// The rest of the group.
+    /// The last members that the log names, and those of them that are not this one.
+    members: Arc<Members>,
     peers: Vec<NodeId>,
+    /// Whom the archive was last told to fetch from.
+    donors: Vec<NodeId>,
     label: Label,
     label_changed: bool,
     /// A halt takes effect at once, but is called one only when it would outlast a restart.
@@ -73,6 +81,8 @@ pub struct Replica {
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
     loading: bool,
+    /// It has been told to erase, so what it says until it has done so is of the past.
+    erasing: bool,
     /// The last entry that the kernel was given. It may not be committed yet.
     started: Position,
     gate: Gate,
@@ -92,16 +102,9 @@ pub struct Replica {
     reported_shut: bool,
 }
 
-/// How many make a majority, in a group of these and one more.
-fn majority(peers: &[NodeId]) -> usize {
-    peers.len().div_ceil(2) + 1
-}
-
 impl Replica {
     pub fn new(cx: &mut Context, id: KernelId, saved: SavedLog) -> Self {
-        let (me, group) = (cx.config.me, cx.config.placement.group(id).to_vec());
-        let peers: Vec<_> = group.iter().copied().filter(|&node| node != me).collect();
-
+        let me = cx.config.me;
         let decoded = saved.label.as_deref().map(Label::decode);
         let damaged = saved.damaged || matches!(decoded, Some(None));
         let mut label = decoded.flatten().unwrap_or_default();
@@ -110,19 +113,22 @@ impl Replica {
             cx.remark(id, Remark::LogDamaged);
         }
         let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
-        let replica = Self {
+        let mut replica = Self {
             id,
-            rejoin: Rejoin::new(me, &peers, Boot(cx.config.boot), label.disk),
+            rejoin: Rejoin::new(me, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
-            consensus: Consensus::new(me, &group, label.raft, saved.entries),
-            office: Office::new(cx, &group),
-            peers,
+            consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
+            office: Office::new(cx, &label.members),
+            members: Arc::default(),
+            peers: Vec::new(),
+            donors: Vec::new(),
             label,
             label_changed: damaged,
             halt_mark: Mark::Settled,
             clock: Clock::default(),
             executor: Executor::new(),
             loading: false,
+            erasing: false,
             started: Position::default(),
             gate: Gate::new(batch, hash),
             keeper: Keeper::default(),
@@ -134,7 +140,12 @@ impl Replica {
             called: false,
             reported_shut: false,
         };
+        replica.follow_members(cx);
+        replica.placed(cx);
         replica.recall_halt(cx);
+        if replica.is_retired() {
+            replica.erase(cx);
+        }
         replica
     }
 
@@ -148,6 +159,7 @@ impl Replica {
         let roll_call = self.beat(cx);
         self.arrange_succession(cx);
         self.cut_batches(cx);
+        self.change_members(cx);
         self.confirm_reads(cx);
         self.cut_log();
         let spoken_to = self.flush(cx);
@@ -164,12 +176,20 @@ impl Replica {
 
     /// When to poll if nothing happens before, ticks aside.
     pub fn deadline(&self) -> Instant {
-        self.lead.as_ref().map_or(self.office.campaign_at(), Lead::deadline)
+        match &self.lead {
+            Some(lead) => lead.deadline(),
+            None if self.is_retired() => Instant(std::time::Duration::MAX),
+            None => self.office.campaign_at(),
+        }
     }
 
     /// Called once a heartbeat.
     pub fn tick(&mut self, cx: &mut Context) {
-        self.rejoin.tick(self.log_summary());
+        if self.is_retired() {
+            return;
+        }
+        self.ask_if_needed(cx);
+        self.rejoin.tick(&self.log_summary());
         self.obey_rejoin(cx);
         let standing = self.rejoin.standing();
         let shut = matches!(standing, Standing::Shut(_));
@@ -180,6 +200,10 @@ impl Replica {
 
     /// Called about once a second.
     pub fn tidy(&mut self, cx: &mut Context) {
+        if self.is_retired() {
+            return;
+        }
+        self.name_donors(cx);
         self.order(cx, crate::archive::Order::Tick);
         self.executor.scrub_some();
     }
@@ -209,6 +233,7 @@ impl Replica {
 
     pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
         match intervention {
+            _ if self.is_retired() => {}
             Intervention::Repair => self.repair(cx),
             Intervention::Vouch => self.vouch(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
@@ -255,7 +280,7 @@ impl Replica {
             reason,
             answers: self.label.halt.is_none() && self.is_serving(),
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
-            members: crank_kernel::Members::founders(self.office.group()),
+            members: Members::clone(self.committed_members()),
             left_out: self.is_left_out(),
             leader: self.leader().map(|(node, _)| node),
             term: self.consensus.term(),
@@ -268,7 +293,7 @@ impl Replica {
     }
 
     fn why_not_serving(&self) -> String {
-        if !self.executor.has_kernel() {
+        if self.loading {
             let loading =
                 format!("loading a checkpoint of batch {} or later", self.consensus.base());
             match self.rejoin.is_caught_up() {
@@ -278,6 +303,8 @@ impl Replica {
             }
         } else if !self.rejoin.is_caught_up() {
             self.rejoin.standing().to_string()
+        } else if !self.executor.has_kernel() {
+            "waiting for its group to take it on".to_owned()
         } else if self.executor.pressure().reconciling {
             "was reopened, and waits to compare its streams with every other kernel's".to_owned()
         } else if self.leader().is_none() {
@@ -290,10 +317,6 @@ impl Replica {
     fn released(&self) -> (BatchIndex, Hash) {
         let batch = self.gate.released();
         (batch, self.gate.hash(batch).expect("the released batch's hash is kept"))
-    }
-
-    fn majority(&self) -> usize {
-        majority(&self.peers)
     }
 
     /// Sends everything that the gate has released on its way. This is the only place where anything

@@ -9,10 +9,11 @@ use std::time::Duration;
 use rand_core::Rng;
 
 use crate::context::Context;
-use crate::{Instant, NodeId};
+use crate::{Instant, Members, NodeId};
 
 pub struct Office {
     me: NodeId,
+    /// The voters, in order of preference.
     group: Vec<NodeId>,
     /// The last leader heard from, and when. Before any, when the replica started.
     last_leader: Option<NodeId>,
@@ -23,14 +24,16 @@ pub struct Office {
 }
 
 impl Office {
-    pub fn new(cx: &Context, group: &[NodeId]) -> Self {
-        let now = cx.now.steady;
-        let (me, group) = (cx.config.me, group.to_vec());
-        Self { me, group, last_leader: None, heard: now, campaign_at: now, campaigns: 0 }
+    pub fn new(cx: &Context, members: &Members) -> Self {
+        let (me, now, group) = (cx.config.me, cx.now.steady, Vec::new());
+        let mut office =
+            Self { me, group, last_leader: None, heard: now, campaign_at: now, campaigns: 0 };
+        office.seat(members);
+        office
     }
 
-    pub fn group(&self) -> &[NodeId] {
-        &self.group
+    pub fn seat(&mut self, members: &Members) {
+        self.group = members.all().filter(|&node| members.is_voter(node)).collect();
     }
 
     pub fn campaign_at(&self) -> Instant {

@@ -1,4 +1,4 @@
-//! Handing leadership over: to get it off a node that is unfit, and to keep leaders spread evenly.
+//! Handing leadership over: to get it off a node that is unfit or is being removed, and to keep leaders spread evenly.
 
 use rand_core::Rng;
 
@@ -39,7 +39,7 @@ impl Replica {
     fn is_hemmed_in(&self, cx: &Context) -> bool {
         self.lead.as_ref().is_some_and(|lead| {
             cx.since(lead.elected) > cx.config.timing.election * 2
-                && lead.count(cx, |_| true) < self.peers.len()
+                && self.members.halves().flatten().any(|&voter| !lead.has(cx, voter, |_| true))
                 && self.obstacle(cx, true).is_some()
         })
     }
@@ -59,10 +59,17 @@ impl Replica {
                     && (is_near || !has_kernel)
                     && juror.heard.is_some_and(|heard| now - heard < timing.heartbeat * 2)
             };
-            let mut ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
-            let successor = if has_kernel && cx.is_fit() && !is_hemmed_in {
+            let members = &self.members;
+            // Not to one that is about to be removed, unless there is no leading from here.
+            let can_lead = has_kernel && cx.is_fit() && !is_hemmed_in;
+            let stays = |node: &NodeId| members.voters.contains(node);
+            let ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
+            let mut ready = ready.filter(|&it| stays(&it) || (members.is_voter(it) && !can_lead));
+            let successor = if can_lead && !stays(&cx.config.me) {
+                ready.min_by_key(|&node| members.all().position(|member| member == node))
+            } else if can_lead {
                 // A node that has only just come back may be about to go again.
-                let preferred = cx.config.placement.group(self.id)[0];
+                let preferred = members.wanted[0];
                 let is_ready = ready.any(|node| node == preferred);
                 succession.preferred_ready =
                     is_ready.then(|| succession.preferred_ready.unwrap_or(now));

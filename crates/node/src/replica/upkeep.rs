@@ -31,6 +31,8 @@ impl Replica {
     pub fn hear_archive(&mut self, cx: &mut Context, report: Report) {
         let has_kernel = self.executor.has_kernel();
         match report {
+            Report::Erased => self.erasing = false,
+            _ if self.erasing => {}
             Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
@@ -68,7 +70,8 @@ impl Replica {
             cx.remark(self.id, Remark::LeftBehind(base));
             self.drop_kernel(cx);
         }
-        if self.executor.is_empty() && !self.loading && self.label.halt.is_none() {
+        let is_busy = self.loading || self.erasing || !self.executor.is_empty();
+        if !is_busy && self.label.halt.is_none() && self.wants_kernel(cx) {
             self.loading = true;
             // Our own checkpoint may do for the log, but to replay from far back is to seal many that
             // nobody can confirm any more, and the archive gives up on those.
@@ -182,7 +185,7 @@ impl Replica {
     }
 
     /// Drops the kernel and all that it computed and has not released.
-    fn drop_kernel(&mut self, cx: &mut Context) {
+    pub(super) fn drop_kernel(&mut self, cx: &mut Context) {
         let mut askers = self.executor.unseat();
         askers.extend(self.gate.abandon());
         self.keeper.reset(None);

@@ -21,6 +21,7 @@ impl Replica {
         let seconds = u32::try_from(cx.now.wall.0 / 1000).unwrap_or(0);
         let era = Era(seconds.max(known.0.saturating_add(1)));
         self.resign(cx);
+        self.presume_founders(cx);
         self.consensus.abstain_through(first_term_of(era));
         self.office.vacant(cx);
         self.rejoin.vouch();
@@ -29,7 +30,12 @@ impl Replica {
 
     /// Whether its kernel takes no packets yet, since its streams may not be what its peers remember.
     pub(super) fn is_reconciling(&self) -> bool {
-        self.executor.pressure().reconciling || self.kernel_era() < era_of(self.consensus.term())
+        self.executor.pressure().reconciling || self.is_reopening()
+    }
+
+    /// Whether its kernel has yet to run the batch that begins the era.
+    pub(super) fn is_reopening(&self) -> bool {
+        self.kernel_era() < era_of(self.consensus.term())
     }
 
     pub(super) fn is_left_out(&self) -> bool {

@@ -71,7 +71,7 @@ async fn file(
 }
 
 fn history_of(door: &Door, kernel: KernelId) -> Result<Reader, ApiError> {
-    door.histories.get(&kernel).cloned().ok_or_else(|| no_replica(door.me, kernel))
+    door.histories.get(kernel).ok_or_else(|| no_replica(door.me, kernel))
 }
 
 async fn on_disk<T: Send + 'static, E: std::fmt::Display + Send + 'static>(

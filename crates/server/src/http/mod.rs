@@ -20,7 +20,6 @@ mod route;
 mod stream;
 mod traffic;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Router;
@@ -29,7 +28,6 @@ use axum::response::Response;
 use crank_abi::Vats;
 use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
-use crank_storage::Reader;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::GracefulShutdown;
@@ -42,6 +40,7 @@ pub use self::guard::Guard;
 use self::guard::Pass;
 use self::route::Route;
 use crate::Settings;
+use crate::archives::Histories;
 use crate::catalog::Catalog;
 use crate::control::Control;
 use crate::inbox::Inbox;
@@ -63,7 +62,7 @@ pub struct Door {
     pub inbox: Inbox,
     pub catalog: Catalog,
     pub peers: Arc<Peers>,
-    pub histories: BTreeMap<KernelId, Reader>,
+    pub histories: Histories,
     pub metrics: Arc<Metrics>,
     /// Held through a deploy.
     pub deploying: tokio::sync::Mutex<()>,

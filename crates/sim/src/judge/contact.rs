@@ -1,18 +1,18 @@
 //! Who has heard from whom lately, which says who could believe in a majority.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::KernelId;
-use crank_node::{Instant, NodeId, Placement};
+use crank_node::{Instant, Members, NodeId};
 
 /// A kernel refuses input no later than this after it has lost its majority.
 const GRACE: Duration = Duration::from_secs(2);
 
 /// Every time here is on the listener's own steady clock, so pauses and drift excuse nobody and
 /// accuse nobody.
+#[derive(Default)]
 pub(crate) struct Contact {
-    placement: Placement,
     listeners: BTreeMap<NodeId, Listener>,
 }
 
@@ -23,10 +23,6 @@ struct Listener {
 }
 
 impl Contact {
-    pub fn new(placement: Placement) -> Self {
-        Self { placement, listeners: BTreeMap::new() }
-    }
-
     pub fn started(&mut self, node: NodeId, now: Instant) {
         self.listeners.insert(node, Listener { started: now, polled: now, heard: BTreeMap::new() });
     }
@@ -41,23 +37,23 @@ impl Contact {
     }
 
     /// Whether a node has had a message from a majority of a group, itself included, lately.
-    pub fn may_have_majority(&self, node: NodeId, kernel: KernelId) -> bool {
-        let heard = self.heard_since(node, kernel, self.listeners[&node].polled);
-        1 + heard > self.placement.group(kernel).len() / 2
+    pub fn may_have_majority(&self, node: NodeId, members: &Members) -> bool {
+        let now = self.listeners[&node].polled;
+        members.is_quorum(|peer| peer == node || self.has_heard(node, peer, now))
     }
 
-    /// Whether a member of a group has heard from none of the others since well before a moment.
-    pub fn alone(&self, node: NodeId, kernel: KernelId, moment: Instant) -> bool {
-        let group = self.placement.group(kernel);
+    /// Whether a member of a group has heard from nobody else who ever was one, since well before a moment.
+    pub fn alone(&self, node: NodeId, named: &[Arc<Members>], moment: Instant) -> bool {
         let listened = moment - self.listeners[&node].started >= GRACE;
-        let member = group.len() > 1 && group.contains(&node);
-        member && listened && self.heard_since(node, kernel, moment) == 0
+        let is_cut_off = |members: &Arc<Members>| {
+            !members.is_quorum(|voter| voter == node)
+                && !members.all().any(|peer| self.has_heard(node, peer, moment))
+        };
+        listened && named.iter().any(|it| it.contains(node)) && named.iter().all(is_cut_off)
     }
 
-    fn heard_since(&self, node: NodeId, kernel: KernelId, moment: Instant) -> usize {
-        let heard = &self.listeners[&node].heard;
-        let times = self.placement.group(kernel).iter().filter_map(|peer| heard.get(peer));
-        times.filter(|&&time| moment - time < GRACE).count()
+    fn has_heard(&self, node: NodeId, peer: NodeId, moment: Instant) -> bool {
+        self.listeners[&node].heard.get(&peer).is_some_and(|&time| moment - time < GRACE)
     }
 
     fn listener(&mut self, node: NodeId) -> &mut Listener {

@@ -3,19 +3,23 @@
 //! The ledger never asks a node what is committed. It sees every write and every sync, and when
 //! something leaves the cluster that rests on a batch, it [`pins`](Ledger::pin) that batch and all
 //! before it: each must be durable on a majority right then, and may never change afterwards.
+//!
+//! Whose majority that is, it reads from the entries too: the members last named in the log that holds one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId};
-use crank_node::{Entry, NodeId, Position};
+use crank_kernel::{Batch, BatchIndex, KernelId};
+use crank_node::{Entry, Members, NodeId, Position};
 
 /// A batch that some leader has cut.
 #[derive(Clone)]
 pub(crate) struct Proposal {
     pub position: Position,
     pub batch: Bytes,
+    pub members: Arc<Members>,
     /// When it was first written anywhere.
     pub cut_at: Duration,
 }
@@ -23,7 +27,10 @@ pub(crate) struct Proposal {
 /// One kernel's true log.
 pub(crate) struct Ledger {
     kernel: KernelId,
-    majority: usize,
+    /// The founders, and all others that any entry has named.
+    named: Vec<Arc<Members>>,
+    /// Where those joint groups began that a leader has since left.
+    left: BTreeSet<BatchIndex>,
     proposals: BTreeMap<Position, Proposal>,
     /// For each index, the term of the entry that each node last synced there. A node keeps that
     /// credit when it loses its disk, since its word may still be on its way to the leader.
@@ -35,21 +42,82 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(kernel: KernelId, majority: usize) -> Self {
-        let (proposals, synced, frontier, pinned, rivals) = Default::default();
-        Self { kernel, majority, proposals, synced, frontier, pinned, rivals }
+    pub fn new(kernel: KernelId, founders: Members) -> Self {
+        let (left, proposals, synced, frontier, pinned, rivals) = Default::default();
+        Self {
+            kernel,
+            named: vec![Arc::new(founders)],
+            left,
+            proposals,
+            synced,
+            frontier,
+            pinned,
+            rivals,
+        }
     }
 
-    /// Notes an entry that is being written. True if nobody has written it before.
-    pub fn propose(&mut self, now: Duration, Entry { position, batch }: &Entry) -> bool {
-        let Some(known) = self.proposals.get(position) else {
-            let proposal = Proposal { position: *position, batch: batch.clone(), cut_at: now };
-            self.proposals.insert(*position, proposal);
-            return true;
+    /// Notes an entry that is being written to a log that holds `saved`. If nobody has written it before,
+    /// returns the members by then.
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        entry: &Entry,
+        saved: &[Entry],
+    ) -> Option<Arc<Members>> {
+        let &Entry { position, ref batch } = entry;
+        let Some(known) = self.proposals.get(&position) else {
+            let mut members = self.members_before(position, saved);
+            if let Some(named) = Batch::members_in(batch).filter(|named| *named != *members) {
+                members = self.change(&members, named, position);
+            }
+            let proposal = Proposal {
+                position,
+                batch: batch.clone(),
+                members: Arc::clone(&members),
+                cut_at: now,
+            };
+            self.proposals.insert(position, proposal);
+            return Some(members);
         };
         let kernel = self.kernel;
         assert!(known.batch == batch, "promise 2: kernel {kernel} has two batches at {position:?}");
-        false
+        None
+    }
+
+    fn members_before(&self, Position { term, index }: Position, saved: &[Entry]) -> Arc<Members> {
+        let index = BatchIndex(index.0 - 1);
+        let own = self.proposals.get(&Position { term, index }).map(|before| before.position);
+        let inherited = || saved.iter().map(|entry| entry.position).rfind(|at| at.index == index);
+        let before = own.or_else(inherited).or_else(|| self.on_majority(index));
+        Arc::clone(before.map_or(&self.named[0], |before| &self.proposals[&before].members))
+    }
+
+    /// Checks that a change follows a committed one, and passes through a joint group.
+    fn change(&mut self, old: &Members, new: Members, at: Position) -> Arc<Members> {
+        self.pin(old.since, &format_args!("the change to {new}"));
+        let is_safe = match (old.is_joint(), new.is_joint()) {
+            (false, true) => new.outgoing == old.voters,
+            (_, joint) => !joint && new.voters == old.voters,
+        };
+        assert!(
+            is_safe && new.since == at.index,
+            "kernel {} goes from {old} to {new}",
+            self.kernel
+        );
+        self.left.extend(old.is_joint().then_some(old.since));
+        self.named.push(Arc::new(new));
+        self.advance_frontier();
+        Arc::clone(self.latest())
+    }
+
+    /// Every group that has been named, oldest first.
+    pub fn named(&self) -> &[Arc<Members>] {
+        &self.named
+    }
+
+    /// The last to have been named.
+    pub fn latest(&self) -> &Arc<Members> {
+        self.named.last().expect("there are founders")
     }
 
     /// Notes that an entry is durable on a node.
@@ -65,6 +133,10 @@ impl Ledger {
                 pinned.position.term,
             );
         }
+        self.advance_frontier();
+    }
+
+    fn advance_frontier(&mut self) {
         while self.on_majority(self.frontier.next()).is_some() {
             self.frontier = self.frontier.next();
         }
@@ -102,8 +174,11 @@ impl Ledger {
 
     fn on_majority(&self, index: BatchIndex) -> Option<Position> {
         let terms = self.synced.get(&index)?;
-        let holders = |term| terms.values().filter(|&other| other == term).count();
-        let term = *terms.values().find(|&term| holders(term) >= self.majority)?;
-        Some(Position { term, index })
+        terms.values().map(|&term| Position { term, index }).find(|position| {
+            let holds = |node| terms.get(&node) == Some(&position.term);
+            let members = &self.proposals[position].members;
+            let has_left = members.is_joint() && self.left.contains(&members.since);
+            members.is_quorum(holds) || (has_left && members.leave_joint(index).is_quorum(holds))
+        })
     }
 }

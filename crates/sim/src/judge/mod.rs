@@ -18,11 +18,12 @@ mod replicas;
 mod twin;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{Batch, BatchIndex, Code, Hash, Input, KernelId, Key, Problem};
 use crank_node::archive::{Order, Report};
-use crank_node::{Event, Instant, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
+use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
 
 use crate::probe::Probe;
 use crate::world::{Machine, true_time};
@@ -48,7 +49,6 @@ pub(crate) struct Judge {
     pub replicas: Replicas,
     contact: Contact,
     dockets: BTreeMap<KernelId, Docket>,
-    majority: usize,
     key_window_ms: u64,
     /// When a stream last carried a message that it had never carried before.
     pub last_news: Duration,
@@ -68,24 +68,26 @@ struct Docket {
     sealed: BTreeMap<(NodeId, BatchIndex), Hash>,
     /// The most history that each node's archive has ever held.
     histories: BTreeMap<NodeId, BatchIndex>,
+    /// How much each has said that it holds, since its node started.
+    held: BTreeMap<NodeId, BatchIndex>,
 }
 
 impl Judge {
     pub fn new(shape: &Shape) -> Self {
         let docket = |kernel| Docket {
-            ledger: Ledger::new(kernel, shape.majority()),
+            ledger: Ledger::new(kernel, Members::founders(shape.placement.group(kernel))),
             claims: BTreeMap::new(),
             time_ms: 0,
             offered: BTreeMap::new(),
             sealed: BTreeMap::new(),
             histories: BTreeMap::new(),
+            held: BTreeMap::new(),
         };
         Self {
             clients: Attempts::default(),
             replicas: Replicas::default(),
-            contact: Contact::new(shape.placement.clone()),
+            contact: Contact::default(),
             dockets: shape.placement.kernels().map(|kernel| (kernel, docket(kernel))).collect(),
-            majority: shape.majority(),
             key_window_ms: shape.settings.key_window_ms,
             last_news: Duration::ZERO,
             adjourned: false,
@@ -114,6 +116,24 @@ impl Judge {
 
     pub fn started(&mut self, node: NodeId, steady: Instant) {
         self.contact.started(node, steady);
+        self.dockets.values_mut().for_each(|docket| _ = docket.held.remove(&node));
+    }
+
+    /// The members that any leader of a kernel has last named.
+    pub fn members(&self, kernel: KernelId) -> &Members {
+        self.dockets[&kernel].ledger.latest()
+    }
+
+    /// A replica is about to delete its data.
+    pub fn retired(&mut self, node: NodeId, kernel: KernelId) {
+        self.replicas.may_unhalt(node, kernel);
+        let docket = self.docket(kernel);
+        let held = docket.held.remove(&node).unwrap_or_default();
+        assert!(
+            docket.holders(held).any(|members| !members.contains(node)),
+            "n{node} deletes kernel {kernel}'s history up to {held}, with others up to {:?}",
+            docket.histories,
+        );
     }
 
     /// A node is about to handle an event.
@@ -133,31 +153,40 @@ impl Judge {
     }
 
     /// A node has asked for a write.
-    pub fn writing(&mut self, now: Duration, node: NodeId, write: &Write, probes: &mut Probes) {
+    pub fn writing(
+        &mut self,
+        now: Duration,
+        machine: &Machine,
+        write: &Write,
+        probes: &mut Probes,
+    ) {
         if self.adjourned {
             return;
         }
-        let (kernel, majority) = (write.kernel, self.majority);
+        let (node, kernel) = (machine.id, write.kernel);
         probes.reach_if(write.clear, Probe::LogCleared);
         if let Some(cut) = write.cut.filter(|_| !write.clear) {
             probes.reach(Probe::LogCut);
-            let histories = &self.docket(kernel).histories;
+            let docket @ Docket { histories, .. } = &self.dockets[&kernel];
             assert!(
-                histories.values().filter(|&&history| history >= cut).count() >= majority,
+                docket.holders(cut).next().is_some(),
                 "n{node} cuts kernel {kernel}'s log at {cut}, with histories up to {histories:?}"
             );
         }
+        let saved = machine.log.synced.get(&kernel).map_or(&[][..], |log| &log.entries);
         for entry in &write.entries {
-            if self.docket(kernel).ledger.propose(now, entry) {
+            if let Some(members) = self.docket(kernel).ledger.propose(now, entry, saved) {
                 let batch = Batch::decode(&entry.batch).expect("a leader's batch decodes");
-                self.cut(now, node, kernel, batch);
+                self.cut(now, (node, &members), kernel, batch);
             }
         }
     }
 
     /// A leader has cut a new batch.
-    fn cut(&mut self, now: Duration, node: NodeId, kernel: KernelId, batch: Batch) {
-        if batch == Batch::default() {
+    fn cut(&mut self, now: Duration, by: (NodeId, &Members), kernel: KernelId, batch: Batch) {
+        let (node, members) = by;
+        // An election's, or a change of members.
+        if batch.time == Batch::default().time && batch.inputs.is_empty() {
             return;
         }
         let (docket, true_ms) = (self.docket(kernel), true_time(now).0);
@@ -170,7 +199,7 @@ impl Judge {
         for input in batch.inputs {
             match input {
                 Input::Request(_) | Input::Command(_) | Input::Directive(_) => assert!(
-                    self.contact.may_have_majority(node, kernel),
+                    self.contact.may_have_majority(node, members),
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"
                 ),
@@ -216,7 +245,8 @@ impl Judge {
         let attempt = self.clients.answered(ticket, reply, probes);
         let (kernel, operation, taken_at) =
             (attempt.kernel, attempt.operation.clone(), attempt.taken_at);
-        if matches!(operation, Operation::Call(..)) && self.contact.alone(node, kernel, taken_at) {
+        let named = self.dockets[&kernel].ledger.named();
+        if matches!(operation, Operation::Call(..)) && self.contact.alone(node, named, taken_at) {
             probes.reach(Probe::RefusedWithoutMajority);
             assert!(
                 matches!(reply, Reply::Refused(_)),
@@ -273,6 +303,8 @@ impl Judge {
             | Order::LookBeyond(_)
             | Order::Preserve(_)
             | Order::Peer(..)
+            | Order::Peers(_)
+            | Order::Erase
             | Order::Tick => {}
         }
     }
@@ -294,6 +326,7 @@ impl Judge {
                 }
             }
             Report::History(through) => {
+                docket.held.insert(by, *through);
                 let most = docket.histories.entry(by).or_default();
                 *most = (*most).max(*through);
             }
@@ -309,7 +342,7 @@ impl Judge {
             if self.adjourned {
                 continue;
             }
-            let is_alone = self.majority == 1;
+            let is_alone = status.members.is_quorum(|node| node == by);
             let docket = self.docket(status.kernel);
             assert!(
                 status.state != ReplicaState::Serving
@@ -351,6 +384,14 @@ impl Judge {
 }
 
 impl Docket {
+    /// The groups, from that of a batch on, in which a majority has had it in its history.
+    fn holders(&self, batch: BatchIndex) -> impl Iterator<Item = &Arc<Members>> {
+        let pinned = self.ledger.pinned().get((batch.0 as usize).saturating_sub(1));
+        let since = pinned.map(|proposal| proposal.members.since);
+        let holds = move |node| self.histories.get(&node).copied().unwrap_or_default() >= batch;
+        self.ledger.named().iter().filter(move |it| Some(it.since) >= since && it.is_quorum(holds))
+    }
+
     fn claim(&mut self, batch: BatchIndex, claim: Claim) {
         self.ledger.pin(batch, &claim);
         self.claims.entry(batch).or_default().push(claim);

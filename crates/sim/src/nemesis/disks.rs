@@ -5,6 +5,7 @@ use crank_node::NodeId;
 use crank_storage::segment;
 
 use super::Nemesis;
+use crate::probe::Probe;
 use crate::{Death, Disk, Fault, World};
 
 /// How many earlier copies of each disk are kept.
@@ -36,6 +37,7 @@ impl Nemesis {
             _ => Disk::default(),
         };
         world.tell(format_args!("n{node} suffers {fault}"));
+        world.probes.reach_if(world.has_moved(), Probe::SpoiledAfterChange);
         world.swap_disk(node, disk);
         kernels.into_iter().for_each(|kernel| self.wounds.wound(world, kernel, node));
     }
@@ -56,8 +58,10 @@ impl Nemesis {
     /// Spoils a file under a running or a stopped node.
     pub(super) fn rot(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
         // A replica that has no peers can still rebuild its checkpoint from its history.
-        let (alone, bearable) =
-            (world.shape.replicas() == 1, self.wounds.may_wound(world, kernel, node));
+        let (alone, bearable) = (
+            world.groups[&kernel].iter().all(|it| it.len() == 1),
+            self.wounds.may_wound(world, kernel, node),
+        );
         let among = |name: &str| bearable || (alone && !name.starts_with(segment::FOLDER));
         let name =
             world.machines[&node].stores[&kernel].folder().files.rot(&mut self.chance, among);
@@ -70,6 +74,9 @@ impl Nemesis {
     /// Wipes a majority of a group, and leaves witnesses. A group in which nobody remembers anything
     /// cannot be told from a new one, so no group is left in that state.
     pub(super) fn wipe_majority(&mut self, world: &mut World, group: &[NodeId]) {
+        if world.has_moved() {
+            return;
+        }
         let (victims, placement) = (&group[..world.shape.majority()], &world.shape.placement);
         let remembers = |kernel, node: &NodeId| {
             let log = world.machines[node].log.synced.get(&kernel);

@@ -4,6 +4,7 @@
 //! are often shorter than the last fault lasts, and each puts its own undoing on the agenda.
 
 mod disks;
+mod moves;
 mod siege;
 mod wounds;
 
@@ -46,6 +47,8 @@ pub(crate) struct Nemesis {
     wounds: Wounds,
     /// Earlier copies of each node's disk.
     copies: BTreeMap<NodeId, Vec<Disk>>,
+    /// The victims of the siege, and whether each is wholly out of reach.
+    gone: BTreeMap<NodeId, bool>,
     /// The one node whose wall clock may jump.
     bad_clock: NodeId,
     /// The kernels that have lost more than a minority of their disks, and when.
@@ -63,6 +66,8 @@ enum Move {
     /// Back to its usual pace.
     Hurry(NodeId),
     MakeRoom(NodeId),
+    /// Tell it the placement.
+    Inform(NodeId),
 }
 
 impl Nemesis {
@@ -80,6 +85,7 @@ impl Nemesis {
             drained: BTreeMap::new(),
             wounds: Wounds::default(),
             copies: BTreeMap::new(),
+            gone: BTreeMap::new(),
             shut: BTreeMap::new(),
             arsenal,
             faults,
@@ -125,7 +131,7 @@ impl Nemesis {
             if self.drained.get(&node) == Some(&world.machines[&node].boots) {
                 world.stop(node, Death::Killed);
             }
-            for undo in [Move::Start, Move::Resume, Move::Hurry, Move::MakeRoom] {
+            for undo in [Move::Start, Move::Resume, Move::Hurry, Move::MakeRoom, Move::Inform] {
                 self.make(world, undo(node));
             }
         }
@@ -173,6 +179,7 @@ impl Nemesis {
                 world.network.clog(node, until);
             }
             Move::Hurry(node) => world.machine(node).pace = world.shape.pace,
+            Move::Inform(node) => world.inform(node),
             Move::MakeRoom(node) => world.set_room(node, Room::Plenty),
         }
     }
@@ -266,7 +273,7 @@ impl Nemesis {
             }
             Fault::Outage => {
                 let end = now + ms(self.chance.between(2_200..=4_000));
-                for &member in &group[..world.shape.majority()] {
+                for &member in &group[..=group.len() / 2] {
                     world.stop(member, self.chance.pick(&[Death::Killed, Death::PowerLoss]));
                     self.restart(member, end);
                 }
@@ -297,7 +304,8 @@ impl Nemesis {
                 world.set_room(node, self.chance.pick(&[Room::Short, Room::None]));
                 self.agenda.add(end, Move::MakeRoom(node));
             }
-            Fault::ClockJump if group.len() >= 3 => {
+            Fault::Move => self.move_kernel(world, kernel),
+            Fault::ClockJump if world.least_replicas() >= 3 => {
                 let error_ms = self.chance.scale(20..=3_000) as i64 * 60_000;
                 world.set_clock(self.bad_clock, error_ms * self.chance.pick(&[-1, -1, 0, 1, 1]));
             }

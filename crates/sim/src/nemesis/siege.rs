@@ -13,7 +13,7 @@ use super::Nemesis;
 use crate::world::Room;
 use crate::{Death, Fault, World};
 
-/// The faults that can last.
+/// The faults that can last. The first four leave nothing of a node to be seen.
 const LASTING: [Fault; 7] = [
     Fault::Kill,
     Fault::PowerLoss,
@@ -31,6 +31,7 @@ impl Nemesis {
         let lasting: Vec<Fault> =
             LASTING.into_iter().filter(|it| self.faults.contains(it)).collect();
         let minority = world.shape.replicas() - world.shape.majority();
+        self.gone.clear();
         if lasting.is_empty() || minority == 0 {
             return false;
         }
@@ -47,6 +48,7 @@ impl Nemesis {
             let fault = self.chance.pick(&lasting);
             world.tell(format_args!("n{node} is besieged: {fault}"));
             self.restarting.insert(node);
+            self.gone.insert(node, LASTING[..4].contains(&fault));
             match fault {
                 Fault::Kill => world.stop(node, Death::Killed),
                 Fault::PowerLoss => world.stop(node, Death::PowerLoss),
@@ -66,12 +68,12 @@ impl Nemesis {
     /// Whether each of a node's groups keeps a majority without it, the other victims, and the
     /// replicas that are yet to diverge.
     fn can_spare(&self, world: &World, victims: &[NodeId], node: NodeId) -> bool {
-        world.kernels_of(node).into_iter().all(|kernel| {
+        world.shape.placement.hosted_by(node).all(|kernel| {
             let is_left = |&&peer: &&NodeId| {
                 peer != node && !victims.contains(&peer) && !self.wounds.is_diverging(kernel, peer)
             };
-            let left = world.shape.placement.group(kernel).iter().filter(is_left);
-            left.count() >= world.shape.majority()
+            let group = world.shape.placement.group(kernel);
+            group.iter().filter(is_left).count() > group.len() / 2
         })
     }
 }

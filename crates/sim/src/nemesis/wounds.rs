@@ -22,11 +22,17 @@ struct Wound {
 }
 
 impl Wounds {
-    /// Whether a replica can be wounded, and a majority of its group be left whole.
+    /// Whether a replica can be wounded, and a majority be left whole of every group that it was ever in.
+    /// Enough old disks of a past group would take themselves for the present one.
     pub fn may_wound(&self, world: &World, kernel: KernelId, node: NodeId) -> bool {
-        let group = world.shape.placement.group(kernel);
-        let whole = group.iter().filter(|&&peer| peer != node && !self.has(kernel, peer));
-        whole.count() >= world.shape.majority()
+        let mut groups = world.groups[&kernel].iter().filter(|group| group.contains(&node));
+        groups.all(|group| self.can_bear(kernel, group, Some(node)))
+    }
+
+    /// Whether a majority of a group is whole, not counting `also`.
+    pub fn can_bear(&self, kernel: KernelId, group: &[NodeId], also: Option<NodeId>) -> bool {
+        let whole = group.iter().filter(|&&peer| Some(peer) != also && !self.has(kernel, peer));
+        whole.count() > group.len() / 2
     }
 
     pub fn has(&self, kernel: KernelId, node: NodeId) -> bool {
@@ -55,8 +61,9 @@ impl Wounds {
 
 impl Wound {
     fn has_healed(&mut self, world: &World, kernel: KernelId, node: NodeId) -> bool {
-        let (machine, Some(status)) = (&world.machines[&node], world.status(node, kernel)) else {
-            return false;
+        let machine = &world.machines[&node];
+        let Some(status) = world.status(node, kernel) else {
+            return machine.is_settled() && machine.retired.contains(&kernel);
         };
         if status.state == ReplicaState::Halted || self.diverging != Some(machine.boots) {
             self.diverging = None;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::KernelId;
-use crank_node::{Event, Intervention, NodeId, ReplicaState, SavedLog};
+use crank_node::{Event, Intervention, NodeId, Placement, ReplicaState, SavedLog};
 
 use super::store::Files;
 use super::{Chore, Room, Step, World};
@@ -24,6 +24,8 @@ pub enum Death {
 pub struct Disk {
     pub(crate) logs: BTreeMap<KernelId, SavedLog>,
     pub(crate) files: BTreeMap<KernelId, Files>,
+    /// Without one, the node is told what it was last told.
+    pub(crate) placement: Option<Placement>,
 }
 
 impl World {
@@ -132,7 +134,11 @@ impl World {
     pub fn copy_disk(&self, node: NodeId) -> Disk {
         let machine = &self.machines[&node];
         let files = machine.stores.iter().map(|(&id, store)| (id, store.folder().files.clone()));
-        Disk { logs: machine.log.synced.clone(), files: files.collect() }
+        Disk {
+            logs: machine.log.synced.clone(),
+            files: files.collect(),
+            placement: Some(machine.placement.clone()),
+        }
     }
 
     /// Gives a node another disk.
@@ -143,6 +149,10 @@ impl World {
         assert!(!self.is_up(node), "a disk is swapped while its node is down");
         let machine = self.machines.get_mut(&node).expect("there is such a node");
         machine.log.synced = disk.logs;
+        machine.retired.clear();
+        if let Some(placement) = disk.placement {
+            machine.placement = placement;
+        }
         for (&kernel, store) in &machine.stores {
             store.folder().replace(disk.files.remove(&kernel).unwrap_or_default());
             self.judge.replicas.may_unhalt(node, kernel);

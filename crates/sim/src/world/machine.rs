@@ -1,12 +1,12 @@
 //! One machine, and the process that runs on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::KernelId;
 use crank_node::archive::Order;
-use crank_node::{Config, Event, NodeId, ReplicaStatus, Shard};
+use crank_node::{Config, Event, NodeId, Placement, ReplicaStatus, Shard};
 use crank_storage::{Archive, ArchiveConfig};
 
 use super::clocks::Clocks;
@@ -20,7 +20,12 @@ pub(crate) struct Machine {
     pub id: NodeId,
     pub clocks: Clocks,
     pub log: Log,
+    /// One for every kernel.
     pub stores: BTreeMap<KernelId, Arc<FaultyStore>>,
+    /// The placement as it was last told it, which is on its disk too.
+    pub placement: Placement,
+    /// The kernels whose replicas have said, on this disk, that they have left their groups.
+    pub retired: BTreeSet<KernelId>,
     pub pace: Pace,
     pub room: Room,
     /// The power fails at the persistence step that brings this to zero.
@@ -65,7 +70,9 @@ impl Machine {
             id,
             clocks: Clocks::new(uptime, chance.between(0..=40) as i64 - 20),
             log: Log::default(),
-            stores: shape.placement.hosted_by(id).map(|kernel| (kernel, Arc::default())).collect(),
+            stores: shape.placement.kernels().map(|kernel| (kernel, Arc::default())).collect(),
+            placement: shape.placement.clone(),
+            retired: BTreeSet::new(),
             pace: shape.pace,
             room: Room::Plenty,
             tripwire: None,
@@ -76,12 +83,12 @@ impl Machine {
 
     /// Starts a process on whatever the disk holds.
     pub fn boot(&mut self, now: Duration, shape: &Shape, app: &App, boot: u64) {
-        let Shape { placement, timing, limits, settings, .. } = shape;
+        let Shape { timing, limits, settings, .. } = shape;
         let (me, timing, limits) = (self.id, *timing, *limits);
         let config = Config {
             me,
             boot,
-            placement: placement.clone(),
+            placement: self.placement.clone(),
             shard: Shard::whole(),
             timing,
             limits,
@@ -91,7 +98,6 @@ impl Machine {
                 kernel,
                 settings: settings.clone(),
                 sandbox: app.sandbox.clone(),
-                peers: placement.group(kernel).iter().copied().filter(|&peer| peer != me).collect(),
                 tuning: shape.tuning,
             };
             let archive = Archive::new(config, store.clone());

@@ -10,6 +10,7 @@ mod log;
 mod machine;
 mod network;
 mod persistence;
+mod placing;
 mod shards;
 mod store;
 mod survey;
@@ -42,6 +43,8 @@ const INSPECTION_INTERVAL: Duration = Duration::from_millis(40);
 /// A cluster and all that surrounds it, with a judge looking on.
 pub struct World {
     pub(crate) shape: Shape,
+    /// Every group that each kernel was ever wanted in. The last is in `shape`.
+    pub(crate) groups: BTreeMap<KernelId, Vec<Vec<NodeId>>>,
     pub(crate) app: App,
     pub(crate) judge: Judge,
     pub(crate) probes: Probes,
@@ -84,6 +87,11 @@ impl World {
         let machines = shape.node_ids().map(|id| (id, Machine::new(id, &shape, &mut chance)));
         let mut world = Self {
             machines: machines.collect(),
+            groups: shape
+                .placement
+                .kernels()
+                .map(|id| (id, vec![shape.placement.group(id).to_vec()]))
+                .collect(),
             network: Network::new(chance.fork(), shape.pace.message),
             judge: Judge::new(&shape),
             probes: Probes::default(),
@@ -149,7 +157,7 @@ impl World {
 
     /// The nodes that believe that they lead a kernel, in the order of their terms.
     pub(crate) fn claimants(&self, kernel: KernelId) -> Vec<NodeId> {
-        let claims = self.shape.placement.group(kernel).iter().filter_map(|&node| {
+        let claims = self.shape.node_ids().filter_map(|node| {
             let status = self.status(node, kernel)?;
             (status.leader == Some(node)).then_some((status.term, node))
         });
@@ -273,7 +281,7 @@ impl World {
                 self.replies.push_back((ticket, Some(reply)));
             }
             Effect::Write(write) => {
-                self.judge.writing(self.now, node, &write, &mut self.probes);
+                self.judge.writing(self.now, &self.machines[&node], &write, &mut self.probes);
                 self.last_write = self.now;
                 self.machine(node).log.unsynced.push_back(write);
                 if !self.trips(node, Probe::CrashAtWrite) {
@@ -295,6 +303,7 @@ impl World {
                 self.tell(format_args!("n{node} k{kernel} {remark}"));
                 assert_ne!(remark.name(), NEVER, "n{node} {remark}, but all its peers are correct");
                 self.probes.remark(Site::Node, remark.name());
+                self.note_move(node, kernel, &remark);
                 let wrong = self.machines[&node].clocks.error_ms.abs() > 60_000;
                 let leads = matches!(remark, Remark::Elected { .. });
                 self.probes.reach_if(wrong && leads, Probe::WrongClockLed);
@@ -318,10 +327,6 @@ impl World {
 
     fn later(&mut self, node: NodeId, delay: Duration, chore: Chore) {
         self.agenda.add(self.now + delay, Step::Chore(node, self.machines[&node].boots, chore));
-    }
-
-    pub(crate) fn kernels_of(&self, node: NodeId) -> Vec<KernelId> {
-        self.machines[&node].stores.keys().copied().collect()
     }
 
     pub(crate) fn machine(&mut self, node: NodeId) -> &mut Machine {

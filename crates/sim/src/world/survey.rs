@@ -18,13 +18,18 @@ impl World {
     pub(crate) fn has_recovered(&self) -> bool {
         let agrees = |kernel| {
             let statuses = self.statuses(kernel);
-            statuses.iter().all(|(node, status)| {
-                status.state == ReplicaState::Serving
-                    && status.batch == self.judge.frontier(kernel)
-                    && status.history >= status.checkpoint
-                    && (statuses.len() == 1
-                        || self.machines[node].stores[&kernel].folder().files.rotten().is_empty())
-            })
+            self.is_placed(kernel)
+                && self.is_cleared(kernel)
+                && statuses.iter().all(|(node, status)| {
+                    status.batch == self.judge.frontier(kernel)
+                        && status.history >= status.checkpoint
+                        && (statuses.len() == 1
+                            || self.machines[node].stores[&kernel]
+                                .folder()
+                                .files
+                                .rotten()
+                                .is_empty())
+                })
         };
         self.shape.placement.kernels().all(agrees)
     }
@@ -88,16 +93,19 @@ impl World {
     pub(crate) fn describe(&self) -> String {
         let mut text = format!(" (last write at {:.6}):", self.last_write.as_secs_f64());
         for kernel in self.shape.placement.kernels() {
-            for (node, status) in self.statuses(kernel) {
+            text += &format!("\n k{kernel} {:?}", self.shape.placement.wanted(kernel));
+            for node in self.shape.node_ids() {
+                let Some(status) = self.status(node, kernel) else { continue };
                 let ReplicaStatus { state, term, batch, committed, checkpoint, history, .. } =
                     status;
                 text += &format!(
                     "\n  n{node} k{kernel} {state:?} term {term} leader {} batch {batch} committed \
-                     {committed}/{} checkpoint {checkpoint} history {history} rotten {:?} {}",
+                     {committed}/{} checkpoint {checkpoint} history {history} rotten {:?} {} ({})",
                     status.leader.map_or(0, |leader| leader.0),
                     self.judge.frontier(kernel),
                     self.machines[&node].stores[&kernel].folder().files.rotten(),
                     status.reason.unwrap_or_default(),
+                    status.members,
                 );
             }
         }

@@ -46,7 +46,7 @@ pub(super) enum Step {
 }
 
 impl Download {
-    /// Asks `first`, and then the other peers in turn. There must be some.
+    /// Asks `first`, and then the other peers in turn.
     pub fn start(file: File, peers: &[NodeId], first: Option<NodeId>, out: &mut Handled) -> Self {
         let mut peers = VecDeque::from(peers.to_vec());
         peers.rotate_left(peers.iter().position(|&peer| Some(peer) == first).unwrap_or(0));

@@ -62,7 +62,7 @@ impl Archive {
             self.kept = Manifest::genesis(self.config.kernel);
             return self.loaded(self.newborn(), RootSum::default());
         }
-        let patience = if self.config.peers.is_empty() { 0 } else { REPLAY_EVERY_TICKS };
+        let patience = if self.peers.is_empty() { 0 } else { REPLAY_EVERY_TICKS };
         self.phase = Phase::Loading(Box::new(Loading {
             at_least,
             transfer: None,
@@ -82,7 +82,7 @@ impl Archive {
             Some(_) => self.continue_transfer(),
             None => {
                 let at_least = loading.at_least;
-                for &peer in &self.config.peers {
+                for &peer in &self.peers {
                     self.handled.send(peer, &Message::AskCheckpoint { at_least });
                 }
                 if self.ticks < loading.replay_at_tick {
@@ -163,8 +163,7 @@ impl Archive {
         let transfer = self.transfer();
         if let Some(&id) = transfer.missing.last() {
             let first = Some(transfer.supplier);
-            let download =
-                Download::start(File::Piece(id), &self.config.peers, first, &mut self.handled);
+            let download = Download::start(File::Piece(id), &self.peers, first, &mut self.handled);
             self.transfer().download = Some(download);
             return Ok(());
         }

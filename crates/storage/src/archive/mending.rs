@@ -110,7 +110,7 @@ impl Archive {
         while let Some(&after) = self.mending.lost.get(&gap) {
             gap = self.history.first_missing(after);
         }
-        (gap <= self.kept.checkpoint.batch && !self.config.peers.is_empty()).then_some(gap)
+        (gap <= self.kept.checkpoint.batch && !self.peers.is_empty()).then_some(gap)
     }
 
     pub(super) fn receive_for_mending(
@@ -194,12 +194,12 @@ impl Archive {
         // Beyond the kept checkpoint the replica brings the batches itself.
         let gap = self.history.first_missing(self.mending.next_batch);
         let segment = (gap <= self.kept.checkpoint.batch).then_some(File::Segment(gap));
-        if self.config.peers.is_empty() {
+        if self.peers.is_empty() {
             if segment.is_some() && self.mending.lost.insert(gap, gap.next()).is_none() {
                 self.remark(Remark::HistoryLost(gap));
             }
         } else if let Some(file) = piece.or(segment) {
-            let (peers, first) = (&self.config.peers, self.mending.supplier);
+            let (peers, first) = (&self.peers, self.mending.supplier);
             self.mending.download = Some(Download::start(file, peers, first, &mut self.handled));
         }
     }

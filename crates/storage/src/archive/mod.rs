@@ -33,14 +33,14 @@ use crank_node::archive::{Order, Report};
 
 pub use remark::Remark;
 
-use crate::checkpoint::{MANIFEST, Manifest, PieceId};
-use crate::{Store, StoreError, evidence, reader};
+use crate::checkpoint::{MANIFEST, Manifest, PIECES, PieceId};
+use crate::{Store, StoreError, evidence, reader, segment};
 use history::History;
 use keeping::Keeping;
 use loading::Loading;
 use mending::Mending;
 use message::Message;
-use serving::Lease;
+use serving::{Lease, Ration};
 
 /// What an archive is told when it starts.
 #[derive(Clone)]
@@ -51,8 +51,6 @@ pub struct ArchiveConfig {
     pub settings: Settings,
     /// For the kernels that it restores.
     pub sandbox: Sandbox,
-    /// The other nodes that hold the kernel.
-    pub peers: Vec<NodeId>,
     /// Sizes and paces.
     pub tuning: Tuning,
 }
@@ -64,6 +62,8 @@ pub struct Tuning {
     pub piece_bytes: usize,
     /// The most of a file that goes in one message.
     pub chunk_bytes: usize,
+    /// How much it sends to peers in a tick, so that a transfer leaves the disk and the network to clients.
+    pub supply_bytes_per_tick: usize,
     /// How much the scrub reads in a tick, on average.
     pub scrub_bytes_per_tick: usize,
     /// The most that checkpoints may take up in memory while they wait for a majority, or for room.
@@ -74,6 +74,8 @@ pub struct Tuning {
 pub struct Archive {
     config: ArchiveConfig,
     store: Arc<dyn Store>,
+    /// Whom it fetches from. It answers anyone, since a new member may be ahead of the news of it.
+    peers: Vec<NodeId>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
     /// The newest kept checkpoint.
@@ -86,6 +88,7 @@ pub struct Archive {
     phase: Phase,
     mending: Mending,
     leases: BTreeMap<NodeId, Lease>,
+    ration: Ration,
     ticks: u64,
     handled: Handled,
 }
@@ -126,6 +129,7 @@ impl Archive {
             kept: Manifest::genesis(config.kernel),
             config,
             store,
+            peers: Vec::new(),
             opened: false,
             damaged: BTreeSet::new(),
             history: History::default(),
@@ -133,6 +137,7 @@ impl Archive {
             phase: Phase::Idle,
             mending: Mending::default(),
             leases: BTreeMap::new(),
+            ration: Ration::default(),
             ticks: 0,
             handled: Handled::default(),
         }
@@ -154,6 +159,8 @@ impl Archive {
             // Nothing depends on it, so on a full disk it is done without.
             Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
+            Order::Peers(peers) => self.peers = peers,
+            Order::Erase => self.erase()?,
             Order::Tick => self.tick()?,
         }
         self.report_history();
@@ -181,8 +188,21 @@ impl Archive {
         Ok(())
     }
 
+    /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
+    fn erase(&mut self) -> Result {
+        let (pieces, segments) = (self.store.list(PIECES)?, self.store.list(segment::FOLDER)?);
+        let manifest = self.store.get(MANIFEST)?.map(|_| MANIFEST.to_owned());
+        for name in manifest.into_iter().chain(pieces).chain(segments) {
+            self.store.delete(&name)?;
+        }
+        let peers = std::mem::take(&mut self.peers);
+        *self = Self { peers, ..Self::new(self.config.clone(), Arc::clone(&self.store)) };
+        self.report(Report::Erased);
+        Ok(())
+    }
+
     fn hear(&mut self, peer: NodeId, bytes: &[u8]) -> Result {
-        match Message::decode(bytes).ok().filter(|_| self.config.peers.contains(&peer)) {
+        match Message::decode(bytes).ok() {
             Some(Message::AskCheckpoint { at_least }) => self.offer(peer, at_least),
             Some(Message::Offer(manifest)) => self.consider(peer, manifest)?,
             Some(Message::Want { file, offset }) => self.supply(peer, file, offset)?,
@@ -202,6 +222,7 @@ impl Archive {
 
     fn tick(&mut self) -> Result {
         self.ticks += 1;
+        self.renew_ration()?;
         self.tick_loading()?;
         self.save()?;
         self.tick_mending()?;
@@ -252,6 +273,7 @@ impl Default for Tuning {
         Self {
             piece_bytes: 2 << 20,
             chunk_bytes: 512 << 10,
+            supply_bytes_per_tick: 32 << 20,
             scrub_bytes_per_tick: 256 << 10,
             sealed_bytes: 512 << 20,
         }

@@ -47,6 +47,7 @@ remarks! {
     Fetched(BatchIndex), "fetched", INFO, "fetched checkpoint {0}";
     Replayed(BatchIndex), "replayed", WARN, "rebuilt checkpoint {0} by replaying the history";
     Stranded(BatchIndex), "stranded", WARN, "no checkpoint from batch {0} on is to be had yet";
+    Throttled(NodeId), "throttled", DEBUG, "has sent its share for now, so node {0} must wait";
     PeerSilent(NodeId), "peer_silent", DEBUG, "node {0} does not answer for a file";
     Garbled(NodeId), "garbled", WARN, "node {0} sent something that makes no sense";
 }

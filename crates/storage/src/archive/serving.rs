@@ -1,12 +1,14 @@
 //! Answering peers. Only what is kept is offered, and only what is intact is supplied.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use crank_node::NodeId;
 
 use super::download::WINDOW_CHUNKS;
 use super::message::{Chunk, File, Message};
-use super::{Archive, Result};
+use super::{Archive, Remark, Result};
 use crate::checkpoint::PieceId;
 
 /// Long enough for the peer to check what it has already, or to wait out a silent donor.
@@ -17,6 +19,14 @@ const LEASE_TICKS: u64 = 30;
 pub(super) struct Lease {
     pub pieces: Vec<PieceId>,
     renewed_at: u64,
+}
+
+/// Holds transfers to [`supply_bytes_per_tick`](super::Tuning), give or take a window for each.
+#[derive(Default)]
+pub(super) struct Ration {
+    spent_bytes: usize,
+    /// What is wanted beyond that: the last piece and the last segment that each peer asked for.
+    deferred: BTreeMap<(NodeId, bool), (File, u64)>,
 }
 
 impl Archive {
@@ -30,6 +40,23 @@ impl Archive {
     }
 
     pub(super) fn supply(&mut self, peer: NodeId, file: File, offset: u64) -> Result {
+        if self.ration.spent_bytes < self.config.tuning.supply_bytes_per_tick {
+            return self.send_window(peer, file, offset);
+        }
+        self.remark(Remark::Throttled(peer));
+        self.ration.deferred.insert((peer, matches!(file, File::Piece(_))), (file, offset));
+        Ok(())
+    }
+
+    /// All who waited are served, so that none takes this archive for dead.
+    pub(super) fn renew_ration(&mut self) -> Result {
+        let deferred = std::mem::take(&mut self.ration).deferred;
+        deferred
+            .into_iter()
+            .try_for_each(|((peer, _), (file, at))| self.send_window(peer, file, at))
+    }
+
+    fn send_window(&mut self, peer: NodeId, file: File, offset: u64) -> Result {
         let found = match file {
             File::Piece(id) => {
                 self.leases.entry(peer).and_modify(|lease| lease.renewed_at = self.ticks);
@@ -43,6 +70,7 @@ impl Archive {
         let chunk_bytes = self.config.tuning.chunk_bytes;
         match found.filter(|bytes| offset < bytes.len() as u64) {
             Some(bytes) => window(&bytes, offset as usize, chunk_bytes).for_each(|chunk| {
+                self.ration.spent_bytes += chunk.bytes.len();
                 self.handled.send(peer, &Message::Supply { file, chunk });
             }),
             None => {

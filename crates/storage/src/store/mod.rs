@@ -2,11 +2,13 @@
 
 mod memory;
 mod object;
+mod on_demand;
 
 use bytes::Bytes;
 
 pub use memory::MemoryStore;
 pub use object::ObjectStore;
+pub(crate) use on_demand::OnDemand;
 
 /// Whole files by name. Every call blocks.
 pub trait Store: Send + Sync {

@@ -95,12 +95,11 @@ pub struct Group {
 impl Group {
     /// All are up, and loaded with nothing.
     pub fn new(size: usize) -> Self {
-        let member = |me| {
-            let peers = (0..size as u64).filter(|&peer| peer != me).map(NodeId).collect();
+        let member = |_| {
             let tuning = Tuning { scrub_bytes_per_tick: 1 << 30, ..Tuning::tiny() };
             let (settings, sandbox) = (settings(1), SANDBOX.clone());
             Member {
-                config: ArchiveConfig { kernel: KERNEL, settings, sandbox, peers, tuning },
+                config: ArchiveConfig { kernel: KERNEL, settings, sandbox, tuning },
                 archive: None,
                 disk: Arc::default(),
                 kernel: None,
@@ -135,6 +134,8 @@ impl Group {
         let member = &mut self.members[who];
         member.disk.faults.lock().unwrap().dies_after = None;
         member.archive = Some(Archive::new(member.config.clone(), member.disk.clone()));
+        let peers = (0..self.members.len()).filter(|&peer| peer != who);
+        self.order(who, Order::Peers(peers.map(|peer| NodeId(peer as u64)).collect()));
         self.order(who, Order::Load { at_least: BatchIndex(at_least) });
     }
 
@@ -146,6 +147,7 @@ impl Group {
         member.remarks.extend(handled.remarks.iter().map(|remark| remark.name()));
         for report in handled.reports {
             match report {
+                Report::Erased => member.kernel = None,
                 Report::Loaded { kernel, checkpoint } => {
                     member.kept = checkpoint.batch.0;
                     assert_eq!(kernel.batch(), checkpoint.batch);

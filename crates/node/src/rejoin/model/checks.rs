@@ -3,7 +3,8 @@
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
-use super::replica::Seat;
+use super::plan::Plan;
+use super::replica::{Entry, Seat};
 use super::rule::Rule;
 use super::walk::Walker;
 use super::{Budget, Fate, Opener, Scenario, Step};
@@ -15,25 +16,37 @@ const MOST_STEPS_WHEN_WIDE: usize = 400_000_000;
 
 const WALK_STEPS: usize = 200;
 
+/// The budget of a walk.
+const ENDLESS: &str = "ccccccccppppppmmmmmmmmrrrrrrbssss";
+
+const SEATS: &[Seat] = &[0, 1, 2, 3, 4, 5];
+
 /// A working group in which anyone may restart or campaign, as far as `budget` allows. It holds a
-/// letter for each campaign, proposal, restart, blackout and stray message.
+/// letter for each campaign, proposal, change of members, restart, blackout and stray message.
 fn group(members: usize, budget: &str) -> Scenario {
+    moving(&[&SEATS[..members]], budget)
+}
+
+/// The same, for a group that is to become each of these in turn.
+fn moving(groups: &[&[Seat]], budget: &str) -> Scenario {
     let count = |letter| budget.matches(letter).count() as u8;
-    let everyone = &[0, 1, 2, 3, 4][..members];
+    let plan = Plan::new(groups);
+    let everyone = &SEATS[..plan.seats()];
     Scenario {
-        members,
+        plan,
         is_new: false,
         opening: Vec::new(),
         budget: Budget {
             campaigns: count('c'),
             proposals: count('p'),
+            changes: count('m'),
             restarts: count('r'),
             blackouts: count('b'),
             strays: count('s'),
         },
         restarting: everyone,
         campaigning: everyone,
-        bad_at_once: (members - 1) / 2,
+        exceeds_minority: false,
         apart: &[],
         checks_progress: true,
         is_walk: false,
@@ -53,7 +66,7 @@ fn spread(followers: &[Seat]) -> Vec<Step> {
 
 /// A replica comes back without the second entry.
 fn roll_back(seat: Seat) -> Vec<Step> {
-    vec![Step::Restart(seat, Fate::Old(vec![1]))]
+    vec![Step::Restart(seat, Fate::Old(vec![Entry { term: 1, stage: 0 }]))]
 }
 
 /// A replica meets these peers, and then hears them.
@@ -92,7 +105,7 @@ fn a_new_group() -> Scenario {
 
 fn two_of_three_lost() -> Scenario {
     let opening = [spread(&[1]), vec![Step::Restart(1, Fate::Wiped)]].concat();
-    Scenario { opening, bad_at_once: 2, campaigning: &[2], ..group(3, "cr") }
+    Scenario { opening, exceeds_minority: true, campaigning: &[2], ..group(3, "cr") }
 }
 
 /// Of five, with one election to come, in which seat 4 stands.
@@ -133,10 +146,56 @@ fn bad_disks_in_turn() -> Scenario {
     five(&[before.concat(), after.concat()], &[(0, 2), (0, 3), (0, 4), (2, 4)])
 }
 
+/// A leader sends its first `length` entries to these, often enough to be heard.
+fn replicate(leader: Seat, length: usize, followers: &[Seat]) -> Vec<Step> {
+    followers.repeat(3).into_iter().map(|to| exchange(Opener::Append(leader, to, length))).collect()
+}
+
+/// One of three is replaced, while the leader or the newcomer restarts on any disk.
+fn a_replacement() -> Scenario {
+    let scenario = moving(&[&[0, 1, 2], &[0, 1, 3]], "mmrc");
+    Scenario { restarting: &[0, 3], campaigning: &[2], apart: &[(2, 3)], ..scenario }
+}
+
+fn one_becomes_three() -> Scenario {
+    Scenario { restarting: &[1], campaigning: &[2], ..moving(&[&[0], &[0, 1, 2]], "mmrc") }
+}
+
+fn three_become_one() -> Scenario {
+    Scenario { restarting: &[1], campaigning: &[1, 2], ..moving(&[&[0, 1, 2], &[0]], "mmrc") }
+}
+
+/// Seats 1 and 2 have given way to 3 and 4, and an entry is committed since. Then the leader comes back on
+/// a disk from before all that, and finds the old members first.
+fn a_forgotten_change() -> Scenario {
+    let joint = [vec![Step::Change(0)], replicate(0, 2, &[1, 3])].concat();
+    let settled = [vec![Step::Change(0)], replicate(0, 3, &[3, 4])].concat();
+    let opening = [joint, settled, vec![Step::Propose(0)], replicate(0, 4, &[3]), roll_back(0)];
+    let scenario = moving(&[&[0, 1, 2], &[0, 3, 4]], "c");
+    Scenario { opening: opening.concat(), campaigning: &[4], apart: &[(3, 4)], ..scenario }
+}
+
+/// The same change has reached only the newcomers, and the old members have committed without it. Then one
+/// of them forgets that.
+fn a_change_overtaken() -> Scenario {
+    let joint = [vec![Step::Change(0)], replicate(0, 2, &[3, 4])].concat();
+    let election = [vec![Step::Campaign(2)], vec![exchange(Opener::Solicit(2, 1)); 3]].concat();
+    let opening = [joint, election, replicate(2, 2, &[1]), roll_back(1), canvass(1, &[0])];
+    let scenario = moving(&[&[0, 1, 2], &[0, 3, 4]], "cc");
+    let apart = &[(0, 2), (2, 3), (2, 4)];
+    Scenario {
+        opening: opening.concat(),
+        campaigning: &[0],
+        apart,
+        checks_progress: false,
+        ..scenario
+    }
+}
+
 /// A rule, a scenario that needs it, and what goes wrong without it.
 type Need = (Rule, fn() -> Scenario, &'static str);
 
-const NEEDS: [Need; 16] = [
+const NEEDS: [Need; 19] = [
     (Rule::Abstain, any_disk_of_three, COMMITS_KEPT),
     (Rule::HearEnough, any_disk_of_three, COMMITS_KEPT),
     (Rule::AdoptTerm, any_disk_of_three, COMMITS_KEPT),
@@ -153,6 +212,9 @@ const NEEDS: [Need; 16] = [
     (Rule::StayShut, two_of_three_lost, COMMITS_KEPT),
     (Rule::MarkFirst, a_new_group, HEALS),
     (Rule::Caretaker, a_blackout, HEALS),
+    (Rule::FollowMembers, a_forgotten_change, COMMITS_KEPT),
+    (Rule::HearIncoming, a_forgotten_change, COMMITS_KEPT),
+    (Rule::HearOutgoing, a_change_overtaken, COMMITS_KEPT),
 ];
 
 /// Declares a test for each scenario, that searches all of it and finds nothing wrong.
@@ -181,6 +243,13 @@ holds! {
     holds_for_two_of_five_old: two_of_five_old(), MOST_STEPS;
     holds_for_a_witness_behind: a_witness_behind(), MOST_STEPS;
     holds_for_bad_disks_in_turn: bad_disks_in_turn(), MOST_STEPS;
+    holds_for_a_replacement: a_replacement(), MOST_STEPS;
+    holds_for_one_becoming_three: one_becomes_three(), MOST_STEPS;
+    holds_for_three_becoming_one: three_become_one(), MOST_STEPS;
+    holds_for_a_forgotten_change: a_forgotten_change(), MOST_STEPS;
+    holds_for_a_change_overtaken: a_change_overtaken(), MOST_STEPS;
+    #[ignore = "wide"]
+    wide_replacement: moving(&[&[0, 1, 2], &[0, 1, 3]], "mmrc"), MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
     wide_two_restarts_and_an_election: group(3, "cprr"), MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
@@ -227,8 +296,8 @@ fn wide_random_walks() {
 fn wide_random_walks_notice_broken_rules() {
     // The first two take too long a run of luck, and the last needs a majority of bad disks.
     let beyond = [Rule::ForgetOnHearsay, Rule::AskAfresh, Rule::StayShut];
-    for (rule, _, harm) in NEEDS {
-        if harm == HEALS || beyond.contains(&rule) {
+    for (rule, scenario, harm) in NEEDS {
+        if harm == HEALS || beyond.contains(&rule) || !scenario().plan.is_fixed() {
             continue;
         }
         let scenario = Scenario { broken: Some(rule), checks_progress: false, ..endless(5) };
@@ -239,14 +308,22 @@ fn wide_random_walks_notice_broken_rules() {
 }
 
 fn endless(members: usize) -> Scenario {
-    Scenario { is_walk: true, ..group(members, "ccccccccpppppprrrrrrbssss") }
+    Scenario { is_walk: true, ..group(members, ENDLESS) }
 }
 
 fn walks(steps: usize) {
-    for (members, is_new) in [(3, false), (3, true), (5, false), (5, true)] {
+    let fixed = [(3, false), (3, true), (5, false), (5, true)];
+    let fixed = fixed.map(|(members, is_new)| Scenario { is_new, ..endless(members) });
+    let moves: [&[&[Seat]]; 3] = [
+        &[&[0, 1, 2], &[0, 1, 3], &[1, 3, 4]],
+        &[&[0, 1, 2], &[3, 4, 5], &[0, 1, 2]],
+        &[&[0, 1, 2], &[0, 1, 2, 3, 4], &[0, 3, 4]],
+    ];
+    let moves = moves.map(|groups| Scenario { is_walk: true, ..moving(groups, ENDLESS) });
+    for scenario in fixed.into_iter().chain(moves) {
         // Checking progress costs as much as a hundred steps.
         for (checks_progress, steps) in [(false, steps), (true, steps / 20)] {
-            let checker = walk(Scenario { is_new, checks_progress, ..endless(members) }, steps);
+            let checker = walk(Scenario { checks_progress, ..scenario.clone() }, steps);
             assert_sound(&checker);
         }
     }

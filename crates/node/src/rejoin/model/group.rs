@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::replica::{Entries, Message, Replica, Seat, node};
+use super::plan::Plan;
+use super::replica::{Entries, Message, Replica, Seat, last_of, node};
 use super::rule::Rule;
 use crate::rejoin::roster::counters::Reading;
 
@@ -38,10 +39,10 @@ pub struct Group {
 struct Described(Replica, OnceLock<(u64, Vec<Reading>)>);
 
 impl Group {
-    pub fn blank(members: usize, broken: Option<Rule>) -> Self {
-        let replica = |seat| Described(Replica::new(seat, members, broken), OnceLock::new());
+    pub fn blank(plan: &Plan, broken: Option<Rule>) -> Self {
+        let replica = |seat| Described(Replica::new(seat, plan, broken), OnceLock::new());
         Self {
-            replicas: (0..members).map(replica).map(Arc::new).collect(),
+            replicas: (0..plan.seats()).map(replica).map(Arc::new).collect(),
             strays: Vec::new(),
             written: Vec::new(),
             committed: Entries::new(),
@@ -114,7 +115,7 @@ impl Group {
 
     /// Whether every commit agrees with every other, and with the log of every later leader.
     pub fn keeps_commits(&self) -> bool {
-        let term = usize::from(self.committed.last().copied().unwrap_or_default());
+        let term = usize::from(last_of(&self.committed).term);
         let mut later = self.written.iter().skip(term + 1).filter(|log| !log.is_empty());
         !self.had_rival_commits && later.all(|log| log.starts_with(&self.committed))
     }

@@ -1,7 +1,7 @@
 //! Shows that progress is within reach of a state, by stopping the faults and getting there.
 
 use super::group::{Group, Letter};
-use super::replica::{Replica, Seat};
+use super::replica::{Replica, Seat, node};
 
 /// Enough for a group to form, lower its floors, learn the highest term and use a caretaker.
 const ROUNDS: usize = 8;
@@ -25,9 +25,18 @@ impl Healing {
         for _ in 0..ROUNDS {
             self.ask_around(group);
             let mut sound = self.up.iter().filter(|&&seat| Some(seat) != self.halted);
-            if sound.any(|&seat| self.elect(group, seat)) {
-                if self.up.iter().all(|&seat| group.replica(seat).rejoin.is_caught_up()) {
-                    return !self.ask_around(group);
+            if let Some(&leader) = sound.find(|&&seat| self.elect(group, seat)) {
+                // Those that were removed go on asking until they are dismissed, which is left out here.
+                let members = group.replica(leader).members();
+                let up: Vec<_> =
+                    self.up.iter().copied().filter(|&it| members.contains(node(it))).collect();
+                if up.iter().all(|&seat| group.replica(seat).rejoin.is_caught_up()) {
+                    let members = Self { up, ..*self };
+                    // One that has just read of new members greets them, once.
+                    if !group.replica(leader).plan.is_fixed() {
+                        members.ask_around(group);
+                    }
+                    return !members.ask_around(group);
                 }
             } else if let Some(halted) = self.halted.filter(|_| self.has_caretaker) {
                 self.elect(group, halted);
@@ -38,8 +47,9 @@ impl Healing {
 
     /// Forms a new group, in which all have met, and has seat 0 commit an entry.
     pub fn found(&self, group: &mut Group) {
-        assert!((0..ROUNDS).any(|_| !self.ask_around(group)), "the group does not form");
-        assert!(self.elect(group, 0));
+        (0..ROUNDS).find(|_| !self.ask_around(group));
+        assert!(self.elect(group, 0), "the group does not form");
+        (0..ROUNDS).find(|_| !self.ask_around(group));
     }
 
     /// Gives each replica a tick for each peer, and says whether any of them spoke.
@@ -73,7 +83,7 @@ impl Healing {
     fn address_all(&self, group: &mut Group, from: Seat) {
         for to in self.peers(from).flat_map(|peer| [peer; ATTEMPTS]) {
             let replica = group.replica(from);
-            let Some(message) = replica.address(to, replica.saved.entries.len()) else { return };
+            let Some(message) = replica.address(to, replica.saved.entries.len()) else { continue };
             group.exchange(Letter { from, to, message }, None);
         }
     }

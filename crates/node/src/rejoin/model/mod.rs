@@ -10,6 +10,7 @@
 mod checks;
 mod group;
 mod healing;
+mod plan;
 mod replica;
 mod rule;
 mod walk;
@@ -19,10 +20,12 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 
 use super::Disk;
+use crate::NodeId;
 use crate::rejoin::Standing;
 use group::{Group, Letter};
 use healing::Healing;
-use replica::{Entries, Replica, Role, Saved, Seat, end_of};
+use plan::Plan;
+use replica::{Entries, Replica, Role, Saved, Seat, end_of, last_of, node};
 use rule::Rule;
 
 const ONE_LEADER: &str = "a term has one leader";
@@ -34,7 +37,7 @@ const MAJORITY_GOES_ON: &str = "a majority that has caught up needs nobody else"
 /// Where a search starts, and how far it may go.
 #[derive(Debug, Clone)]
 struct Scenario {
-    members: usize,
+    plan: Plan,
     /// Start from blank disks, not with seat 0 leading and its first entry committed everywhere.
     is_new: bool,
     /// Steps taken before the search, free of charge.
@@ -43,8 +46,8 @@ struct Scenario {
     /// Who may restart, and who may campaign. Seats that are alike need not all be tried.
     restarting: &'static [Seat],
     campaigning: &'static [Seat],
-    /// How many disks may be bad at once. Old ones are left out if that is more than a minority.
-    bad_at_once: usize,
+    /// Whether one more disk may be bad at once than a minority of any voters. Old ones are then left out.
+    exceeds_minority: bool,
     /// Pairs that never speak during the search, the lower seat first.
     apart: &'static [(Seat, Seat)],
     checks_progress: bool,
@@ -58,6 +61,7 @@ struct Scenario {
 struct Budget {
     campaigns: u8,
     proposals: u8,
+    changes: u8,
     restarts: u8,
     blackouts: u8,
     strays: u8,
@@ -75,6 +79,8 @@ struct State {
 enum Step {
     Campaign(Seat),
     Propose(Seat),
+    /// The leader names the members of the next stage.
+    Change(Seat),
     Restart(Seat, Fate),
     /// Every replica restarts.
     Blackout,
@@ -110,7 +116,7 @@ impl Model for Scenario {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut group = Group::blank(self.members, self.broken);
+        let mut group = Group::blank(&self.plan, self.broken);
         if !self.is_new {
             let healing =
                 Healing { up: group.seats().collect(), halted: None, has_caretaker: false };
@@ -131,6 +137,8 @@ impl Model for Scenario {
             if !replica.rejoin.is_caught_up() {
                 openers.extend(peers.clone().map(|peer| Opener::Ask(seat, peer)));
             }
+            let members = replica.members();
+            let peers = peers.filter(|&peer| members.contains(node(peer)));
             match &replica.role {
                 Role::Follower => {}
                 Role::Candidate { .. } => openers.extend(peers.map(|to| Opener::Solicit(seat, to))),
@@ -140,6 +148,10 @@ impl Model for Scenario {
                         openers.extend(peers.clone().map(|to| Opener::Append(seat, to, length)));
                     }
                     steps.extend((left.proposals > 0).then_some(Step::Propose(seat)));
+                    let is_ready =
+                        |it: NodeId| group.replica(it.0 as Seat - 1).rejoin.is_caught_up();
+                    let is_due = replica.may_change() && replica.members().learners().all(is_ready);
+                    steps.extend((left.changes > 0 && is_due).then_some(Step::Change(seat)));
                 }
             }
             if left.campaigns > 0 && self.campaigning.contains(&seat) && replica.may_campaign() {
@@ -169,6 +181,7 @@ impl Model for Scenario {
         match step {
             Step::Campaign(_) => left.campaigns -= 1,
             Step::Propose(_) => left.proposals -= 1,
+            Step::Change(_) => left.changes -= 1,
             Step::Restart(..) => left.restarts -= 1,
             Step::Blackout => left.blackouts -= 1,
             Step::Exchange { held_up, .. } => left.strays -= u8::from(held_up.is_some()),
@@ -188,7 +201,8 @@ impl Model for Scenario {
                 !scenario.checks_progress || scenario.heals(state.group.clone())
             }),
             Property::always(MAJORITY_GOES_ON, |scenario: &Self, state: &State| {
-                !scenario.checks_progress || majority_goes_on(&state.group)
+                !(scenario.checks_progress && scenario.plan.is_fixed())
+                    || majority_goes_on(&state.group)
             }),
         ]
     }
@@ -197,16 +211,19 @@ impl Model for Scenario {
 impl Scenario {
     fn fates(&self, group: &Group, seat: Seat) -> Vec<Fate> {
         let mut fates = vec![Fate::Kept];
-        let others_bad = group.seats().filter(|&peer| peer != seat && group.replica(peer).is_bad);
-        if others_bad.count() >= self.bad_at_once {
+        let is_spent = |half: Vec<Seat>| {
+            let others_bad = half.iter().filter(|&&it| it != seat && group.replica(it).is_bad);
+            others_bad.count() >= (half.len() - 1) / 2 + usize::from(self.exceeds_minority)
+        };
+        if self.plan.halves().filter(|half| half.contains(&seat)).any(is_spent) {
             return fates;
         }
         fates.push(Fate::Wiped);
         // Damage differs from a wipe only where it could be taken for a new group's.
-        if self.is_new || self.exceeds_minority() {
+        if self.is_new || self.exceeds_minority {
             fates.push(Fate::Damaged);
         }
-        if !self.exceeds_minority() && group.replica(seat).saved.disk == Disk::Whole {
+        if !self.exceeds_minority && group.replica(seat).saved.disk == Disk::Whole {
             let logs = group.written.iter();
             let prefixes =
                 logs.flat_map(|log| (0..=log.len()).map(|length| log[..length].to_vec()));
@@ -215,23 +232,19 @@ impl Scenario {
         fates
     }
 
-    fn exceeds_minority(&self) -> bool {
-        self.bad_at_once > (self.members - 1) / 2
-    }
-
     /// Beyond a minority it may instead stay shut and say so, and must heal once vouched for.
     fn heals(&self, mut group: Group) -> bool {
         let furthest = group.seats().max_by_key(|&seat| end_of(&group.replica(seat).saved.entries));
         let healing = Healing {
             up: group.seats().collect(),
-            halted: furthest.filter(|_| self.members > 1),
+            halted: furthest.filter(|_| self.plan.halves().all(|half| half.len() > 1)),
             has_caretaker: self.broken != Some(Rule::Caretaker),
         };
         if healing.succeeds(&mut group) {
             return true;
         }
         let is_shut = |replica: &Replica| matches!(replica.rejoin.standing(), Standing::Shut(_));
-        self.exceeds_minority() && group.replicas().any(is_shut) && {
+        self.exceeds_minority && group.replicas().any(is_shut) && {
             group.seats().for_each(|seat| group.act(seat, |replica| replica.rejoin.vouch()));
             healing.succeeds(&mut group)
         }
@@ -250,6 +263,7 @@ fn take(group: &mut Group, step: Step) {
     match step {
         Step::Campaign(seat) => group.act(seat, Replica::campaign),
         Step::Propose(seat) => group.act(seat, Replica::propose),
+        Step::Change(seat) => group.act(seat, Replica::change),
         Step::Restart(seat, fate) => restart(group, seat, fate),
         Step::Blackout => group.seats().for_each(|seat| restart(group, seat, Fate::Kept)),
         Step::Exchange { opener, held_up } => _ = exchange(group, opener, held_up),
@@ -262,7 +276,7 @@ fn restart(group: &mut Group, seat: Seat, fate: Fate) {
         Fate::Wiped => Some(Saved::default()),
         Fate::Damaged => Some(Saved { disk: Disk::Damaged, ..Saved::default() }),
         Fate::Old(entries) => {
-            let term = entries.last().copied().unwrap_or_default();
+            let term = last_of(&entries).term;
             Some(Saved { term, entries, disk: Disk::Whole, ..Saved::default() })
         }
     };

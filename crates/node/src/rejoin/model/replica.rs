@@ -1,19 +1,28 @@
 //! A bare Raft replica, wired to a real [`Rejoin`] as that asks its caller to do.
 //!
-//! An entry is only its term, an append carries the log from its start, and writes are saved at
+//! An entry is only its term and members, an append carries the log from its start, and writes are saved at
 //! once. Only leaders learn of commits. There is no pre-vote, as that only makes elections rarer.
+
+use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 
+use super::plan::Plan;
 use super::rule::{self, Rule};
 use crate::rejoin::{Boot, Directive, Disk, Hello, Log, Rejoin, Stamp};
-use crate::{NodeId, Position};
+use crate::{Members, NodeId, Position};
 
 /// A replica's place in its group, from 0.
 pub type Seat = usize;
 
-/// The term of each entry.
-pub type Entries = Vec<u8>;
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Entry {
+    pub term: u8,
+    /// The members by then, as a stage of the [`Plan`].
+    pub stage: u8,
+}
+
+pub type Entries = Vec<Entry>;
 
 /// What outlasts a restart.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -58,7 +67,7 @@ pub enum Message {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Replica {
     seat: Seat,
-    members: usize,
+    pub plan: Plan,
     boots: u64,
     broken: Option<Rule>,
     pub saved: Saved,
@@ -74,31 +83,36 @@ pub fn node(seat: Seat) -> NodeId {
     NodeId(seat as u64 + 1)
 }
 
-pub fn end_of(entries: &[u8]) -> Position {
-    let term = entries.last().copied().unwrap_or_default().into();
+pub fn last_of(entries: &[Entry]) -> Entry {
+    entries.last().copied().unwrap_or_default()
+}
+
+pub fn end_of(entries: &[Entry]) -> Position {
+    let term = last_of(entries).term.into();
     Position { term, index: BatchIndex(entries.len() as u64) }
 }
 
 impl Replica {
-    pub fn new(seat: Seat, members: usize, broken: Option<Rule>) -> Self {
-        Self::boot(seat, members, broken, 0, Saved::default())
+    pub fn new(seat: Seat, plan: &Plan, broken: Option<Rule>) -> Self {
+        Self::boot(seat, plan, broken, 0, Saved::default())
     }
 
     /// Starts again, from its own disk or from `swapped`.
     pub fn restart(&mut self, swapped: Option<Saved>) {
         let is_bad = self.is_bad || swapped.is_some();
         let saved = swapped.unwrap_or_else(|| self.saved.clone());
-        let booted = Self::boot(self.seat, self.members, self.broken, self.boots + 1, saved);
+        let booted = Self::boot(self.seat, &self.plan, self.broken, self.boots + 1, saved);
         *self = Self { is_bad, ..booted };
     }
 
-    fn boot(seat: Seat, members: usize, broken: Option<Rule>, boots: u64, saved: Saved) -> Self {
-        let peers: Vec<NodeId> = (0..members).filter(|&peer| peer != seat).map(node).collect();
-        let rejoin = Rejoin::new(node(seat), &peers, Boot(boots * 10 + seat as u64), saved.disk);
+    fn boot(seat: Seat, plan: &Plan, broken: Option<Rule>, boots: u64, saved: Saved) -> Self {
+        let mut rejoin = Rejoin::new(node(seat), Boot(boots * 10 + seat as u64), saved.disk);
+        // The worst placement that it could have: the first.
+        rejoin.hint(&plan.stage(0).expect("there are founders").voters);
         let role = Role::Follower;
         Self {
             seat,
-            members,
+            plan: plan.clone(),
             boots,
             broken,
             saved,
@@ -121,7 +135,7 @@ impl Replica {
 
     /// One tick. Of the messages that follow, only the one for `to` is kept.
     pub fn ask(&mut self, to: Seat) -> Option<Message> {
-        self.rejoin.tick(self.log());
+        self.rejoin.tick(&self.log());
         self.obey(to)
     }
 
@@ -130,24 +144,56 @@ impl Replica {
     }
 
     pub fn may_campaign(&self) -> bool {
-        self.rejoin.may_campaign(self.log().last) || self.overlooks(Rule::CampaignByFloor)
+        let is_free =
+            self.rejoin.may_campaign(self.log().last) || self.overlooks(Rule::CampaignByFloor);
+        is_free && self.members().is_known()
+    }
+
+    /// The last that its log names. A blank disk knows the founders only if no later placement exists.
+    pub fn members(&self) -> Arc<Members> {
+        let is_founder = self.plan.is_founder(self.seat)
+            && (self.plan.is_fixed() || self.saved.disk == Disk::Whole || self.boots == 0);
+        let members = self.plan.stage(last_of(&self.saved.entries).stage);
+        members
+            .filter(|_| is_founder || !self.saved.entries.is_empty())
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    /// Whether it leads, has committed in its own term the last change, and has another to make.
+    pub fn may_change(&self) -> bool {
+        let Saved { term, entries, committed, .. } = &self.saved;
+        let stage = last_of(entries).stage;
+        self.leads()
+            && last_of(&entries[..*committed]) == Entry { term: *term, stage }
+            && self.plan.stage(stage + 1).is_some_and(|next| next.is_voter(node(self.seat)))
     }
 
     pub fn campaign(&mut self) {
         self.follow(self.saved.term + 1);
         self.saved.vote = Some(self.seat);
-        self.role = Role::Candidate { votes: vec![false; self.members] };
+        self.role = Role::Candidate { votes: vec![false; self.plan.seats()] };
         self.count_vote(self.seat);
     }
 
     pub fn propose(&mut self) {
-        self.saved.entries.push(self.saved.term);
+        self.append(last_of(&self.saved.entries).stage);
+    }
+
+    pub fn change(&mut self) {
+        assert!(self.may_change());
+        self.append(last_of(&self.saved.entries).stage + 1);
+    }
+
+    fn append(&mut self, stage: u8) {
+        self.saved.entries.push(Entry { term: self.saved.term, stage });
         self.count_append(self.seat, self.saved.entries.len());
     }
 
     /// What it has to say to `to` in its role. A leader sends the first `length` of its entries.
     pub fn address(&self, to: Seat, length: usize) -> Option<Message> {
         let body = match &self.role {
+            _ if !self.members().contains(node(to)) => return None,
             Role::Follower => return None,
             Role::Candidate { .. } => Raft::Solicit { last: self.log().last },
             Role::Leader { matched } => Raft::Append {
@@ -221,7 +267,7 @@ impl Replica {
             match directive {
                 Directive::MarkWhole => {
                     self.saved.disk = Disk::Whole;
-                    self.rejoin.marked(self.log());
+                    self.rejoin.marked(&self.log());
                 }
                 Directive::Join { .. } if self.breaks(Rule::AdoptTerm) => {}
                 Directive::Join { term } => {
@@ -240,7 +286,7 @@ impl Replica {
         }
         self.is_bad &= !self.rejoin.is_caught_up();
         let log = self.log();
-        let hellos = std::iter::from_fn(|| self.rejoin.poll_hello(log));
+        let hellos = std::iter::from_fn(|| self.rejoin.poll_hello(&log));
         hellos.filter(|(to, _)| *to == node(partner)).last().map(|(_, hello)| Message::Hello(hello))
     }
 
@@ -259,20 +305,21 @@ impl Replica {
     }
 
     fn count_vote(&mut self, from: Seat) {
+        let members = self.members();
         let Role::Candidate { votes } = &mut self.role else { return };
         votes[from] = true;
-        if votes.iter().filter(|&&granted| granted).count() > self.members / 2 {
-            self.role = Role::Leader { matched: vec![0; self.members] };
+        if members.is_quorum(|voter| votes[voter.0 as Seat - 1]) {
+            self.role = Role::Leader { matched: vec![0; self.plan.seats()] };
             self.propose();
         }
     }
 
     fn count_append(&mut self, from: Seat, length: usize) {
+        let members = self.members();
         let Role::Leader { matched } = &mut self.role else { return };
         matched[from] = matched[from].max(length);
-        let holders = matched.iter().filter(|&&held| held >= length).count();
-        if holders > self.members / 2
-            && self.saved.entries.get(length - 1) == Some(&self.saved.term)
+        if members.is_quorum(|voter| matched[voter.0 as Seat - 1] >= length)
+            && self.saved.entries.get(length - 1).is_some_and(|entry| entry.term == self.saved.term)
         {
             self.saved.committed = self.saved.committed.max(length);
         }
@@ -287,6 +334,7 @@ impl Replica {
         Log {
             term: (*term).into(),
             last: end_of(entries),
+            members: rule::members(self.broken, self.members()),
             committed: end_of(&entries[..*committed]),
             checkpoint: Some(BatchIndex(0)),
         }

@@ -3,8 +3,10 @@
 //! The production code has no switches. Most rules are broken by not doing what it asks (see
 //! `replica.rs`), and the rest by meddling with what it hears, here.
 
-use crate::rejoin::{Disk, Hello, Log, Rejoin};
-use crate::{NodeId, Position};
+use std::sync::Arc;
+
+use crate::rejoin::{Disk, Hello, Log, Rejoin, Tip};
+use crate::{Members, NodeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Rule {
@@ -40,35 +42,48 @@ pub enum Rule {
     MarkFirst,
     /// Let a halted replica lead for as long as it takes to pass on its log.
     Caretaker,
+    /// Hear the members that the furthest log names, and not those that one's own does.
+    FollowMembers,
+    /// In a joint group, hear enough of the voters to come.
+    HearIncoming,
+    /// And enough of those from before.
+    HearOutgoing,
+}
+
+/// What a replica tells [`Rejoin`] of its members, with the `broken` rule undone.
+pub fn members(broken: Option<Rule>, members: Arc<Members>) -> Arc<Members> {
+    match broken {
+        Some(Rule::HearIncoming) if members.is_joint() => {
+            Members::founders(&members.outgoing).into()
+        }
+        Some(Rule::HearOutgoing) if members.is_joint() => Members::founders(&members.voters).into(),
+        _ => members,
+    }
 }
 
 /// Hands `hello` to `rejoin`, with the `broken` rule undone.
 pub fn handle(broken: Option<Rule>, rejoin: &mut Rejoin, from: NodeId, mut hello: Hello, log: Log) {
-    let nothing = Position::default();
+    let nothing = Tip::default();
     let is_founding = log.term == 0
         && rejoin.roster.testimonies().iter().all(|(_, witness)| witness.log.term == 0);
     let testimony = &mut hello.testimony;
     match broken {
-        Some(Rule::CountOnlyJoined) => testimony.floor = testimony.floor.or(Some(nothing)),
-        Some(Rule::InheritFloors) => testimony.floor = testimony.floor.and(Some(nothing)),
+        Some(Rule::CountOnlyJoined) => testimony.floor = testimony.floor.take().or(Some(nothing)),
+        Some(Rule::InheritFloors) => testimony.floor = testimony.floor.take().and(Some(nothing)),
+        Some(Rule::FollowMembers) => testimony.log.members = Arc::clone(&log.members),
         Some(Rule::StayShut) => testimony.disk = Disk::Whole,
         Some(Rule::MarkFirst) if testimony.log.term == 0 && is_founding => {
             testimony.disk = Disk::Whole
         }
         Some(Rule::AskAfresh) => {
-            greet(rejoin, from, &hello);
+            rejoin.answer(from, &hello);
             return rejoin.roster.hear(from, &hello);
         }
-        Some(Rule::LowerFloor) if rejoin.has_joined() => return greet(rejoin, from, &hello),
+        Some(Rule::LowerFloor) if rejoin.has_joined() => return rejoin.answer(from, &hello),
         _ => {}
     }
-    rejoin.handle(from, &hello, log);
+    rejoin.handle(from, &hello, &log);
     if broken == Some(Rule::HearEnough) && !rejoin.has_joined() {
-        rejoin.vouched = rejoin.roster.testimonies().len() >= rejoin.roster.members() / 2;
+        rejoin.vouched = rejoin.roster.testimonies().len() >= log.members.voters.len() / 2;
     }
-}
-
-fn greet(rejoin: &mut Rejoin, from: NodeId, hello: &Hello) {
-    let renewed = rejoin.roster.greet(from, hello);
-    rejoin.forget(renewed);
 }

@@ -42,6 +42,7 @@ impl Chooser<Scenario> for Walker {
 fn weight(seed: u64, stretch: u32, step: &Step) -> u64 {
     match *step {
         Step::Propose(_) => 600,
+        Step::Change(_) => 3000,
         Step::Campaign(_) => 60,
         Step::Restart(..) => 10,
         Step::Blackout => 5,

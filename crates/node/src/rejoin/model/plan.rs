@@ -1,0 +1,56 @@
+//! The members that a group goes through, in order.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use crank_kernel::BatchIndex;
+
+use super::replica::{Seat, node};
+use crate::Members;
+
+/// The founders, and then a joint and a settled stage for each move. The step that only names learners is
+/// left out: each stage has those of the next from its start.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Plan(Arc<[Arc<Members>]>);
+
+impl Plan {
+    /// Each group in turn. One alone never changes.
+    pub fn new(groups: &[&[Seat]]) -> Self {
+        let nodes = |seats: &[Seat]| seats.iter().copied().map(node).collect::<Vec<_>>();
+        let (mut stages, since) = (Vec::new(), BatchIndex(0));
+        let mut settled = Members::founders(&nodes(groups[0]));
+        for (epoch, next) in (1..).zip(&groups[1..]) {
+            let aiming = settled.aim(since, epoch, &nodes(next));
+            let joint = aiming.enter_joint(since);
+            settled = joint.leave_joint(since);
+            stages.extend([aiming, joint]);
+        }
+        Self(stages.into_iter().chain([settled]).map(Arc::new).collect())
+    }
+
+    pub fn stage(&self, stage: u8) -> Option<&Arc<Members>> {
+        self.0.get(usize::from(stage))
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        self.0.len() == 1
+    }
+
+    pub fn is_founder(&self, seat: Seat) -> bool {
+        self.0[0].is_voter(node(seat))
+    }
+
+    pub fn seats(&self) -> usize {
+        self.0.iter().flat_map(|stage| stage.all()).max().map_or(0, |last| last.0 as usize)
+    }
+
+    /// Every set of voters that there is at any stage.
+    pub fn halves(&self) -> impl Iterator<Item = Vec<Seat>> {
+        self.0.iter().map(|stage| stage.voters.iter().map(|node| node.0 as Seat - 1).collect())
+    }
+}
+
+/// It is the same in every state.
+impl Hash for Plan {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}

@@ -1,0 +1,128 @@
+//! Carrying a group from the members that it has to those that are wanted, one logged step at a time.
+//!
+//! [`Members`] shows the steps. The log holds the aim too, so a new leader goes on with a change even if
+//! it has heard of no placement. No step waits for the gate: a group whose dead and halted members leave
+//! it no majority for any hash is mended in just this way.
+
+use std::sync::Arc;
+
+use crank_kernel::{Batch, BatchIndex};
+
+use super::Replica;
+use super::follow::KEEPING_UP;
+use super::jury::Juror;
+use super::lead::Lead;
+use crate::archive::Order;
+use crate::context::Context;
+use crate::{Members, NodeId, Remark};
+
+impl Replica {
+    /// The members as of the last batch that it knows to be committed.
+    pub fn committed_members(&self) -> &Arc<Members> {
+        self.consensus.members_at(self.consensus.committed())
+    }
+
+    /// The placement is new to this replica.
+    pub fn placed(&mut self, cx: &mut Context) {
+        self.rejoin.hint(cx.config.placement.group(self.id));
+        if cx.config.placement.wanted(self.id).is_some_and(|wanted| wanted.epoch == 0) {
+            self.presume_founders(cx);
+        }
+    }
+
+    /// Takes the wanted members for the group's first, if it knows of none.
+    pub(super) fn presume_founders(&mut self, cx: &mut Context) {
+        let wanted = cx.config.placement.group(self.id);
+        if !self.members.is_known() && wanted.contains(&cx.config.me) {
+            self.consensus.found(Arc::new(Members::founders(wanted)));
+            self.follow_members(cx);
+        }
+    }
+
+    /// Tells the other parts, if the log has come to name other members.
+    pub(super) fn follow_members(&mut self, cx: &mut Context) {
+        if Arc::ptr_eq(&self.members, self.consensus.members()) {
+            return;
+        }
+        self.members = Arc::clone(self.consensus.members());
+        self.peers = self.members.all().filter(|&node| node != cx.config.me).collect();
+        self.office.seat(&self.members);
+        if let Some(lead) = &mut self.lead {
+            lead.jury.seat(&self.members);
+        }
+        self.name_donors(cx);
+    }
+
+    /// Tells the archive whom to fetch from: the peers, and until they have all that was before, the former.
+    pub(super) fn name_donors(&mut self, cx: &mut Context) {
+        let is_owed = self.archived < self.members.since;
+        let former =
+            self.members.former.iter().filter(|&&it| is_owed && !self.members.contains(it));
+        let others = self.peers.iter().chain(former).filter(|&&node| node != cx.config.me);
+        if !self.donors.iter().eq(others.clone()) {
+            self.donors = others.copied().collect();
+            self.order(cx, Order::Peers(self.donors.clone()));
+        }
+    }
+
+    /// Takes the next step towards the wanted members, if there is one and it is safe.
+    pub(super) fn change_members(&mut self, cx: &mut Context) {
+        let (Some(lead), members) = (&self.lead, &self.members) else { return };
+        let wanted = cx.config.placement.wanted(self.id).filter(|it| it.epoch > members.epoch);
+        // Until then an earlier leader's change, which this one has never seen, could yet be committed.
+        let is_free = self.consensus.committed() >= lead.first.max(members.since);
+        // A kernel that is reopened must log that before any checkpoint.
+        let is_able = self.executor.has_kernel() && !self.is_reopening() && !cx.disk_full;
+        if (wanted.is_none() && members.is_settled())
+            || !(is_free && is_able)
+            || lead.succession.is_under_way()
+        {
+            return;
+        }
+        let since = self.consensus.last().index.next();
+        let (next, remark): (_, fn(String) -> Remark) = match wanted {
+            // A leader that is on its way out leaves the last step to its successor.
+            _ if members.is_joint() && !members.voters.contains(&cx.config.me) => return,
+            _ if members.is_joint() => (members.leave_joint(since), Remark::LeftJoint),
+            Some(wanted) => (members.aim(since, wanted.epoch, &wanted.members), Remark::Aimed),
+            None if self.may_promote(cx, lead) => {
+                (members.enter_joint(since), Remark::EnteredJoint)
+            }
+            None => return,
+        };
+        for learner in members.learners().filter(|&node| !next.contains(node)) {
+            cx.remark(self.id, Remark::LearnerDropped(learner));
+        }
+        cx.remark(self.id, remark(next.to_string()));
+        // Whoever this leaves out may go once the members' histories reach it, and those end at checkpoints.
+        let checkpoint = !next.is_joint();
+        self.consensus.propose_members(&Batch {
+            members: Some(next),
+            checkpoint,
+            ..Batch::default()
+        });
+        self.follow_members(cx);
+    }
+
+    /// Whether every learner, and a majority of the wanted, could carry the group from here: they keep
+    /// up, have had their hashes checked, and hold the history that the logs no longer do.
+    fn may_promote(&self, cx: &Context, lead: &Lead) -> bool {
+        let histories = lead.jury.jurors().map(|(_, juror)| juror.said.history);
+        let longest = histories.fold(self.keeper.history, BatchIndex::max);
+        // A history may have a gap that nobody can fill.
+        let history = self.archived.max(self.consensus.base().min(longest));
+        let is_sound = |juror: &Juror| {
+            juror.said.fit
+                && juror.heard.is_some_and(|heard| cx.since(heard) < cx.config.timing.election / 2)
+                && juror.said.released.0.saturating_add(KEEPING_UP) >= self.gate.released().0
+                && juror.said.history >= history
+        };
+        let is_ready = |&node: &NodeId| match node == cx.config.me {
+            true => self.keeper.history >= history,
+            false => is_sound(lead.jury.juror(node)),
+        };
+        let wanted = &self.members.wanted;
+        self.members.learners().all(|node| is_ready(&node))
+            && wanted.iter().copied().filter(is_ready).count() > wanted.len() / 2
+    }
+}

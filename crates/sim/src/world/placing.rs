@@ -1,0 +1,85 @@
+//! The control plane's part: wanting replicas elsewhere, and telling the nodes, or only some of them.
+
+use crank_kernel::KernelId;
+use crank_node::{Event, NodeId, Remark, ReplicaState, Wanted};
+use crank_storage::{Store, segment};
+
+use super::World;
+use crate::probe::Probe;
+
+impl World {
+    /// Wants a kernel's replicas on these nodes from now on. Nobody knows until [`inform`](Self::inform)ed.
+    pub fn place(&mut self, kernel: KernelId, members: Vec<NodeId>) {
+        let numbers: Vec<u64> = members.iter().map(|node| node.0).collect();
+        self.tell(format_args!("k{kernel} is wanted on {numbers:?}"));
+        let groups = self.groups.get_mut(&kernel).expect("there is such a kernel");
+        let epoch = groups.len() as u64;
+        groups.push(members.clone());
+        assert!(self.shape.placement.place(kernel, Wanted { epoch, members }));
+    }
+
+    /// Tells a node, up or not, where every kernel is wanted.
+    pub fn inform(&mut self, node: NodeId) {
+        for kernel in self.shape.placement.kernels() {
+            let wanted = self.shape.placement.wanted(kernel).expect("it is listed").clone();
+            if self.machine(node).placement.place(kernel, wanted.clone()) {
+                self.post(node, Event::Place(kernel, wanted));
+            }
+        }
+    }
+
+    /// The kernels of which a node was ever wanted to hold a replica.
+    pub(crate) fn kernels_of(&self, node: NodeId) -> Vec<KernelId> {
+        let held = self.groups.iter().filter(|(_, groups)| groups.concat().contains(&node));
+        held.map(|(&kernel, _)| kernel).collect()
+    }
+
+    /// The size of the smallest group that there ever was.
+    pub(crate) fn least_replicas(&self) -> usize {
+        self.groups.values().flatten().map(Vec::len).min().unwrap_or(0)
+    }
+
+    /// Whether any kernel was ever wanted elsewhere.
+    pub(crate) fn has_moved(&self) -> bool {
+        self.groups.values().any(|groups| groups.len() > 1)
+    }
+
+    /// Whether every wanted replica serves, and knows that its group is as wanted.
+    pub(crate) fn is_placed(&self, kernel: KernelId) -> bool {
+        let wanted = self.shape.placement.wanted(kernel).expect("there is such a kernel");
+        wanted.members.iter().all(|&node| {
+            self.status(node, kernel).is_some_and(|status| {
+                let is_done = status.members.epoch == wanted.epoch && status.members.is_settled();
+                is_done && status.state == ReplicaState::Serving
+            })
+        })
+    }
+
+    /// Whether every other node is rid of a kernel's replica and history.
+    pub(crate) fn is_cleared(&self, kernel: KernelId) -> bool {
+        let group = self.shape.placement.group(kernel);
+        self.machines.values().filter(|machine| !group.contains(&machine.id)).all(|machine| {
+            let history = machine.stores[&kernel].list(segment::FOLDER);
+            self.status(machine.id, kernel).is_none() && history.is_ok_and(|it| it.is_empty())
+        })
+    }
+
+    pub(super) fn note_move(&mut self, node: NodeId, kernel: KernelId, remark: &Remark) {
+        match remark {
+            Remark::Retired => {
+                self.judge.retired(node, kernel);
+                self.machine(node).retired.insert(kernel);
+            }
+            Remark::Recalled => _ = self.machine(node).retired.remove(&kernel),
+            Remark::Elected(_) => {
+                let is_joint = self.judge.members(kernel).is_joint();
+                self.probes.reach_if(is_joint, Probe::ElectedInJointGroup);
+            }
+            Remark::LeftJoint(_) => {
+                let is_stale = self.machines[&node].placement != self.shape.placement;
+                self.probes.reach_if(is_stale, Probe::ChangedUnderStalePlacement);
+            }
+            _ => {}
+        }
+    }
+}
