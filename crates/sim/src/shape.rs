@@ -101,6 +101,7 @@ impl Shape {
                 piece_bytes: chance.scale(512..=65_535) as usize,
                 chunk_bytes: chance.scale(2_048..=262_143) as usize,
                 sealed_bytes: chance.scale(1 << 13..=1 << 30) as usize,
+                supply_bytes_per_tick: chance.scale(1 << 16..=1 << 24) as usize,
                 ..Tuning::default()
             },
             archive_tick: chance.time(ms(60), ms(4_000)),

@@ -70,7 +70,9 @@ pub fn handle(broken: Option<Rule>, rejoin: &mut Rejoin, from: NodeId, mut hello
     match broken {
         Some(Rule::CountOnlyJoined) => testimony.floor = testimony.floor.take().or(Some(nothing)),
         Some(Rule::InheritFloors) => testimony.floor = testimony.floor.take().and(Some(nothing)),
-        Some(Rule::FollowMembers) => testimony.log.members = Arc::clone(&log.members),
+        Some(Rule::FollowMembers) if log.members.is_known() => {
+            testimony.log.members = Arc::clone(&log.members)
+        }
         Some(Rule::StayShut) => testimony.disk = Disk::Whole,
         Some(Rule::MarkFirst) if testimony.log.term == 0 && is_founding => {
             testimony.disk = Disk::Whole
