@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 
 from . import closing, incidents
@@ -98,12 +97,17 @@ def _spoil(chance, file, how):
         file.write_bytes(data)
 
 
+def _bodies(file):
+    """What may be left of a segment without its end: a flag, a root and 97 bytes a signature, and the checksum."""
+    content = file[:-16]
+    ends = [(len(content) - 34 - 97 * count, count) for count in range(11)]
+    attested = {content[:end] for end, count in ends if end > 0 and (content[end], content[end + 33]) == (1, count)}
+    return attested | ({content[:-1]} if content[-1:] == b"\0" else set())
+
+
 def _is_twin(copy, whole):
-    """The same segment, but for the 32 bytes of root that only one of the two holds: see docs/storage.md."""
-    short, long = sorted([copy, whole], key=len)
-    # They first differ at the byte that says whether a root follows. Each ends with 16 bytes of checksum.
-    flag = len(os.path.commonprefix([short, long]))
-    return long[flag:flag + 1] == b"\1" and short[:-16] == long[:flag] + b"\0" + long[flag + 33:-16]
+    """The same segment, but for the root and signatures, in which copies may differ: see docs/storage.md."""
+    return bool(_bodies(copy) & _bodies(whole))
 
 
 def _is_restored(stage, node, file, whole):

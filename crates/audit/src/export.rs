@@ -1,35 +1,35 @@
-//! Writes an export.
-//!
-//! Each kernel is taken up to the last batch that has passed any replica's gate. The kernels are not cut
-//! at one instant, so under load one may have received a message that another has not yet sent.
+//! Writes an export: surveys the replicas, cuts their histories consistently, has them sign the cut,
+//! and copies whatever the destination does not hold yet.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId};
-use crank_storage::checkpoint::{MANIFEST, Manifest, PieceId};
-use crank_storage::segment::{Segment, Span};
-use crank_storage::{Store, StoreError, envelope};
+use crank_storage::checkpoint::{PieceId, landmark};
+use crank_storage::segment::Span;
+use crank_storage::{Store, StoreError, Summary, envelope};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::index::{Hex, INDEX, Index, Listing};
+use crate::index::{INDEX, Index, Listing, Text};
 use crate::source::Source;
-use crate::{End, IndexError, Origin, Progress};
-
-/// A checkpoint's pieces may be collected while they are fetched. After this many tries, it is left out.
-const CHECKPOINT_TRIES: usize = 3;
+use crate::{End, IndexError, Origin, Progress, cut};
 
 /// What an export holds.
 #[derive(Debug, Clone, Serialize)]
 pub struct Exported {
     /// Where each kernel's history ends.
     pub kernels: Vec<End>,
+    /// The kernels whose end no majority has signed.
+    pub unsigned: Vec<KernelId>,
     /// How many files there are.
     pub files: u64,
     /// How many bytes were written. Files that an earlier export left are not written again.
     pub bytes: u64,
 }
 
-/// Why an export failed. If it was adding to an earlier one, run it again to make that whole.
+/// Why an export failed. If it was adding to an earlier one, that is still whole.
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
     /// None of a kernel's replicas answered.
@@ -49,64 +49,87 @@ pub enum ExportError {
     Store(#[from] StoreError),
 }
 
+type Result<T> = std::result::Result<T, ExportError>;
+
+/// A file's name in its kernel's folder, and its hash.
+type Entry = (String, Text<Hash>);
+
 /// Exports every kernel's history up to now. If the store holds an earlier export of it, adds to that.
-pub fn export(
-    origin: &dyn Origin,
-    store: &dyn Store,
-    progress: &Progress,
-) -> Result<Exported, ExportError> {
+pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Result<Exported> {
     let earlier = match Index::read(store) {
         Ok(index) => index.kernels,
         Err(IndexError::Absent) => Vec::new(),
         Err(error) => return Err(ExportError::Index(error)),
     };
     let kernels = origin.kernels().max(1);
-    if !earlier.is_empty() && earlier.len() != kernels as usize {
+    // Clearing up in a store that nodes write to would delete what only it holds.
+    let is_shared = crank_storage::SharedStore::is_in(store)?;
+    if is_shared || (!earlier.is_empty() && earlier.len() != kernels as usize) {
         return Err(ExportError::Occupied(KernelId(0)));
     }
+    let sources = (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id)));
+    let sources = sources.collect::<Result<Vec<_>>>()?;
+    let cut = cut::consistent(&sources)?;
     // Nothing is written until every kernel is known to continue what is there.
-    let sources = (0..kernels).into_par_iter().map(|kernel| {
-        let source = Source::survey(origin, KernelId(kernel))?;
-        earlier.get(kernel as usize).map_or(Ok(()), |earlier| source.continues(earlier))?;
-        progress.expect(source.end().0);
-        Ok(source)
-    });
-    let sources = sources.collect::<Result<Vec<_>, ExportError>>()?;
-    let settings = sources[0].settings().clone();
+    (&sources, &cut, &earlier).into_par_iter().try_for_each(|(source, end, earlier)| {
+        let continues =
+            earlier.batch <= end.batch && source.digest(earlier.batch)? == earlier.digest.0;
+        if continues { Ok(()) } else { Err(ExportError::Occupied(source.kernel)) }
+    })?;
 
-    let parts = sources.into_par_iter().map(|source| {
+    let mut index = endorsed(&sources, &cut);
+    progress.expect(cut.iter().map(|end| end.batch.0).sum());
+    let bytes = AtomicU64::new(0);
+    (&sources, &mut index.kernels).into_par_iter().try_for_each(|(source, listing)| {
         let earlier = earlier.get(source.kernel.0 as usize);
-        let mut part = Part { store, earlier, listing: Listing::new(source.kernel), bytes: 0 };
-        let source = part.checkpoint(source)?;
-        part.history(&source, progress)?;
-        Ok((part.listing, part.bytes))
-    });
-    let (kernels, bytes): (Vec<_>, Vec<_>) = parts.collect::<Result<_, ExportError>>()?;
-
-    let index = Index { format: envelope::VERSION, settings, kernels };
+        let folder = listing.path("");
+        let present = store.list(&listing.folder())?;
+        let present = present.iter().filter_map(|path| path.strip_prefix(&folder)).collect();
+        Part { source, store, folder: &folder, earlier, present, bytes: &bytes }
+            .write(listing, progress)
+    })?;
     store.put(INDEX, envelope::wrap_json(&index))?;
-    for listing in &index.kernels {
-        remove_unlisted(store, listing)?;
-    }
-    let end = |listing: &Listing| End {
-        kernel: listing.kernel,
-        batch: listing.batch,
-        hash: listing.hash.0,
+    index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
+
+    let is_unsigned = |(listing, end): &(&Listing, &Summary)| {
+        !end.members
+            .is_quorum(|node| listing.endorsements.iter().any(|it| it.signature.node == node))
     };
+    let unsigned = index.kernels.iter().zip(&cut).filter(is_unsigned);
     Ok(Exported {
-        kernels: index.kernels.iter().map(end).collect(),
+        kernels: index.kernels.iter().map(Listing::end).collect(),
+        unsigned: unsigned.map(|(listing, _)| listing.kernel).collect(),
         files: index.kernels.iter().map(|listing| listing.files.len() as u64).sum(),
-        bytes: bytes.iter().sum(),
+        bytes: bytes.into_inner(),
     })
 }
 
-/// Clears away the tail and the checkpoint of an earlier export, and nothing that is not ours.
-fn remove_unlisted(store: &dyn Store, listing: &Listing) -> Result<(), StoreError> {
+/// An index of no files yet, with the signatures of all replicas that will sign its ends.
+fn endorsed(sources: &[Source<'_>], cut: &[Summary]) -> Index {
+    let listing =
+        |(source, end): (&Source<'_>, &Summary)| Listing::new(source.kernel, end.batch, end.digest);
+    let mut index = Index {
+        format: envelope::VERSION,
+        settings: sources[0].settings().clone(),
+        cut: Text::default(),
+        kernels: sources.iter().zip(cut).map(listing).collect(),
+    };
+    let hash = index.hash_of_cut();
+    index.cut = Text(hash);
+    (sources, cut, &mut index.kernels).into_par_iter().for_each(|(source, end, listing)| {
+        listing.endorsements = source.endorsements(end, hash);
+    });
+    index
+}
+
+/// Clears away the last segment of an earlier export, and nothing that is not ours.
+fn remove_unlisted(store: &dyn Store, listing: &Listing) -> Result<()> {
     let prefix = listing.path("");
     for path in store.list(&listing.folder())? {
         let name = path.strip_prefix(&prefix).unwrap_or_default();
-        let is_ours =
-            name == MANIFEST || Span::parse(name).is_some() || PieceId::parse(name).is_some();
+        let is_ours = Span::parse(name).is_some()
+            || PieceId::parse(name).is_some()
+            || landmark::parse(name).is_some();
         if is_ours && !listing.files.contains_key(name) {
             store.delete(&path)?;
         }
@@ -116,88 +139,93 @@ fn remove_unlisted(store: &dyn Store, listing: &Listing) -> Result<(), StoreErro
 
 /// One kernel's part of the export, being written.
 struct Part<'a> {
+    source: &'a Source<'a>,
     store: &'a dyn Store,
+    folder: &'a str,
     earlier: Option<&'a Listing>,
-    listing: Listing,
-    bytes: u64,
+    present: BTreeSet<&'a str>,
+    bytes: &'a AtomicU64,
 }
 
 impl Part<'_> {
-    /// Returns the source that the checkpoint came from, which is sure to reach it.
-    fn checkpoint<'a>(&mut self, mut source: Source<'a>) -> Result<Source<'a>, ExportError> {
-        for _ in 0..CHECKPOINT_TRIES {
-            let Some(manifest) = source.manifest() else { break };
-            if self.pieces(&source, manifest)? {
-                self.put(MANIFEST, manifest.encode())?;
-                self.listing.checkpoint = Some(manifest.checkpoint.batch);
-                break;
-            }
-            self.listing.files.clear();
-            source = source.refresh()?;
+    fn write(&self, listing: &mut Listing, progress: &Progress) -> Result<()> {
+        let end = listing.batch;
+        let segments = self.spans(end)?.into_par_iter().map(|span| {
+            let entry = self.segment(span);
+            progress.advance(span.last.0 + 1 - span.first.0);
+            entry
+        });
+        listing.files = segments.collect::<Result<_>>()?;
+        if end > BatchIndex(0) {
+            let hash = self.source.segment(end)?.hash(end).ok().flatten();
+            listing.hash = Text(hash.ok_or(self.source.missing(end))?);
         }
-        Ok(source)
-    }
 
-    /// Says whether all were to be had.
-    fn pieces(&mut self, source: &Source<'_>, manifest: &Manifest) -> Result<bool, StoreError> {
-        for id in manifest.pieces() {
-            let name = id.name();
-            if let Some(file) =
-                self.store.get(&self.listing.path(&name))?.filter(|file| id.names(file))
-            {
-                self.listing.files.insert(name, Hex(Hash::of(&file)));
-                continue;
+        let earlier = self.earlier.iter().flat_map(|earlier| earlier.files.keys());
+        let pieces: Vec<_> = earlier.filter(|name| PieceId::parse(name).is_some()).collect();
+        listing.files.extend(pieces.iter().filter_map(|name| self.reuse(name)));
+        let has_pieces = pieces.iter().all(|name| self.present.contains(name.as_str()));
+        let known = self.earlier.iter().flat_map(|earlier| earlier.checkpoints());
+        let known: BTreeSet<_> = known.chain(self.source.checkpoints()).collect();
+        let ends: Vec<_> = listing.spans().map(|span| span.last).collect();
+        for batch in ends.into_iter().filter(|batch| known.contains(batch)) {
+            match self.reuse(&landmark::name(batch)).filter(|_| has_pieces) {
+                Some(entry) => listing.files.extend([entry]),
+                None => self.checkpoint(batch, listing)?,
             }
-            let Some(file) = source.piece(id) else { return Ok(false) };
-            self.put(&name, file)?;
-        }
-        Ok(true)
-    }
-
-    fn history(&mut self, source: &Source<'_>, progress: &Progress) -> Result<(), ExportError> {
-        let end = source.end();
-        while self.listing.batch < end {
-            let next = self.listing.batch.next();
-            let segment = match source.holding(next).next() {
-                Some((span, _)) => self.reuse(span)?,
-                None => None,
-            };
-            let segment = match segment {
-                Some(segment) => segment,
-                None => {
-                    let segment = source.segment(next)?;
-                    self.put(&segment.span().name(), segment.encode())?;
-                    segment
-                }
-            };
-            let last = segment.span().last;
-            if last == end {
-                let hash = segment.hash(end).ok().flatten();
-                self.listing.hash = Hex(hash.ok_or(ExportError::Missing(source.kernel, end))?);
-            }
-            progress.advance(last.0 - self.listing.batch.0);
-            self.listing.batch = last;
         }
         Ok(())
     }
 
-    /// The segment as an earlier export left it, if it is still intact.
-    fn reuse(&mut self, span: Span) -> Result<Option<Segment>, StoreError> {
-        let name = span.name();
-        let Some(&hash) = self.earlier.and_then(|earlier| earlier.files.get(&name)) else {
-            return Ok(None);
-        };
-        let file = self.store.get(&self.listing.path(&name))?;
-        let segment = file
-            .filter(|file| Hash::of(file) == hash.0)
-            .and_then(|file| Segment::decode_as(self.listing.kernel, span, &file).ok());
-        self.listing.files.extend(segment.is_some().then_some((name, hash)));
-        Ok(segment)
+    /// The segments that the export is to hold. The last may be the beginning of a longer one.
+    fn spans(&self, end: BatchIndex) -> Result<Vec<Span>> {
+        // The replicas need not have what an earlier export does, but for its last segment.
+        let mut spans: Vec<_> = self.earlier.iter().flat_map(|earlier| earlier.spans()).collect();
+        spans.pop();
+        let mut first = spans.last().map_or(BatchIndex(1), |span| span.last.next());
+        while first <= end {
+            let last = self.source.span_from(first)?.last.min(end);
+            spans.push(Span { first, last });
+            first = last.next();
+        }
+        Ok(spans)
     }
 
-    fn put(&mut self, name: &str, file: Bytes) -> Result<(), StoreError> {
-        self.bytes += file.len() as u64;
-        self.listing.files.insert(name.to_owned(), Hex(Hash::of(&file)));
-        self.store.put(&self.listing.path(name), file)
+    fn segment(&self, span: Span) -> Result<Entry> {
+        self.reuse(&span.name()).map(Ok).unwrap_or_else(|| {
+            let segment = self.source.segment(span.last)?.part(span);
+            self.put(span.name(), segment.map_err(|_| self.source.missing(span.first))?.encode())
+        })
+    }
+
+    /// A checkpoint only saves time. One whose pieces are not all to be had is left out.
+    fn checkpoint(&self, batch: BatchIndex, listing: &mut Listing) -> Result<()> {
+        let name = landmark::name(batch);
+        for manifest in self.source.manifests(batch) {
+            let wanted = manifest.pieces().filter(|id| !listing.files.contains_key(&id.name()));
+            let pieces = wanted
+                .collect::<Vec<_>>()
+                .into_par_iter()
+                .map(|id| self.source.piece(id).map(|file| self.put(id.name(), file)).transpose());
+            if let Some(pieces) = pieces.collect::<Result<Option<Vec<_>>>>()? {
+                listing.files.extend(pieces);
+                listing.files.extend([self.put(name, manifest.encode())?]);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A file that an earlier export left. It is not read again: that is for a replay to do.
+    fn reuse(&self, name: &str) -> Option<Entry> {
+        let hash = self.earlier?.files.get(name).filter(|_| self.present.contains(name))?;
+        Some((name.to_owned(), *hash))
+    }
+
+    fn put(&self, name: String, file: Bytes) -> Result<Entry> {
+        self.bytes.fetch_add(file.len() as u64, Relaxed);
+        let hash = Text(Hash::of(&file));
+        self.store.put(&format!("{}{name}", self.folder), file)?;
+        Ok((name, hash))
     }
 }

@@ -1,24 +1,31 @@
-//! Reads an export. Each file is checked against the index before it is used.
+//! Reading an export. Nothing comes out of one that is not what its index says.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
-use crank_storage::checkpoint::{MANIFEST, Manifest, PieceId};
+use crank_storage::checkpoint::{Manifest, PieceId, landmark};
 use crank_storage::segment::{Segment, Span};
-use crank_storage::{Store, StoreError};
+use crank_storage::{ObjectStore, Store, StoreError};
 
 use crate::index::{Index, Listing};
-use crate::{Finding, IndexError};
+use crate::{End, Finding, IndexError};
 
-/// An exported history.
+/// An exported history. Any number of threads may read it.
+///
+/// Methods that take a kernel panic if it is not one of [`kernels`](Self::kernels).
 pub struct Export {
     store: Arc<dyn Store>,
-    index: Index,
+    pub(crate) index: Index,
 }
 
 impl Export {
-    /// Reads the index.
+    /// The export in a folder, or at an `s3://` URL.
+    pub fn at(location: &str) -> Result<Self, IndexError> {
+        Self::open(Arc::new(ObjectStore::open(location)?))
+    }
+
+    /// Reads the index, and checks that it lists every batch.
     pub fn open(store: Arc<dyn Store>) -> Result<Self, IndexError> {
         Ok(Self { index: Index::read(&*store)?, store })
     }
@@ -28,67 +35,58 @@ impl Export {
         &self.index.settings
     }
 
-    pub(crate) fn spans(&self, kernel: KernelId) -> Result<Vec<Span>, Finding> {
-        let (listing, mut covered) = (self.listing(kernel), BatchIndex(0));
-        for span in listing.spans() {
-            if span.first != covered.next() {
-                return Err(Finding::in_index(
-                    kernel,
-                    covered.next(),
-                    "no segment holds this batch",
-                ));
-            }
-            covered = span.last;
-        }
-        if covered != listing.batch || listing.checkpoint > Some(covered) {
-            return Err(Finding::in_index(
-                kernel,
-                covered.next(),
-                "the history does not end where it says",
-            ));
-        }
-        Ok(listing.spans().collect())
+    /// Its kernels.
+    pub fn kernels(&self) -> impl Iterator<Item = KernelId> + use<> {
+        (0..self.settings().kernels).map(KernelId)
     }
 
-    pub(crate) fn checkpoints(&self, kernel: KernelId) -> Vec<BatchIndex> {
-        self.listing(kernel).checkpoint.into_iter().collect()
+    /// Where a kernel's history ends.
+    pub fn end(&self, kernel: KernelId) -> End {
+        self.listing(kernel).end()
     }
 
-    pub(crate) fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
-        let (name, Listing { batch, hash, .. }) = (span.name(), self.listing(kernel));
-        let segment = Segment::decode_as(kernel, span, &self.read(kernel, &name, span.first)?)
-            .map_err(|damage| Finding::in_file(kernel, span.first, &name, damage))?;
-        if span.contains(*batch) && segment.hash(*batch) != Ok(Some(hash.0)) {
-            return Err(Finding::in_file(kernel, *batch, &name, "the index has another hash"));
+    /// A kernel's segments: in order, and with no gap.
+    pub fn spans(&self, kernel: KernelId) -> Vec<Span> {
+        self.listing(kernel).spans().collect()
+    }
+
+    /// The batches at which a replay of a kernel can begin, in order. Each ends a segment.
+    pub fn checkpoints(&self, kernel: KernelId) -> Vec<BatchIndex> {
+        self.listing(kernel).checkpoints().collect()
+    }
+
+    /// One of [`spans`](Self::spans).
+    pub fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
+        let (listing, name) = (self.listing(kernel), span.name());
+        let segment = Segment::decode_as(kernel, span, &self.read(listing, &name, span.first)?)
+            .map_err(|damage| listing.finding(span.first, &name, damage))?;
+        if span.last == listing.batch && segment.hash(span.last) != Ok(Some(listing.hash.0)) {
+            return Err(listing.finding(span.last, &name, "the index has another hash"));
         }
         Ok(segment)
     }
 
-    pub(crate) fn manifest(
-        &self,
-        kernel: KernelId,
-        batch: BatchIndex,
-    ) -> Result<Manifest, Finding> {
-        let manifest = Manifest::decode(kernel, &self.read(kernel, MANIFEST, batch)?)
-            .map_err(|damage| Finding::in_checkpoint(kernel, batch, damage))?;
-        if manifest.checkpoint.batch != batch {
-            return Err(Finding::in_checkpoint(kernel, batch, "it is of another batch"));
+    /// What one of [`checkpoints`](Self::checkpoints) is made of.
+    pub fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding> {
+        let (listing, name) = (self.listing(kernel), landmark::name(batch));
+        match Manifest::decode(kernel, &self.read(listing, &name, batch)?) {
+            Ok(manifest) if manifest.checkpoint.batch == batch => Ok(manifest),
+            Ok(_) => Err(listing.finding(batch, &name, "it is of another batch")),
+            Err(damage) => Err(listing.finding(batch, &name, damage)),
         }
-        Ok(manifest)
     }
 
     pub(crate) fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError> {
         self.store.get(&self.listing(kernel).path(&id.name()))
     }
 
-    fn listing(&self, kernel: KernelId) -> &Listing {
+    pub(crate) fn listing(&self, kernel: KernelId) -> &Listing {
         &self.index.kernels[kernel.0 as usize]
     }
 
-    /// A file, once it is found to be what the index says.
-    fn read(&self, kernel: KernelId, name: &str, batch: BatchIndex) -> Result<Bytes, Finding> {
-        let listing = self.listing(kernel);
-        let finding = |error: &str| Finding::in_file(kernel, batch, name, error);
+    /// A file, once it is found to be what the index says. A failure is laid at the given batch.
+    fn read(&self, listing: &Listing, name: &str, batch: BatchIndex) -> Result<Bytes, Finding> {
+        let finding = |error: &str| listing.finding(batch, name, error);
         let file = self.store.get(&listing.path(name)).map_err(|it| finding(&it.to_string()))?;
         let file = file.ok_or_else(|| finding("the file is missing"))?;
         if listing.files.get(name).is_none_or(|hash| hash.0 != Hash::of(&file)) {

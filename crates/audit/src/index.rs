@@ -1,11 +1,16 @@
 //! The list of what an export holds. Without it, a history that lacked its end would look complete.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::str::FromStr;
 
-use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
+use crank_kernel::{BatchIndex, Hash, KernelId, Settings, Time};
+use crank_storage::checkpoint::landmark;
 use crank_storage::segment::Span;
-use crank_storage::{Damage, Store, StoreError, envelope};
-use serde::{Deserialize, Serialize};
+use crank_storage::{Damage, Signature, Store, StoreError, envelope};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{End, Finding};
 
 pub(crate) const INDEX: &str = "index.json";
 
@@ -14,6 +19,8 @@ pub(crate) const INDEX: &str = "index.json";
 pub(crate) struct Index {
     pub format: u16,
     pub settings: Settings,
+    /// What [`Index::hash_of_cut`] was when the ends were signed.
+    pub cut: Text<Hash>,
     /// Every kernel, in order.
     pub kernels: Vec<Listing>,
 }
@@ -25,27 +32,45 @@ pub(crate) struct Listing {
     /// The last batch.
     pub batch: BatchIndex,
     /// Its chain hash, unless it is batch 0.
-    pub hash: Hex,
-    /// The batch of the checkpoint, if one is included.
-    pub checkpoint: Option<BatchIndex>,
+    pub hash: Text<Hash>,
+    /// The digest of the history up to it.
+    pub digest: Text<Hash>,
+    /// Who has signed that the export ends there.
+    pub endorsements: Vec<Endorsement>,
     /// The hash of each file, by its name in the kernel's folder.
-    pub files: BTreeMap<String, Hex>,
+    pub files: BTreeMap<String, Text<Hash>>,
 }
 
-/// A hash that people can read, and check with `b3sum`.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub(crate) struct Hex(pub Hash);
+/// A replica's signature on a [`Statement::Cut`](crank_storage::Statement).
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Endorsement {
+    /// The export leaves out none of the kernel's batches that are older than this.
+    pub as_of: Time,
+    /// The signature.
+    #[serde(with = "text")]
+    pub signature: Signature,
+}
 
-/// Why a folder cannot be read as an export.
+/// A value that is written as it prints, so that people can read it, and check a hash with `b3sum`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound = "T: Display + FromStr<Err: Display>")]
+pub(crate) struct Text<T>(#[serde(with = "text")] pub T);
+
+/// Why a store cannot be read as an export.
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     /// It has no index.
-    #[error("there is no {INDEX}: this is not an exported history, or the export did not finish")]
+    #[error(
+        "there is no {INDEX}: this is not an export, or it did not finish (to make one from a \
+         cluster's shared store, use `crank history export --from`)"
+    )]
     Absent,
     /// Its index was changed.
     #[error("{INDEX} is damaged: {0}")]
     Damaged(#[from] Damage),
+    /// Its index leaves out some batches.
+    #[error(transparent)]
+    Incomplete(Finding),
     /// Another build wrote it.
     #[error("the export is in format {0}, and this build reads {VERSION}", VERSION = envelope::VERSION)]
     Format(u16),
@@ -63,14 +88,25 @@ impl Index {
         if !index.kernels.iter().map(|listing| listing.kernel.0).eq(0..index.settings.kernels) {
             return Err(Damage::new("it does not list every kernel once").into());
         }
+        index.kernels.iter().try_for_each(Listing::check).map_err(IndexError::Incomplete)?;
         Ok(index)
+    }
+
+    /// Ties the kernels' ends to each other and to the settings.
+    pub fn hash_of_cut(&self) -> Hash {
+        let ends: Vec<_> = self.kernels.iter().map(|listing| listing.digest).collect();
+        Hash::of(&envelope::wrap_json(&(&self.settings, ends)))
     }
 }
 
 impl Listing {
-    pub fn new(kernel: KernelId) -> Self {
-        let (batch, hash) = Default::default();
-        Self { kernel, batch, hash, checkpoint: None, files: BTreeMap::new() }
+    pub fn new(kernel: KernelId, batch: BatchIndex, digest: Hash) -> Self {
+        let (hash, endorsements, files) = Default::default();
+        Self { kernel, batch, hash, digest: Text(digest), endorsements, files }
+    }
+
+    pub fn end(&self) -> End {
+        End { kernel: self.kernel, batch: self.batch, hash: self.hash.0 }
     }
 
     pub fn folder(&self) -> String {
@@ -86,18 +122,52 @@ impl Listing {
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         self.files.keys().filter_map(|name| Span::parse(name))
     }
-}
 
-impl From<Hex> for String {
-    fn from(hex: Hex) -> Self {
-        hex.0.to_string()
+    /// Its checkpoints, in order.
+    pub fn checkpoints(&self) -> impl Iterator<Item = BatchIndex> {
+        self.files.keys().filter_map(|name| landmark::parse(name))
+    }
+
+    pub fn finding(&self, batch: BatchIndex, name: &str, error: impl ToString) -> Finding {
+        match name {
+            INDEX => Finding::in_index(self.kernel, batch, error),
+            _ => Finding::in_file(self.kernel, batch, name, error),
+        }
+    }
+
+    /// Its segments hold every batch once, and each of its checkpoints ends one.
+    fn check(&self) -> Result<(), Finding> {
+        let mut covered = BatchIndex(0);
+        let mut checkpoints = self.checkpoints().peekable();
+        for span in self.spans() {
+            if span.first != covered.next() {
+                return Err(self.finding(covered.next(), INDEX, "no segment begins at this batch"));
+            }
+            covered = span.last;
+            checkpoints.next_if_eq(&covered);
+        }
+        if covered != self.batch {
+            let batch = covered.min(self.batch).next();
+            return Err(self.finding(batch, INDEX, "the history does not end where it says"));
+        }
+        let stray = |batch| Err(self.finding(batch, INDEX, "no segment ends at this checkpoint"));
+        checkpoints.next().map_or(Ok(()), stray)
     }
 }
 
-impl TryFrom<String> for Hex {
-    type Error = <Hash as std::str::FromStr>::Err;
+/// For `#[serde(with)]`: a value as it prints and parses.
+pub(crate) mod text {
+    use super::{Deserialize, Deserializer, Display, FromStr, Serializer};
 
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse().map(Self)
+    pub fn serialize<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(value)
+    }
+
+    pub fn deserialize<'de, T, D>(input: D) -> Result<T, D::Error>
+    where
+        T: FromStr<Err: Display>,
+        D: Deserializer<'de>,
+    {
+        String::deserialize(input)?.parse().map_err(serde::de::Error::custom)
     }
 }

@@ -3,13 +3,13 @@
 //! ```text
 //! index.json                      the settings, where each kernel ends, and every file's hash
 //! kernels/7/history/FIRST-LAST    kernel 7's batches, from the first on, with their chain hashes
-//! kernels/7/checkpoint            its newest kept checkpoint, so that replay need not start there,
-//! kernels/7/pieces/HASH           and that checkpoint's records
+//! kernels/7/checkpoints/BATCH     checkpoints along the way, so that replay need not start there,
+//! kernels/7/pieces/HASH           and their records
 //! ```
 //!
 //! [`export()`] gathers these from the replicas. An [`Export`] needs nothing else: the modules are in the
-//! batches that installed them. Nothing is signed yet, so a replay proves that the history is intact and
-//! follows from its inputs, not who made it.
+//! batches that installed them. A replay proves that the history follows from its inputs. That it is the
+//! one that happened takes [signatures](Export::check_signatures) and [receipts](Auditor::check_receipts).
 //!
 //! An [`Auditor`] answers questions about a [`History`]: an export, or a live cluster's. Only inputs are
 //! recorded, so every answer comes from running some of them again.
@@ -27,15 +27,19 @@
 mod actor;
 mod auditor;
 mod cursor;
+mod cut;
 mod divergence;
 mod export;
 mod history;
 mod index;
+mod keyring;
 mod legend;
 mod listing;
 mod progress;
 mod reading;
+mod receipts;
 mod replay;
+mod signatures;
 mod source;
 mod streams;
 mod sweep;
@@ -47,15 +51,18 @@ mod what_if;
 
 pub use actor::{Row, Snapshot};
 pub use auditor::{AuditError, Auditor, Budget, Period};
-pub use crank_storage::ObjectStore;
+pub use crank_storage::{ObjectStore, SharedStore};
 pub use divergence::{Divergence, FirstDifference, StepView};
 pub use export::{ExportError, Exported, export};
 pub use history::Export;
-pub use index::IndexError;
+pub use index::{Endorsement, IndexError};
+pub use keyring::{Keyring, NodeKey};
 pub use listing::{Page, Paging};
 pub use progress::Progress;
 pub use reading::{History, Outline};
+pub use receipts::Receipt;
 pub use replay::Options;
+pub use signatures::Signed;
 pub use source::Origin;
 pub use tables::Tabulated;
 pub use trace::{Branch, Pending, Subject, Trace};

@@ -89,7 +89,7 @@ impl History for Export {
                 format!("there are only {kernels} kernels"),
             ));
         }
-        Ok(Outline { spans: self.spans(kernel)?, checkpoints: self.checkpoints(kernel) })
+        Ok(Outline { spans: self.spans(kernel), checkpoints: self.checkpoints(kernel) })
     }
 
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {

@@ -3,18 +3,18 @@
 //! No one replica is relied on. Each file comes from the first that has it intact, so an export succeeds
 //! while nodes are down, damaged or still filling in their history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId, Settings};
+use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
 use crank_node::NodeId;
-use crank_storage::Inventory;
-use crank_storage::checkpoint::{Manifest, PieceId};
+use crank_storage::checkpoint::{Manifest, PieceId, landmark};
 use crank_storage::segment::{Segment, Span};
+use crank_storage::{Inventory, SharedStore, Statement, Summary};
+use rayon::prelude::*;
 
-use crate::ExportError;
-use crate::index::Listing;
+use crate::{Endorsement, ExportError};
 
 /// A cluster to export from. Every call blocks.
 pub trait Origin: Sync {
@@ -29,6 +29,17 @@ pub trait Origin: Sync {
 
     /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is an error.
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
+
+    /// A node's signature on [`Reader::cut_statement`](crank_storage::Reader::cut_statement), if it has a key.
+    fn endorse(
+        &self,
+        _: NodeId,
+        _: KernelId,
+        _: BatchIndex,
+        _cut: Hash,
+    ) -> io::Result<Endorsement> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }
 
 /// What one kernel's replicas have between them.
@@ -103,7 +114,7 @@ impl<'a> Source<'a> {
         self.holding(batch)
             .find_map(|(span, nodes)| nodes.iter().find_map(|&node| fetch(node, span)))
             .or_else(|| tails.max_by_key(|tail| tail.span().last).cloned())
-            .ok_or(ExportError::Missing(self.kernel, batch))
+            .ok_or(self.missing(batch))
     }
 
     /// An intact copy of a piece, unless every replica has collected it by now.
@@ -112,16 +123,73 @@ impl<'a> Source<'a> {
         self.inventories.iter().filter_map(copy).find(|file| id.names(file))
     }
 
-    /// Asks the replicas anew.
-    pub fn refresh(self) -> Result<Self, ExportError> {
-        Self::survey(self.origin, self.kernel)
+    /// The batches of which some replica has a checkpoint.
+    pub fn checkpoints(&self) -> BTreeSet<BatchIndex> {
+        let landmarks = self.inventories.iter().flat_map(|(_, inventory)| &inventory.landmarks);
+        let newest = self.inventories.iter().flat_map(|(_, inventory)| &inventory.manifest);
+        landmarks.copied().chain(newest.map(|manifest| manifest.checkpoint.batch)).collect()
     }
 
-    /// One hash vouches for all before it.
-    pub fn continues(&self, earlier: &Listing) -> Result<(), ExportError> {
-        let Listing { batch, hash, .. } = *earlier;
-        let same = batch == BatchIndex(0)
-            || (batch <= self.end() && self.segment(batch)?.hash(batch) == Ok(Some(hash.0)));
-        if same { Ok(()) } else { Err(ExportError::Occupied(self.kernel)) }
+    /// Each replica's manifest of a checkpoint. They need not be made of the same pieces.
+    pub fn manifests(&self, batch: BatchIndex) -> impl Iterator<Item = Manifest> {
+        let manifests = self.inventories.iter().filter_map(move |(node, inventory)| {
+            if inventory.landmarks.binary_search(&batch).is_err() {
+                return inventory.manifest.clone();
+            }
+            let file = self.origin.file(*node, self.kernel, &landmark::name(batch)).ok()?;
+            Manifest::decode(self.kernel, &file).ok()
+        });
+        manifests.filter(move |manifest| manifest.checkpoint.batch == batch)
+    }
+
+    /// From a batch to the end of what [`segment`](Self::segment) gives for it.
+    pub fn span_from(&self, first: BatchIndex) -> Result<Span, ExportError> {
+        let tails = self.tails.iter().map(Segment::span).filter(|span| span.contains(first));
+        let archived = self.holding(first).next().map(|(span, _)| span.last);
+        let last = archived.or(tails.map(|span| span.last).max()).ok_or(self.missing(first))?;
+        Ok(Span { first, last })
+    }
+
+    /// The digest of the history up to a batch. It stands for all before it.
+    pub fn digest(&self, batch: BatchIndex) -> Result<Hash, ExportError> {
+        if batch == BatchIndex(0) {
+            return Ok(Summary::default().digest);
+        }
+        Ok(self.segment(batch)?.summary(batch).map_err(|_| self.missing(batch))?.digest)
+    }
+
+    /// The signatures of the replicas that agree with an end.
+    pub fn endorsements(&self, end: &Summary, cut: Hash) -> Vec<Endorsement> {
+        let (kernel, digest) = (self.kernel, end.digest);
+        let asked = self.inventories.par_iter().map(|&(node, _)| {
+            self.origin.endorse(node, kernel, end.batch, cut).ok().filter(|it| {
+                it.signature.is_for(&Statement::Cut { kernel, digest, cut, as_of: it.as_of })
+            })
+        });
+        asked.flatten().collect()
+    }
+
+    pub fn missing(&self, batch: BatchIndex) -> ExportError {
+        ExportError::Missing(self.kernel, batch)
+    }
+}
+
+/// A cluster's shared store is an origin too, which outlasts the cluster. It stands in for one replica.
+impl Origin for SharedStore {
+    fn kernels(&self) -> u32 {
+        self.settings().kernels
+    }
+
+    fn replicas(&self, _: KernelId) -> Vec<NodeId> {
+        vec![NodeId(0)]
+    }
+
+    fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        Ok(self.inventory(kernel).map_err(io::Error::other)?.encode())
+    }
+
+    fn file(&self, _: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        let file = self.kernel(kernel).get(name).map_err(io::Error::other)?;
+        Ok(file.ok_or(io::ErrorKind::NotFound)?)
     }
 }

@@ -1,7 +1,7 @@
 //! What a replay found.
 
 use crank_kernel::{BatchIndex, Hash, KernelId};
-use crank_storage::checkpoint::{MANIFEST, PieceId};
+use crank_storage::checkpoint::{PieceId, landmark};
 use serde::Serialize;
 
 use crate::index::INDEX;
@@ -101,7 +101,7 @@ impl Finding {
     }
 
     pub(crate) fn in_checkpoint(kernel: KernelId, batch: BatchIndex, error: impl ToString) -> Self {
-        Self::in_file(kernel, batch, MANIFEST, error)
+        Self::in_file(kernel, batch, &landmark::name(batch), error)
     }
 
     pub(crate) fn in_piece(kernel: KernelId, batch: BatchIndex, id: PieceId) -> Self {

@@ -194,7 +194,12 @@ fn a_forgery_with_good_checksums_is_caught_by_running_it() {
     let mut altered = honest.to_vec();
     let batch = Batch::decode(&altered[1].batch).unwrap();
     altered[1].batch = Batch { inputs: batch.inputs[1..].to_vec(), ..batch }.encode();
-    let segment = |batches, root| Segment::new(KernelId(1), batches, root).map(|new| new.encode());
+    let segment = |batches, root: Option<Hash>| {
+        let mut summary = crank_storage::Summary::default();
+        SCRIPTS[1][..8].iter().for_each(|batch| summary.advance(batch));
+        let segment = Segment::new(KernelId(1), &mut summary, batches)?;
+        Some(root.into_iter().fold(segment, |it, root| it.attested(root, vec![])).encode())
+    };
 
     let middle = Span { first: BatchIndex(9), last: BatchIndex(12) }.name();
     let tail = Span { first: BatchIndex(29), last: BatchIndex(30) }.name();
@@ -206,8 +211,11 @@ fn a_forgery_with_good_checksums_is_caught_by_running_it() {
     ] {
         let store = exported();
         forge(&store, name, file);
-        let verdict = replay(&store, FROM_START);
-        let [finding] = &verdict.errors[..] else { panic!("{verdict:?}") };
+        let findings = match Export::open(Arc::new(store.clone())) {
+            Err(crank_audit::IndexError::Incomplete(finding)) => vec![finding],
+            _ => replay(&store, FROM_START).errors,
+        };
+        let [finding] = &findings[..] else { panic!("{findings:?}") };
         assert_eq!((finding.kernel, finding.batch), (KernelId(1), BatchIndex(batch)));
         assert!(finding.error.contains(words), "{finding}");
     }
@@ -243,11 +251,16 @@ fn a_second_export_adds_to_the_first_and_never_overwrites_another_history() {
     let first = Cluster::new(&SCRIPTS, &[18]).export(&store).unwrap();
     let second = Cluster::new(&SCRIPTS, &[30]).export(&store).unwrap();
     assert!(second.bytes < first.bytes);
-    assert!(*store.files() == *exported().files());
+    // It is what one export would have made, and has the first one's checkpoint besides.
+    let both = store.files().clone();
+    let segments = |store: &MemoryStore| store.list("kernels/1/history").unwrap();
+    assert!(exported().files().iter().all(|(name, it)| name == "index.json" || both[name] == *it));
+    assert_eq!(segments(&store), segments(&exported()));
+    assert_ends_at(&replay(&store, FROM_START), 30);
 
     let others = [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 32, 4));
     for cluster in [Cluster::new(&others, &[32]), Cluster::new(&SCRIPTS, &[29])] {
         assert!(matches!(cluster.export(&store), Err(ExportError::Occupied(_))));
-        assert!(*store.files() == *exported().files());
+        assert!(*store.files() == both);
     }
 }

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use crank_audit::{ObjectStore, Origin};
-use crank_client::api::Cluster;
+use crank_audit::{Endorsement, ObjectStore, Origin, SharedStore};
+use crank_client::api::{Cluster, Node};
 use crank_client::{Endpoint, Method};
-use crank_kernel::KernelId;
+use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
 use tokio::runtime::{Handle, Runtime};
 
@@ -21,16 +21,23 @@ use crate::report::{Report, Usage};
 /// For one file, of a few megabytes at most.
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
 
+const ENDORSE_TRIES: usize = 200;
+const ENDORSE_PAUSE: Duration = Duration::from_millis(25);
+
 #[derive(clap::Args)]
 pub struct Options {
-    /// A folder. If it holds an earlier export of this cluster, only what is new is added
-    #[arg(value_name = "DEST", value_parser = folder)]
-    destination: PathBuf,
+    /// A folder or s3://BUCKET/PREFIX. If it holds an earlier export, only what is new is added
+    #[arg(value_name = "DEST", value_parser = location)]
+    destination: String,
+    /// Ask no node: take the history from the store that they archive to. It will do when they are gone
+    #[arg(long, value_name = "URL", value_parser = location)]
+    from: Option<String>,
     #[command(flatten)]
     remote: Remote,
 }
 
-struct Nodes {
+/// A running cluster, as the origin of an export.
+pub struct Nodes {
     cluster: Cluster,
     endpoints: BTreeMap<NodeId, Endpoint>,
     runtime: Handle,
@@ -39,30 +46,29 @@ struct Nodes {
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let runtime = Runtime::new()?;
-        let cluster: Cluster = runtime.block_on(self.remote.ask(Method::GET, "/v1/cluster"))?;
-        let endpoints = cluster.nodes.iter();
-        let endpoint = |url| self.remote.endpoint(url).ok();
-        let endpoints =
-            endpoints.filter_map(|it| Some((NodeId(it.id), endpoint(it.url.as_ref()?)?)));
-        let nodes =
-            Nodes { endpoints: endpoints.collect(), cluster, runtime: runtime.handle().clone() };
-        if let Some(kernel) =
-            (0..nodes.kernels()).find(|&id| nodes.replicas(KernelId(id)).is_empty())
-        {
-            bail!("no replica of kernel {kernel} serves, so its history up to now is not known");
-        }
+        let origin: Box<dyn Origin> = match &self.from {
+            Some(from) => Box::new(SharedStore::open(Arc::new(ObjectStore::open(from)?))?),
+            None => Box::new(Nodes::of(&self.remote, &runtime)?),
+        };
         let store = ObjectStore::create(&self.destination)?;
         let exported = showing_progress("exporting", |progress| {
-            crank_audit::export(&nodes, &store, progress)
+            crank_audit::export(&*origin, &store, progress)
         })?;
         let batches: u64 = exported.kernels.iter().map(|end| end.batch.0).sum();
-        let words = format!(
+        let mut words = format!(
             "exported {batches} batches of {} kernels to {} ({} files, {} bytes written)",
             exported.kernels.len(),
-            self.destination.display(),
+            self.destination,
             exported.files,
             exported.bytes,
         );
+        if !exported.unsigned.is_empty() {
+            let kernels: Vec<_> = exported.unsigned.iter().map(ToString::to_string).collect();
+            words += &format!(
+                "\nno majority has signed where these end: kernels {}",
+                kernels.join(", ")
+            );
+        }
         let mut json = serde_json::to_value(exported)?;
         json["ok"] = true.into();
         report.result(&json, words);
@@ -70,22 +76,45 @@ impl Options {
     }
 }
 
-/// Where an export is, or is to be.
-pub fn folder(location: &str) -> Result<PathBuf, Usage> {
-    match location.split_once("://") {
-        Some((scheme, _)) => Err(Usage(format!("{scheme}:// is not available yet; give a folder"))),
-        None => Ok(location.into()),
+/// Where a history is, or is to be: an `s3://` URL, or a folder's absolute path.
+pub fn location(text: &str) -> Result<String, Usage> {
+    match text.split_once("://") {
+        Some(("s3", _)) => Ok(text.into()),
+        Some((scheme, _)) => {
+            Err(Usage(format!("{scheme}:// is not supported; give a folder or s3://")))
+        }
+        None => match std::path::absolute(text) {
+            Ok(path) => Ok(path.display().to_string()),
+            Err(error) => Err(Usage(error.to_string())),
+        },
     }
 }
 
 impl Nodes {
+    pub fn of(remote: &Remote, runtime: &Runtime) -> Result<Self> {
+        let cluster: Cluster = runtime.block_on(remote.ask(Method::GET, "/v1/cluster"))?;
+        let endpoint = |it: &Node| Some((NodeId(it.id), remote.endpoint(it.url.as_ref()?).ok()?));
+        let endpoints = cluster.nodes.iter().filter_map(endpoint).collect();
+        let nodes = Self { endpoints, cluster, runtime: runtime.handle().clone() };
+        if let Some(kernel) =
+            (0..nodes.kernels()).find(|&id| nodes.replicas(KernelId(id)).is_empty())
+        {
+            bail!("no replica of kernel {kernel} serves, so its history up to now is not known");
+        }
+        Ok(nodes)
+    }
+
     fn fetch(&self, node: NodeId, path: &str) -> io::Result<Bytes> {
         let endpoint = self.endpoints.get(&node).ok_or(io::ErrorKind::AddrNotAvailable)?;
         let response = async { tokio::time::timeout(FETCH_LIMIT, endpoint.get(path)).await };
         let response = self.runtime.block_on(response)?.map_err(io::Error::other)?;
         match response.status {
             200 => Ok(response.body),
-            _ => Err(io::Error::other(String::from_utf8_lossy(response.body.trim_ascii()))),
+            status => {
+                let kind =
+                    if status == 404 { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+                Err(io::Error::new(kind, String::from_utf8_lossy(response.body.trim_ascii())))
+            }
         }
     }
 }
@@ -107,5 +136,25 @@ impl Origin for Nodes {
 
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
         self.fetch(node, &format!("/v1/node/kernels/{kernel}/history/{name}"))
+    }
+
+    fn endorse(
+        &self,
+        node: NodeId,
+        kernel: KernelId,
+        batch: BatchIndex,
+        cut: Hash,
+    ) -> io::Result<Endorsement> {
+        let ask = || self.fetch(node, &format!("/v1/node/kernels/{kernel}/cuts/{batch}/{cut}"));
+        // A follower hears that a batch has passed the gate a moment after its leader knows.
+        let mut answer = ask();
+        for _ in 0..ENDORSE_TRIES {
+            if !answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                break;
+            }
+            std::thread::sleep(ENDORSE_PAUSE);
+            answer = ask();
+        }
+        Ok(serde_json::from_slice(&answer?)?)
     }
 }

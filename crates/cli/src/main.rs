@@ -87,6 +87,10 @@ enum History {
     Export(export::Options),
     /// Write a history's deliveries, writes and events as Parquet
     Parquet(audit::Parquet),
+    /// Collect the nodes' public keys, for an auditor
+    Keys(audit::Keys),
+    /// Check an export against keys and receipts, offline, without running it all
+    Verify(audit::Verify),
 }
 
 #[derive(Subcommand)]
@@ -119,6 +123,8 @@ impl Command {
             Self::Operate(command) => block_on(command.run(report)),
             Self::History(History::Export(options)) => options.run(report),
             Self::History(History::Parquet(parquet)) => parquet.run(report),
+            Self::History(History::Keys(keys)) => block_on(keys.run(report)),
+            Self::History(History::Verify(verify)) => verify.run(report),
             Self::Audit(audit) => audit.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),
             Self::Vouch(vouch) => block_on(vouch.run(report)),

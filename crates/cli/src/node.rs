@@ -59,6 +59,9 @@ pub struct Options {
     /// Where clients are told to find this node [default: from --http]
     #[arg(long, env = "CRANK_NODE_URL")]
     url: Option<String>,
+    /// Keep the key that signs history here, so that it outlasts the disk [default: in the data folder]
+    #[arg(long, env = "CRANK_SIGNING_KEY", value_name = "FILE")]
+    signing_key: Option<PathBuf>,
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,
@@ -109,6 +112,7 @@ impl Options {
             request_timeout: self.tuning.request_timeout(),
             trial: self.tuning.trial(),
             threads: self.tuning.threads(),
+            archiving: self.tuning.archiving(self.signing_key),
             allow_faults: self.allow_faults,
         };
         settings.shape().check().map_err(Usage)?;

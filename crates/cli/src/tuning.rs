@@ -1,10 +1,11 @@
 //! The flags that `crank node` and `crank dev` share. None is needed for a right answer.
 
 use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crank_node::{Limits, Timing};
-use crank_server::{Threads, Trial};
+use crank_server::{Archiving, Threads, Trial};
 use serde::Serialize;
 
 use crate::report::Usage;
@@ -50,6 +51,15 @@ pub struct Tuning {
     /// Take a checkpoint once the batches since the last have spent this much
     #[arg(long, env = "CRANK_CHECKPOINT_FUEL", value_name = "FUEL")]
     checkpoint_fuel: Option<NonZeroU64>,
+    /// Carry history to this s3://BUCKET/PREFIX, or to a folder that all nodes share
+    #[arg(long, env = "CRANK_ARCHIVE", value_name = "URL", value_parser = crate::export::location)]
+    archive: Option<String>,
+    /// With --archive, how many of each kernel's latest batches stay on the node's disk anyway
+    #[arg(long, env = "CRANK_LOCAL_BATCHES", value_name = "N")]
+    local_batches: Option<NonZeroU64>,
+    /// Keep one checkpoint in so many for good, for replays to begin at; 0 for none
+    #[arg(long, env = "CRANK_LANDMARK_EVERY", value_name = "N")]
+    landmark_every: Option<u64>,
     /// A module that takes more memory than this to compile is refused
     #[arg(long, env = "CRANK_COMPILE_BYTES", value_name = "BYTES")]
     compile_bytes: Option<NonZeroU64>,
@@ -111,6 +121,14 @@ impl Tuning {
         limits
     }
 
+    pub fn archiving(&self, signing_key: Option<PathBuf>) -> Archiving {
+        let mut archiving =
+            Archiving { store: self.archive.clone(), signing_key, ..Archiving::default() };
+        set(&mut archiving.tuning.local_batches, self.local_batches);
+        set(&mut archiving.tuning.landmark_every, self.landmark_every);
+        archiving
+    }
+
     pub fn threads(&self) -> Threads {
         let mut threads = Threads::default();
         set(&mut threads.shards, self.node_threads);
@@ -124,7 +142,8 @@ impl Tuning {
     pub fn flags(&self) -> Vec<String> {
         let serde_json::Value::Object(flags) = serde_json::json!(self) else { unreachable!() };
         let given = flags.into_iter().filter(|(_, value)| !value.is_null());
-        given.flat_map(|(name, value)| [format!("--{name}"), value.to_string()]).collect()
+        let text = |value: serde_json::Value| value.as_str().map_or(value.to_string(), Into::into);
+        given.flat_map(|(name, value)| [format!("--{name}"), text(value)]).collect()
     }
 }
 

@@ -103,6 +103,8 @@ pub struct Replica {
     pub checkpoint: Option<u64>,
     /// Its history holds every batch up to this one.
     pub history: Option<u64>,
+    /// It knows that the cluster's shared store holds every batch up to this one.
+    pub stored: Option<u64>,
 }
 
 /// Whether a [`Replica`] serves.

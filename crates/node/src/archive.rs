@@ -40,6 +40,8 @@ pub enum Order {
     LookBeyond(BatchIndex),
     /// The replica was outvoted. Keep this, in place of any earlier, for whoever asks why.
     Preserve(Evidence),
+    /// The shared store was seen to hold every batch up to this one. It comes from the node's courier.
+    Stored(BatchIndex),
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
     /// The nodes to fetch from, from now on. At first there are none.
@@ -67,12 +69,14 @@ pub enum Report {
     Beyond(BatchIndex),
     /// The answer to `Erase`.
     Erased,
-    /// The history here is durable and has no gap from the first batch to this one. Reported when it
+    /// The history, here or in the shared store, has no gap from the first batch to this one. Reported when it
     /// changes; it falls if damage is found.
     History(BatchIndex),
     /// The first batch before the kept checkpoint that is not in the history here, and that a peer may
     /// hold. Reported when it changes, and ahead of the `Loaded` that leaves such a gap.
     Lacking(Option<BatchIndex>),
+    /// The shared store is known to hold every batch up to this one.
+    Stored(BatchIndex),
     /// The checkpoints here are damaged and cannot be built on. Seals are ignored until the next `Load`.
     Broken(String),
     /// For the archive of the same kernel on another node. At most about a megabyte.
@@ -116,6 +120,7 @@ impl std::fmt::Debug for Order {
             Self::Keep(batch) => write!(formatter, "Keep({batch})"),
             Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
+            Self::Stored(batch) => write!(formatter, "Stored({batch})"),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
             Self::Peers(nodes) => write!(formatter, "Peers({nodes:?})"),
             Self::Erase => write!(formatter, "Erase"),
@@ -133,6 +138,7 @@ impl std::fmt::Debug for Report {
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
             Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),
+            Self::Stored(batch) => write!(formatter, "Stored({batch})"),
             Self::Lacking(batch) => write!(formatter, "Lacking({batch:?})"),
             Self::Broken(reason) => write!(formatter, "Broken({reason})"),
             Self::Send(node, bytes) => write!(formatter, "Send({node}, {} bytes)", bytes.len()),

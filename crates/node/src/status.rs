@@ -36,6 +36,8 @@ pub struct ReplicaStatus {
     pub checkpoint: BatchIndex,
     /// Its archive holds every batch up to this one.
     pub history: BatchIndex,
+    /// It knows that the shared store holds every batch up to this one.
+    pub stored: BatchIndex,
 }
 
 /// Whether a replica serves.

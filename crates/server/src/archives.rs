@@ -11,10 +11,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use crank_kernel::{KernelId, Sandbox};
 use crank_node::archive::Order;
 use crank_node::{Event, Placement};
-use crank_storage::{Archive, ArchiveConfig, Folder, Reader, Store, Tuning};
+use crank_storage::{Archive, ArchiveConfig, Folder, Reader, Store};
 use parking_lot::Mutex;
 
 use crate::crash::fail;
+use crate::custody::Custody;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::pool::Pool;
@@ -63,7 +64,7 @@ impl Archives {
     pub fn start(
         settings: &Settings,
         placement: &Placement,
-        folder: &Folder,
+        (folder, custody): (&Folder, &Custody),
         sandbox: &Sandbox,
         inbox: &Inbox,
         metrics: &Arc<Metrics>,
@@ -71,15 +72,15 @@ impl Archives {
         let (mut seats, mut readers) = (BTreeMap::new(), BTreeMap::new());
         for kernel in placement.kernels() {
             let store: Arc<dyn Store> = Arc::new(folder.store_on_demand(kernel));
-            let reader = Reader::new(kernel, settings.kernel.clone(), Arc::clone(&store));
-            readers.insert(kernel, (reader, AtomicBool::new(false)));
             let config = ArchiveConfig {
                 kernel,
                 settings: settings.kernel.clone(),
                 sandbox: sandbox.clone(),
-                tuning: Tuning::default(),
+                tuning: settings.archiving.tuning,
             };
-            let idle = Some(Box::new(Archive::new(config, store)));
+            let (archive, reader) = custody.archive(config, store);
+            readers.insert(kernel, (reader, AtomicBool::new(false)));
+            let idle = Some(Box::new(archive));
             seats.insert(kernel, Arc::new(Mutex::new(Seat { idle, orders: VecDeque::new() })));
         }
         let (inbox, metrics) = (inbox.clone(), Arc::clone(metrics));

@@ -23,6 +23,7 @@ mod archives;
 mod catalog;
 mod control;
 mod crash;
+mod custody;
 mod desk;
 mod driver;
 mod http;
@@ -39,6 +40,7 @@ mod settings;
 mod survey;
 mod trial;
 
+pub use custody::Archiving;
 #[doc(hidden)]
 pub use peer::reframe;
 pub use server::{StartError, serve};

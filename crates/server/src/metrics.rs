@@ -114,6 +114,7 @@ impl Metrics {
         gauge("replica_batch", "The last batch that has passed its gate.", &|it| it.batch.0);
         gauge("replica_committed", "The last batch known to be committed.", &|it| it.committed.0);
         gauge("replica_checkpoint", "The batch of its newest checkpoint.", &|it| it.checkpoint.0);
+        gauge("replica_stored", "The shared store has every batch up to this.", &|it| it.stored.0);
         gauge("replica_history", "Its history has no gap up to this batch.", &|it| it.history.0);
         page.0
     }

@@ -17,6 +17,7 @@ use crate::archives::Archives;
 use crate::catalog::Catalog;
 use crate::control::{self, Control, Rounds};
 use crate::crash::abort_on_panic;
+use crate::custody::{Custody, carry_history};
 use crate::desk::Desk;
 use crate::driver::{Driver, Hands};
 use crate::http::{self, Door, Guard, Phase};
@@ -150,8 +151,9 @@ fn start(
     let shards = Shards::new(&placement, me, settings.threads.shards.min(most).max(1));
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
+    let custody = Custody::open(&settings, me, map.charter())?;
     let (archives, histories) =
-        Archives::start(&settings, &placement, folder, &sandbox, &inbox, &metrics)?;
+        Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
     let runs = Runs::new(placement.kernels().len(), settings.threads.runs, &inbox);
     let saved_version = map.version();
@@ -203,9 +205,12 @@ fn start(
         inbox,
         peers,
         histories,
+        custody,
         metrics,
     };
-    Ok((Arc::new(door), log, rounds))
+    let door = Arc::new(door);
+    tokio::spawn(carry_history(Arc::clone(&door), hands));
+    Ok((door, log, rounds))
 }
 
 /// Returns once other nodes lead all that this one did.

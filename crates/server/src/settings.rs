@@ -45,6 +45,8 @@ pub struct Settings {
     pub trial: crate::Trial,
     /// How many threads to start.
     pub threads: Threads,
+    /// What becomes of the history.
+    pub archiving: crate::Archiving,
     /// Whether operators may inject faults.
     pub allow_faults: bool,
 }

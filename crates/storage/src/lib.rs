@@ -6,29 +6,41 @@
 //! log/                     the Raft logs of all its replicas          Log
 //! kernels/7/checkpoint     kernel 7's newest kept checkpoint,         Archive, over a Store
 //! kernels/7/pieces/        the records that it is made of,
-//! kernels/7/history/       and every batch that led to it
+//! kernels/7/history/       and every batch that led to it,
+//! kernels/7/checkpoints/   with earlier checkpoints as landmarks
 //! ```
 //!
 //! The [`Log`] is on the path of every request and talks to the disk directly. The [`Archive`] is off
 //! that path and as pure as the node: all it can touch is a [`Store`], so the simulator runs it unchanged.
+//! Further off still, a [`Courier`] carries the history to the cluster's [`SharedStore`], if it has one.
 
 mod archive;
 pub mod checkpoint;
+mod courier;
 pub mod envelope;
 pub mod evidence;
 mod folder;
+mod key_file;
 mod log;
 mod memo;
 mod reader;
 pub mod segment;
+mod shared;
+mod signing;
 mod space;
 mod store;
+mod summary;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, Handled, Remark, Tuning};
+pub use courier::{Courier, CourierError};
 pub use envelope::Damage;
 pub use folder::{Claim, Folder, FolderError, Identity};
+pub use key_file::KEY_FILE;
 pub use log::{Log, LogError, LogSizes, OnDamage, catches_panics};
 pub use memo::Memo;
 pub use reader::{Inventory, ReadError, Reader};
+pub use shared::SharedStore;
+pub use signing::{PublicKey, Signature, Signer, Statement};
 pub use space::Space;
 pub use store::{MemoryStore, ObjectStore, Store, StoreError};
+pub use summary::{Moment, Summary};

@@ -1,19 +1,19 @@
 //! Looking into an archive from another thread, while it works.
 //!
-//! This needs no lock, because files appear whole and segments never change. A piece may be gone by the
-//! time that it is asked for.
+//! This needs no lock, because files appear whole and segments never change. What has been pruned is
+//! read from the shared store. A piece may be gone by the time that it is asked for.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
+use crank_kernel::{Batch, BatchIndex, Hash, KernelId, Settings, Time};
 use crank_node::archive::Recorded;
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{MANIFEST, Manifest, PieceId};
+use crate::checkpoint::{MANIFEST, Manifest, PieceId, landmark};
 use crate::envelope::{self, Kind};
 use crate::segment::{self, Segment, Span};
-use crate::{Damage, Store, StoreError};
+use crate::{Damage, Statement, Store, StoreError, Summary, evidence};
 
 const KIND: Kind = *b"CWIN";
 
@@ -23,6 +23,7 @@ pub struct Reader {
     kernel: KernelId,
     settings: Settings,
     store: Arc<dyn Store>,
+    shared: Option<Arc<dyn Store>>,
 }
 
 /// All that one replica can give to an export.
@@ -32,8 +33,10 @@ pub struct Inventory {
     pub settings: Settings,
     /// Its newest kept checkpoint.
     pub manifest: Option<Manifest>,
-    /// Its segments. There may be gaps.
+    /// Its segments, in order. There may be gaps.
     pub spans: Vec<Span>,
+    /// The checkpoints that it keeps for good, in order.
+    pub landmarks: Vec<BatchIndex>,
     /// The file of a segment that is not in the archive: the batches since that checkpoint.
     pub tail: Option<Bytes>,
 }
@@ -52,45 +55,159 @@ pub enum ReadError {
 impl Reader {
     /// A reader of the store that a kernel's archive writes.
     pub fn new(kernel: KernelId, settings: Settings, store: Arc<dyn Store>) -> Self {
-        Self { kernel, settings, store }
+        Self { kernel, settings, store, shared: None }
     }
 
-    /// A batch's chain hash, if the history here holds it.
+    /// Has it look in the kernel's folder of the shared store for whatever is not here.
+    pub fn sharing(self, shared: Arc<dyn Store>) -> Self {
+        Self { shared: Some(shared), ..self }
+    }
+
+    /// A batch's chain hash, if the history holds it.
     pub fn hash(&self, batch: BatchIndex) -> Result<Option<Hash>, ReadError> {
-        let spans = spans(&*self.store)?;
-        let Some(&span) = spans.iter().find(|span| span.contains(batch)) else { return Ok(None) };
-        let Some(file) = self.store.get(&span.name())? else { return Ok(None) };
-        Segment::decode_as(self.kernel, span, &file)
-            .and_then(|segment| segment.hash(batch))
-            .map_err(|damage| ReadError::Damaged(span.name(), damage))
+        let Some(segment) = self.holding(batch)? else { return Ok(None) };
+        segment.hash(batch).map_err(|damage| ReadError::Damaged(segment.span().name(), damage))
     }
 
     /// An encoded [`Inventory`]. Take the node's tail first: then the history reaches at least to its start.
     pub fn inventory(&self, tail: Vec<Recorded>) -> Result<Bytes, ReadError> {
-        let manifest = self.store.get(MANIFEST)?;
-        let inventory = Inventory {
-            settings: self.settings.clone(),
-            manifest: manifest.and_then(|file| Manifest::decode(self.kernel, &file).ok()),
-            spans: spans(&*self.store)?,
-            tail: Segment::new(self.kernel, &tail, None).map(|segment| segment.encode()),
-        };
-        Ok(envelope::wrap(KIND, &inventory))
+        let (tail, manifest) = (self.tail(&tail)?.map(|tail| tail.encode()), self.manifest()?);
+        let (mut spans, mut landmarks) = (spans(&*self.store)?, landmark::list(&*self.store)?);
+        // In an outage, what is here may still do: an export that adds to another needs nothing old.
+        if let Some(shared) = &self.shared
+            && let Ok(theirs) = self::spans(&**shared)
+        {
+            // Beyond our checkpoint, the store may hold a past that was given up.
+            let kept = manifest.as_ref().map_or(BatchIndex(0), |it| it.checkpoint.batch);
+            let ours = |theirs: &Span| {
+                let next = spans.get(spans.partition_point(|it| it.last < theirs.first));
+                next.is_some_and(|it| it.first <= theirs.last)
+            };
+            let pruned: Vec<_> =
+                theirs.into_iter().filter(|it| it.last <= kept && !ours(it)).collect();
+            spans.extend(pruned);
+            spans.sort();
+            landmarks
+                .extend(landmark::list(&**shared).into_iter().flatten().filter(|&it| it <= kept));
+            landmarks.sort();
+            landmarks.dedup();
+        }
+        let settings = self.settings.clone();
+        Ok(Inventory { settings, manifest, spans, landmarks, tail }.encode())
     }
 
-    /// A segment or piece, unchecked. The name may come from anyone.
+    /// An intact segment, landmark or piece, or the evidence of a divergence. The name may come from anyone.
     pub fn file(&self, name: &str) -> Result<Option<Bytes>, ReadError> {
-        if Span::parse(name).is_none()
-            && PieceId::parse(name).is_none()
-            && name != crate::evidence::FILE
-        {
-            return Ok(None);
+        if let Some(id) = PieceId::parse(name) {
+            self.find(&[name, &landmark::piece(id)], |file| id.names(file))
+        } else if let Some(span) = Span::parse(name) {
+            self.find(&[name], |file| Segment::decode_as(self.kernel, span, file).is_ok())
+        } else if landmark::parse(name).is_some() {
+            self.find(&[name], |file| Manifest::decode(self.kernel, file).is_ok())
+        } else if name == evidence::FILE {
+            Ok(self.store.get(name)?)
+        } else {
+            Ok(None)
         }
-        Ok(self.store.get(name)?)
+    }
+
+    /// What this replica can say of an export that ends at a batch, if it has come that far.
+    pub fn cut_statement(
+        &self,
+        tail: Vec<Recorded>,
+        (batch, cut): (BatchIndex, Hash),
+        now: Time,
+    ) -> Result<Option<Statement>, ReadError> {
+        let tail = self.tail(&tail)?;
+        let holding = |batch| match tail.as_ref().filter(|tail| tail.span().contains(batch)) {
+            Some(tail) => Ok(Some(tail.clone())),
+            None => self.holding(batch),
+        };
+        let damaged = |segment: &Segment, damage| ReadError::Damaged(segment.span().name(), damage);
+        let kept = self.manifest()?.map(|manifest| manifest.summary).unwrap_or_default();
+        let digest = match holding(batch)? {
+            Some(segment) => segment.summary(batch).map_err(|it| damaged(&segment, it))?.digest,
+            None if batch == kept.batch => kept.digest,
+            None if batch == BatchIndex(0) => Summary::default().digest,
+            None => return Ok(None),
+        };
+
+        // Otherwise anyone who may read the history could have an old end of it signed as the latest.
+        let (mut next, mut as_of) = (batch.next(), None);
+        while as_of.is_none()
+            && let Some(segment) = holding(next)?
+        {
+            let batches = segment.batches().map_err(|damage| damaged(&segment, damage))?;
+            let later = batches.iter().filter(|it| it.index >= next);
+            let mut times = later.flat_map(|it| Batch::decode(&it.batch)).map(|it| it.time);
+            (next, as_of) = (segment.span().last.next(), times.find(|&time| time > Time(0)));
+        }
+        let end = tail.map_or(kept.batch, |tail| tail.span().last);
+        let as_of = as_of.or((next > end).then_some(now));
+        Ok(as_of.map(|as_of| Statement::Cut { kernel: self.kernel, digest, cut, as_of }))
+    }
+
+    /// Its kernel, and a reader of this disk alone.
+    pub(crate) fn unshared(&self) -> (KernelId, Self) {
+        (self.kernel, Self { shared: None, ..self.clone() })
+    }
+
+    pub(crate) fn store(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    pub(crate) fn manifest(&self) -> Result<Option<Manifest>, StoreError> {
+        Ok(self.store.get(MANIFEST)?.and_then(|file| Manifest::decode(self.kernel, &file).ok()))
+    }
+
+    /// Those of a replica's latest batches that come after the kept checkpoint, if they go on from it.
+    pub(crate) fn tail(&self, batches: &[Recorded]) -> Result<Option<Segment>, StoreError> {
+        let mut summary = self.manifest()?.map(|manifest| manifest.summary).unwrap_or_default();
+        let first = batches.iter().position(|batch| batch.index == summary.batch.next());
+        Ok(first.and_then(|first| Segment::new(self.kernel, &mut summary, &batches[first..])))
+    }
+
+    pub(crate) fn segment(&self, span: Span) -> Result<Segment, ReadError> {
+        let file =
+            self.find(&[&span.name()], |it| Segment::decode_as(self.kernel, span, it).is_ok())?;
+        Segment::decode_as(self.kernel, span, &file.unwrap_or_default())
+            .map_err(|_| ReadError::Damaged(span.name(), Damage::new("there is no intact copy")))
+    }
+
+    fn holding(&self, batch: BatchIndex) -> Result<Option<Segment>, ReadError> {
+        let holds = |span: &Span| span.contains(batch);
+        let mut span = spans(&*self.store)?.into_iter().find(holds);
+        if let (None, Some(shared)) = (span, &self.shared)
+            && self.manifest()?.is_some_and(|kept| batch <= kept.checkpoint.batch)
+        {
+            span = spans(&**shared)?.into_iter().find(holds);
+        }
+        span.map(|span| self.segment(span)).transpose()
+    }
+
+    /// The first intact file under any of its names here, or else under the first in the shared store.
+    fn find(
+        &self,
+        names: &[&str],
+        is_intact: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<Bytes>, ReadError> {
+        let here = names.iter().map(|name| (&self.store, *name));
+        for (store, name) in here.chain(self.shared.iter().map(|shared| (shared, names[0]))) {
+            if let Some(file) = store.get(name)?.filter(|file| is_intact(file)) {
+                return Ok(Some(file));
+            }
+        }
+        Ok(None)
     }
 }
 
 impl Inventory {
-    /// Decodes what [`Reader::inventory`] gave.
+    /// What [`Reader::inventory`] gives.
+    pub fn encode(&self) -> Bytes {
+        envelope::wrap(KIND, self)
+    }
+
+    /// The reverse of [`encode`](Self::encode).
     pub fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         envelope::unwrap(KIND, bytes)
     }

@@ -1,6 +1,7 @@
 //! History is cut into segments: the batches from one checkpoint to the next, with their chain hashes.
 //!
 //! Checkpoints are logged, so every replica cuts the same segments and any can supply a missing one.
+//! Their copies differ at most in the [`Attestation`] at the end.
 
 use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum};
@@ -8,6 +9,7 @@ use crank_node::archive::Recorded;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Damage, Kind};
+use crate::{Signature, Statement, Summary};
 
 /// The folder that holds a kernel's segments.
 pub const FOLDER: &str = "history";
@@ -28,8 +30,19 @@ pub struct Span {
 pub struct Segment {
     kernel: KernelId,
     span: Span,
-    root: Option<Hash>,
+    /// Of the history before it.
+    before: Summary,
+    /// Of the history up to its end.
+    digest: Hash,
     packed: Bytes,
+    attestation: Option<Attestation>,
+}
+
+/// The state that a segment leads to, as a majority agreed, and the signatures that had come by then.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Attestation {
+    root: Hash,
+    signatures: Vec<Signature>,
 }
 
 /// A replay went another way than the history says.
@@ -67,13 +80,33 @@ impl Span {
 }
 
 impl Segment {
-    /// A segment of contiguous batches, or none of none. `root` is that of the state after the last.
-    pub fn new(kernel: KernelId, batches: &[Recorded], root: Option<Hash>) -> Option<Self> {
-        let span = Span { first: batches.first()?.index, last: batches.last()?.index };
+    /// A segment of the batches that follow a summary, or none of none. Moves the summary to their end.
+    pub fn new(kernel: KernelId, summary: &mut Summary, batches: &[Recorded]) -> Option<Self> {
+        let span = Span { first: summary.batch.next(), last: batches.last()?.index };
         assert!(batches.iter().map(|batch| batch.index.0).eq(span.first.0..=span.last.0));
+        let before = summary.clone();
+        batches.iter().for_each(|batch| summary.advance(batch));
         let rows: Vec<_> = batches.iter().map(|batch| (batch.hash, &batch.batch)).collect();
         let packed = envelope::pack(&postcard::to_allocvec(&rows).expect("batches encode"));
-        Some(Self { kernel, span, root, packed })
+        Some(Self { kernel, span, before, digest: summary.digest, packed, attestation: None })
+    }
+
+    /// The same, with the root of the state after its last batch, and who has signed for that.
+    pub fn attested(self, root: Hash, signatures: Vec<Signature>) -> Self {
+        Self { attestation: Some(Attestation { root, signatures }), ..self }
+    }
+
+    /// Some or all of its batches, as a segment.
+    pub fn part(&self, span: Span) -> Result<Self, Damage> {
+        if span == self.span {
+            return Ok(self.clone());
+        }
+        let holds = self.span.contains(span.first) && self.span.contains(span.last);
+        Damage::unless(holds, "it holds other batches")?;
+        let mut batches = self.batches()?;
+        batches.retain(|batch| span.contains(batch.index));
+        let mut before = self.summary(BatchIndex(span.first.0 - 1))?;
+        Self::new(self.kernel, &mut before, &batches).ok_or(Damage::new("a span is never empty"))
     }
 
     /// Its file.
@@ -86,6 +119,8 @@ impl Segment {
         let segment: Self = envelope::unwrap(KIND, file)?;
         Damage::unless(segment.kernel == kernel, "it is another kernel's")?;
         Damage::unless(segment.span.is_possible(), "it holds no batches")?;
+        let follows = segment.before.batch.0 == segment.span.first.0 - 1;
+        Damage::unless(follows, "it does not begin where its summary ends")?;
         Ok(segment)
     }
 
@@ -103,7 +138,41 @@ impl Segment {
 
     /// The root of the state after its last batch, if a majority was known to agree on one.
     pub fn root(&self) -> Option<Hash> {
-        self.root
+        self.attestation.as_ref().map(|attestation| attestation.root)
+    }
+
+    /// What its signatures are for, if it has a root, and those signatures. Neither is checked.
+    pub fn signatures(&self) -> Option<(Statement, &[Signature])> {
+        let Attestation { root, signatures } = self.attestation.as_ref()?;
+        Some((
+            Statement::Checkpoint { kernel: self.kernel, digest: self.digest, root: *root },
+            signatures,
+        ))
+    }
+
+    /// What it says of the history before it.
+    pub fn before(&self) -> &Summary {
+        &self.before
+    }
+
+    /// What it says that the history's digest is at its end.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// The summary up to one of its batches, worked out from [`before`](Self::before).
+    pub fn summary(&self, through: BatchIndex) -> Result<Summary, Damage> {
+        let mut summary = self.before.clone();
+        self.batches()?
+            .iter()
+            .take_while(|it| it.index <= through)
+            .for_each(|it| summary.advance(it));
+        Ok(summary)
+    }
+
+    /// How much room it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        self.packed.len()
     }
 
     /// Its batches.
@@ -151,7 +220,7 @@ impl Segment {
             }
         }
         let changes = kernel.checkpoint().seal(sum);
-        match self.root {
+        match self.root() {
             Some(root) if kernel.batch() == self.span.last && root != sum.root() => Err(Mismatch {
                 batch: self.span.last,
                 reason: format!("replay gives root {}, the history {root}", sum.root()),

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use crank_audit::{Auditor, Budget, Finding, History, Outline, Progress};
 use crank_kernel::{Batch, BatchIndex, Delivery, Kernel, KernelId, RootSum, Sandbox, Settings};
 use crank_node::archive::{Checkpoint, Recorded};
-use crank_storage::StoreError;
 use crank_storage::checkpoint::{Manifest, PieceId};
 use crank_storage::segment::{Segment, Span};
+use crank_storage::{StoreError, Summary};
 use probe_actors::Step::{self, *};
 use rand::RngExt;
 
@@ -51,7 +51,7 @@ impl Record {
         let (mut kernels, mut deliveries) = (Vec::new(), Vec::new());
         for (id, log) in (0..).map(KernelId).zip(logs) {
             let mut kernel = Kernel::new(id, settings.clone(), SANDBOX.clone());
-            let (mut kept, mut sum) = (Kept::default(), RootSum::default());
+            let (mut kept, mut sum, mut summary) = <(Kept, RootSum, Summary)>::default();
             for (number, batches) in log.chunks(SEGMENT).enumerate() {
                 let run = |batch: &Batch| {
                     let outputs =
@@ -60,7 +60,8 @@ impl Record {
                 };
                 let recorded: Vec<_> = batches.iter().map(run).collect();
                 kernel.checkpoint().seal(&mut sum);
-                let segment = Segment::new(id, &recorded, Some(sum.root())).unwrap();
+                let segment = Segment::new(id, &mut summary, &recorded).unwrap();
+                let segment = segment.attested(sum.root(), Vec::new());
                 kept.segments.insert(segment.span(), segment);
                 if number % 2 == 1 {
                     kept.checkpoints.insert(kernel.batch(), (kernel.records(), sum.clone()));

@@ -1,6 +1,7 @@
 //! The commands that replay and explain a history. `docs/auditing.md` is their guide.
 
 mod actor;
+mod proof;
 mod replay;
 mod source;
 mod tables;
@@ -12,6 +13,7 @@ use anyhow::Result;
 
 pub use self::tables::Parquet;
 use crate::report::Report;
+pub use proof::{Keys, Verify};
 
 #[derive(clap::Subcommand)]
 pub enum Audit {

@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use crank_audit::{Replayed, Streams, Unproved, Verdict};
 use crank_kernel::{BatchIndex, KernelId};
 
+use super::proof::{Against, Proof};
 use super::source::Source;
 use crate::report::{CheckFailed, Report};
 
@@ -23,14 +24,30 @@ pub struct Options {
     /// Trust the last checkpoint, and run only the batches after it
     #[arg(long)]
     quick: bool,
+    #[command(flatten)]
+    against: Against,
+}
+
+#[derive(serde::Serialize)]
+struct Proved<'a> {
+    #[serde(flatten)]
+    verdict: &'a Verdict,
+    #[serde(flatten)]
+    proof: &'a Proof,
 }
 
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let (kernel, until) = (self.kernel.map(KernelId), self.until.map(BatchIndex));
         let options = crank_audit::Options { kernel, until, from_start: !self.quick };
-        let verdict = self.source.ask("replaying", |auditor| auditor.replay(&options))?;
-        report.result(&verdict, table(&verdict));
+        let export = self.source.open()?;
+        let mut proof = self.against.check(&export, &self.source.machine)?;
+        let mut verdict =
+            self.source.machine.ask(&export, "replaying", |it| it.replay(&options))?;
+        verdict.errors.append(&mut proof.errors);
+        verdict.ok = verdict.errors.is_empty();
+        report
+            .result(&Proved { verdict: &verdict, proof: &proof }, table(&verdict) + &proof.words());
         if !verdict.ok {
             let findings: String = verdict.errors.iter().map(|it| format!("\n  {it}")).collect();
             bail!(CheckFailed(format!("the history does not replay:{findings}")));

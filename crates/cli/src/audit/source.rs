@@ -1,23 +1,21 @@
 //! The argument and the flags that all commands on a history share.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use crank_audit::{Auditor, Budget, Export, History, ObjectStore, Period};
+use crank_audit::{Auditor, Budget, Export, History, Period};
 use crank_kernel::{BatchIndex, Optimize, Sandbox};
 
-use crate::export::folder;
+use crate::export::location;
 use crate::progress::showing_progress;
 
 #[derive(clap::Args)]
 pub struct Source {
-    /// What `crank history export` wrote
-    #[arg(value_parser = folder)]
-    source: PathBuf,
+    /// What `crank history export` wrote: a folder, or s3://BUCKET/PREFIX
+    #[arg(value_parser = location)]
+    source: String,
     #[command(flatten)]
-    machine: Machine,
+    pub machine: Machine,
 }
 
 #[derive(clap::Args)]
@@ -44,9 +42,11 @@ pub struct Batches {
 impl Source {
     /// Opens the history and puts a question to it, showing progress meanwhile.
     pub fn ask<T>(&self, doing: &str, question: impl FnOnce(Auditor<'_>) -> T) -> Result<T> {
-        let open = || anyhow::Ok(Export::open(Arc::new(ObjectStore::open(&self.source)?))?);
-        let export = open().with_context(|| format!("cannot read {}", self.source.display()))?;
-        self.machine.ask(&export, doing, question)
+        self.machine.ask(&self.open()?, doing, question)
+    }
+
+    pub fn open(&self) -> Result<Export> {
+        Export::at(&self.source).with_context(|| format!("cannot read {}", self.source))
     }
 }
 

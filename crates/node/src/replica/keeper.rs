@@ -41,6 +41,8 @@ pub struct Keeper {
     pub history: BatchIndex,
     /// Where it has a gap that is still to be filled in from a peer.
     pub lacking: Option<BatchIndex>,
+    /// The shared store has it up to here.
+    pub stored: BatchIndex,
 }
 
 /// What a majority's root means for ours.
@@ -58,8 +60,16 @@ impl Keeper {
     /// Starts again from a checkpoint that was loaded, or from none.
     pub fn reset(&mut self, kept: Option<Checkpoint>) {
         let batch = kept.map_or_else(BatchIndex::default, |kept| kept.batch);
-        let Self { history, lacking, .. } = *self;
-        *self = Self { kept, keeping: batch, handed: batch, history, lacking, ..Self::default() };
+        let Self { history, lacking, stored, .. } = *self;
+        *self = Self {
+            kept,
+            keeping: batch,
+            handed: batch,
+            history,
+            lacking,
+            stored,
+            ..Self::default()
+        };
     }
 
     pub fn kept(&self) -> Option<Checkpoint> {

@@ -289,6 +289,7 @@ impl Replica {
             committed: self.consensus.committed().max(batch),
             checkpoint: self.keeper.kept_batch(),
             history: self.keeper.history,
+            stored: self.keeper.stored,
         }
     }
 

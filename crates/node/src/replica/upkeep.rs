@@ -36,6 +36,7 @@ impl Replica {
             Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
+            Report::Stored(through) => self.keeper.stored = through,
             Report::Lacking(batch) => self.keeper.lacking = batch,
             Report::Loaded { kernel, checkpoint } => {
                 self.loading = false;

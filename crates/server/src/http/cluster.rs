@@ -174,6 +174,7 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
         "committed": replica.committed,
         "checkpoint": replica.checkpoint,
         "history": replica.history,
+        "stored": replica.stored,
     })
 }
 

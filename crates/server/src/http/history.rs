@@ -1,11 +1,13 @@
-//! This node's own history: the hash of any batch, and the files that an export copies.
+//! This node's own history: the hash of any batch, and the files and signatures that go into an export.
+
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId};
-use crank_storage::Reader;
+use crank_kernel::{BatchIndex, KernelId, Time};
+use crank_storage::{Reader, Statement};
 use crank_trust::Need;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -30,6 +32,12 @@ pub fn routes() -> Vec<Route> {
         Route::get("/v1/node/kernels/{kernel}/history/{*file}", Need::Audit, file)
             .named("historyFile", "One file of this node's history")
             .answers_as(200, bytes, "The file.", json!({})),
+        Route::get("/v1/node/kernels/{kernel}/cuts/{batch}/{cut}", Need::Audit, endorse)
+            .named("endorseCut", "This node's signature for an export that ends at a batch")
+            .answers("The signature.", object(json!({"as_of": number(), "signature": text()}))),
+        Route::get("/v1/node/key", Need::Watch, key)
+            .named("signingKey", "The public key with which this node signs history")
+            .answers("The Ed25519 key, in hex.", object(json!({"node": number(), "key": text()}))),
     ]
 }
 
@@ -68,6 +76,33 @@ async fn file(
     let history = history_of(&door, KernelId(kernel))?;
     let file = on_disk(move || history.file(&name)).await?;
     file.ok_or_else(|| ApiError::not_found("the history has no such file; list it again"))
+}
+
+async fn endorse(
+    State(door): Shared,
+    target: Result<Path<(u32, u64, String)>, PathRejection>,
+) -> Result<Json<Value>, ApiError> {
+    let Path((kernel, batch, cut)) = target?;
+    let (kernel, batch) = (KernelId(kernel), BatchIndex(batch));
+    let cut = cut.parse().map_err(|_| ApiError::not_found("a cut is 64 hex digits"))?;
+    let history = history_of(&door, kernel)?;
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = Time(now.as_millis() as u64);
+    // One that has halted or fallen behind cannot tell what an export leaves out.
+    let replicas = door.inbox.status().await;
+    let answers = replicas.iter().any(|replica| replica.kernel == kernel && replica.answers);
+    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
+    match on_disk(move || history.cut_statement(tail, (batch, cut), now)).await? {
+        Some(statement @ Statement::Cut { as_of, .. }) if answers => {
+            let signature = door.custody.signer.sign(&statement).to_string();
+            Ok(Json(json!({"as_of": as_of, "signature": signature})))
+        }
+        _ => Err(ApiError::not_found(format!("this node cannot vouch for batch {batch} yet"))),
+    }
+}
+
+async fn key(State(door): Shared) -> Json<Value> {
+    Json(json!({"node": door.custody.node, "key": door.custody.signer.key().to_string()}))
 }
 
 fn history_of(door: &Door, kernel: KernelId) -> Result<Reader, ApiError> {

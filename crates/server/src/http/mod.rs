@@ -63,6 +63,7 @@ pub struct Door {
     pub catalog: Catalog,
     pub peers: Arc<Peers>,
     pub histories: Histories,
+    pub custody: crate::custody::Custody,
     pub metrics: Arc<Metrics>,
     /// Held through a deploy.
     pub deploying: tokio::sync::Mutex<()>,

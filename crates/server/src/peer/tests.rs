@@ -72,6 +72,7 @@ impl Member {
             request_timeout: PATIENCE,
             threads: Threads::default(),
             trial: Default::default(),
+            archiving: Default::default(),
             allow_faults: false,
         };
         let (boot, placement) = (rand::random(), crate::control::placement(&map));

@@ -301,6 +301,7 @@ impl Judge {
             }
             Order::Load { .. }
             | Order::LookBeyond(_)
+            | Order::Stored(_)
             | Order::Preserve(_)
             | Order::Peer(..)
             | Order::Peers(_)

@@ -10,6 +10,8 @@ use crate::segment::Span;
 #[derive(Default)]
 pub(super) struct History {
     by_last: BTreeMap<BatchIndex, Span>,
+    /// The shared store holds every batch up to this one, so none of those is missed.
+    stored: BatchIndex,
     /// There is no gap up to here. It is remembered because it is asked for after every order.
     complete_until: BatchIndex,
 }
@@ -23,7 +25,15 @@ impl History {
 
     pub fn remove(&mut self, span: Span) {
         self.by_last.remove(&span.last);
-        self.complete_until = BatchIndex(0);
+        self.set_stored(self.stored);
+    }
+
+    pub fn stored(&self) -> BatchIndex {
+        self.stored
+    }
+
+    pub fn set_stored(&mut self, through: BatchIndex) {
+        (self.stored, self.complete_until) = (through, through);
         self.extend();
     }
 
@@ -46,7 +56,7 @@ impl History {
         later.take_while(|other| other.first <= span.last).find(|&other| other != span)
     }
 
-    /// The first batch, from this one on, that is not here.
+    /// The first batch, from this one on, that is neither here nor in the shared store.
     pub fn first_missing(&self, from: BatchIndex) -> BatchIndex {
         let mut batch = from.max(self.complete_until.next());
         while let Some(span) = self.holding(batch) {

@@ -9,9 +9,11 @@ use crank_kernel::{BatchIndex, Delta, RootSum};
 use crank_node::archive::{Checkpoint, Recorded, Report};
 
 use super::{Archive, ArchiveError, Phase, Remark, Result};
-use crate::StoreError;
-use crate::checkpoint::{CheckpointError, Layer, MANIFEST, Manifest, PIECES, PieceId, merge};
+use crate::checkpoint::{
+    CheckpointError, Layer, MANIFEST, Manifest, PIECES, PieceId, landmark, merge,
+};
 use crate::segment::Segment;
+use crate::{StoreError, Summary};
 
 /// After a merge ran out of room, none is tried for this long. Each try takes the last bytes from the log.
 const MERGE_PAUSE_TICKS: u64 = 30;
@@ -24,6 +26,7 @@ const SEALED_ANYWAY: usize = 8;
 pub(super) struct Keeping {
     /// Of the last checkpoint that was sealed or loaded.
     sum: RootSum,
+    summary: Summary,
     /// Oldest first. Each builds on the one before it, and the first on the kept checkpoint.
     sealed: VecDeque<Sealed>,
     merge_from_tick: u64,
@@ -35,19 +38,20 @@ struct Sealed {
     layer: Layer,
     /// The files of its pieces that are not yet written.
     files: Vec<Bytes>,
-    /// Empty once their segment is written.
-    batches: Vec<Recorded>,
+    summary: Summary,
+    /// None once it is written.
+    segment: Option<Segment>,
 }
 
 impl Keeping {
-    pub fn new(sum: RootSum) -> Self {
-        Self { sum, sealed: VecDeque::new(), merge_from_tick: 0 }
+    pub fn new(sum: RootSum, summary: Summary) -> Self {
+        Self { sum, summary, sealed: VecDeque::new(), merge_from_tick: 0 }
     }
 
     fn bytes(&self) -> usize {
         let bytes = |sealed: &Sealed| {
-            let batches = sealed.batches.iter().map(|recorded| &recorded.batch);
-            batches.chain(&sealed.files).map(Bytes::len).sum::<usize>()
+            let segment = sealed.segment.iter().map(Segment::bytes);
+            segment.chain(sealed.files.iter().map(Bytes::len)).sum::<usize>()
         };
         self.sealed.iter().map(bytes).sum()
     }
@@ -65,7 +69,13 @@ impl Archive {
         let (layer, files) =
             Layer::draft(delta.seal(&mut keeping.sum), self.config.tuning.piece_bytes);
         let checkpoint = Checkpoint { batch, root: keeping.sum.root() };
-        keeping.sealed.push_back(Sealed { checkpoint, agreed: false, layer, files, batches });
+        let segment = Segment::new(self.config.kernel, &mut keeping.summary, &batches);
+        let summary = keeping.summary.clone();
+        let sealed =
+            Sealed { checkpoint, agreed: false, layer, files, summary: summary.clone(), segment };
+        keeping.sealed.push_back(sealed);
+        // The signature leaves before the vote does.
+        self.attest(&summary, checkpoint.root);
         self.report(Report::Sealed(checkpoint));
     }
 
@@ -106,10 +116,14 @@ impl Archive {
                 }
                 sealed.files.pop();
             }
-            let root = sealed.agreed.then_some(sealed.checkpoint.root);
-            if let Some(segment) = Segment::new(self.config.kernel, &sealed.batches, root) {
+            if let Some(mut segment) = sealed.segment.clone() {
+                if sealed.agreed {
+                    let root = sealed.checkpoint.root;
+                    segment = segment.attested(root, self.signatures(&sealed.summary, root));
+                }
                 // All replicas cut the same segments, so any other here is of a past that was given up.
                 while let Some(other) = self.history.rival_of(segment.span()) {
+                    self.store.delete(&landmark::name(other.last))?;
                     self.store.delete(&other.name())?;
                     self.history.remove(other);
                 }
@@ -117,14 +131,18 @@ impl Archive {
                     return Ok(false);
                 }
                 self.history.insert(segment.span());
-                sealed.batches = Vec::new();
+                sealed.segment = None;
             }
         }
         let mut manifest = self.kept.clone();
         for sealed in &*run {
             manifest.checkpoint = sealed.checkpoint;
+            manifest.summary = sealed.summary.clone();
             manifest.layers.push(sealed.layer.clone());
             self.merge(&mut manifest.layers)?;
+            if sealed.agreed {
+                self.mark(&manifest)?;
+            }
         }
         let room = self.install(manifest)?;
         if let (false, Phase::Keeping(keeping)) = (room, &mut self.phase) {

@@ -15,6 +15,7 @@ use super::download::{Download, Step};
 use super::keeping::Keeping;
 use super::message::{Chunk, File, Message};
 use super::{Archive, ArchiveError, Phase, Remark, Result};
+use crate::Summary;
 use crate::checkpoint::{CheckpointError, Layer, Manifest, PieceId};
 
 /// A donor whose checkpoint could not be had is ignored for this long, to give the others a turn.
@@ -100,6 +101,7 @@ impl Archive {
         if loading.transfer.is_some()
             || loading.shunned.get(&donor).is_some_and(|&until| self.ticks < until)
             || manifest.kernel != self.config.kernel
+            || manifest.summary.batch != manifest.checkpoint.batch
             || manifest.checkpoint.batch < loading.at_least
         {
             return Ok(());
@@ -205,9 +207,18 @@ impl Archive {
         let mut kernel = self.newborn();
         let mut sum = RootSum::default();
         let mut records = BTreeMap::new();
+        let (shared, mut summary) = (self.shared_spans(), Summary::default());
         while kernel.batch() < end {
-            let Some(span) = self.history.holding(kernel.batch().next()) else { return Ok(()) };
-            let Some((_, segment)) = self.read_segment(span)? else { return Ok(()) };
+            let next = kernel.batch().next();
+            let here =
+                self.history.holding(next).map(|span| self.read_segment(span)).transpose()?;
+            let pruned = || self.shared_segment(*shared.iter().find(|span| span.contains(next))?);
+            let Some(segment) = here.flatten().map(|(_, it)| it).or_else(pruned) else {
+                return Ok(());
+            };
+            if segment.span().last == end {
+                summary = segment.summary(end).unwrap_or_default();
+            }
             match segment.replay(&mut kernel, &mut sum, end) {
                 Ok(changes) => changes.into_iter().for_each(|Record { key, value }| match value {
                     Some(value) => drop(records.insert(key, value)),
@@ -230,7 +241,8 @@ impl Archive {
                 return Ok(());
             }
         }
-        if self.install(Manifest { kernel: self.config.kernel, checkpoint, layers: vec![layer] })? {
+        let layers = vec![layer];
+        if self.install(Manifest { kernel: self.config.kernel, checkpoint, summary, layers })? {
             self.remark(Remark::Replayed(end));
             self.loaded(kernel, sum)?;
         }
@@ -266,7 +278,8 @@ impl Archive {
     }
 
     fn loaded(&mut self, kernel: Kernel, sum: RootSum) -> Result {
-        self.phase = Phase::Keeping(Box::new(Keeping::new(sum)));
+        self.phase = Phase::Keeping(Box::new(Keeping::new(sum, self.kept.summary.clone())));
+        self.doubt_stored()?;
         self.damaged.clear();
         self.reported = None;
         self.report(Report::Loaded { kernel: Box::new(kernel), checkpoint: self.kept.checkpoint });

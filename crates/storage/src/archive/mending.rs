@@ -1,6 +1,6 @@
 //! Finding damage before it matters, and fetching what is damaged or missing.
 //!
-//! A damaged file is never deleted, only replaced: it may be the last copy, and mostly right.
+//! A damaged file is not deleted unless the shared store has it: it may be the last copy, and mostly right.
 
 use std::collections::BTreeMap;
 
@@ -70,6 +70,9 @@ impl Archive {
         if found.is_none() {
             self.history.remove(span);
             self.remark(Remark::Damaged(span.name()));
+            if span.last <= self.history.stored() {
+                self.store.delete(&span.name())?;
+            }
         }
         Ok(found)
     }
@@ -111,6 +114,15 @@ impl Archive {
             gap = self.history.first_missing(after);
         }
         (gap <= self.kept.checkpoint.batch && !self.peers.is_empty()).then_some(gap)
+    }
+
+    /// A peer says that the shared store holds the history up to a batch.
+    pub(super) fn skip_stored(&mut self, through: BatchIndex) -> Result {
+        let is_moot = |download: &mut Download| matches!(download.file(), File::Segment(batch) if batch <= through);
+        if self.mending.download.take_if(is_moot).is_some() && self.note_stored(through)? {
+            self.mend_next();
+        }
+        Ok(())
     }
 
     pub(super) fn receive_for_mending(

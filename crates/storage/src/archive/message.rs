@@ -7,9 +7,9 @@ use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::Damage;
 use crate::checkpoint::{Manifest, PieceId};
 use crate::envelope::{self, Kind};
+use crate::{Damage, Signature};
 
 const KIND: Kind = *b"CWAM";
 
@@ -26,6 +26,10 @@ pub(super) enum Message {
     /// I have no intact copy. If it is a segment, my history goes on at `next`, which is the wanted
     /// batch itself if I have yet to come that far.
     Deny { file: File, next: Option<BatchIndex> },
+    /// You need no segment up to this batch: the shared store has them.
+    Stored { through: BatchIndex },
+    /// I have sealed this checkpoint. It is said once, unasked.
+    Signed { batch: BatchIndex, signature: Signature },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

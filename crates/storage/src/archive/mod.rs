@@ -13,13 +13,19 @@
 //! | `loading` | restores the kernel: from the disk, else from a peer, else from the history |
 //! | `mending` | scrubs, and fetches what is missing or damaged |
 //! | `serving` | answers the peers who do the same |
+//! | `attesting` | signs checkpoints, and gathers the peers' signatures |
+//! | `landmarks` | keeps some checkpoints for good |
+//! | `pruning` | deletes what the shared store holds |
 
+mod attesting;
 mod download;
 mod history;
 mod keeping;
+mod landmarks;
 mod loading;
 mod mending;
 mod message;
+mod pruning;
 mod remark;
 mod serving;
 
@@ -33,10 +39,12 @@ use crank_node::archive::{Order, Report};
 
 pub use remark::Remark;
 
-use crate::checkpoint::{MANIFEST, Manifest, PIECES, PieceId};
+use crate::checkpoint::{MANIFEST, Manifest, PIECES, PieceId, landmark};
 use crate::{Store, StoreError, evidence, reader, segment};
+use attesting::Attesting;
 use history::History;
 use keeping::Keeping;
+use landmarks::Landmarks;
 use loading::Loading;
 use mending::Mending;
 use message::Message;
@@ -68,6 +76,10 @@ pub struct Tuning {
     pub scrub_bytes_per_tick: usize,
     /// The most that checkpoints may take up in memory while they wait for a majority, or for room.
     pub sealed_bytes: usize,
+    /// One checkpoint in so many is kept for good, or none for 0.
+    pub landmark_every: u64,
+    /// So many of the latest batches stay on this disk, even if the shared store has them.
+    pub local_batches: u64,
 }
 
 /// Keeps one kernel's checkpoints and history: an order goes in, and reports come out.
@@ -76,6 +88,7 @@ pub struct Archive {
     store: Arc<dyn Store>,
     /// Whom it fetches from. It answers anyone, since a new member may be ahead of the news of it.
     peers: Vec<NodeId>,
+    shared: Option<Arc<dyn Store>>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
     /// The newest kept checkpoint.
@@ -83,10 +96,12 @@ pub struct Archive {
     /// Those of its pieces that are known to be missing or damaged.
     damaged: BTreeSet<PieceId>,
     history: History,
-    /// The last `Report::History` and `Report::Lacking`.
-    reported: Option<(BatchIndex, Option<BatchIndex>)>,
+    /// The last `Report::History`, `Lacking` and `Stored`.
+    reported: Option<(BatchIndex, Option<BatchIndex>, BatchIndex)>,
     phase: Phase,
     mending: Mending,
+    attesting: Attesting,
+    landmarks: Landmarks,
     leases: BTreeMap<NodeId, Lease>,
     ration: Ration,
     ticks: u64,
@@ -130,12 +145,15 @@ impl Archive {
             config,
             store,
             peers: Vec::new(),
+            shared: None,
             opened: false,
             damaged: BTreeSet::new(),
             history: History::default(),
             reported: None,
             phase: Phase::Idle,
             mending: Mending::default(),
+            attesting: Attesting::default(),
+            landmarks: Landmarks::default(),
             leases: BTreeMap::new(),
             ration: Ration::default(),
             ticks: 0,
@@ -158,6 +176,7 @@ impl Archive {
             Order::LookBeyond(_) => {}
             // Nothing depends on it, so on a full disk it is done without.
             Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
+            Order::Stored(through) => self.prune(through)?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Peers(peers) => self.peers = peers,
             Order::Erase => self.erase()?,
@@ -171,9 +190,13 @@ impl Archive {
     /// knowing how the history stands that leads to it.
     fn report_history(&mut self) {
         let (complete, lacking) = (self.history.complete_until(), self.lacking());
-        if matches!(self.phase, Phase::Keeping(_)) && self.reported != Some((complete, lacking)) {
-            self.reported = Some((complete, lacking));
-            self.handled.reports.splice(..0, [Report::Lacking(lacking), Report::History(complete)]);
+        let stored = self.history.stored();
+        let standing = Some((complete, lacking, stored));
+        if matches!(self.phase, Phase::Keeping(_)) && self.reported != standing {
+            self.reported = standing;
+            let reports =
+                [Report::Lacking(lacking), Report::History(complete), Report::Stored(stored)];
+            self.handled.reports.splice(..0, reports);
         }
     }
 
@@ -184,19 +207,25 @@ impl Archive {
             Some(Err(_)) => self.remark(Remark::Damaged(MANIFEST.into())),
             None => {}
         }
+        self.recall_stored()?;
         self.opened = true;
         Ok(())
     }
 
     /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
     fn erase(&mut self) -> Result {
-        let (pieces, segments) = (self.store.list(PIECES)?, self.store.list(segment::FOLDER)?);
-        let manifest = self.store.get(MANIFEST)?.map(|_| MANIFEST.to_owned());
-        for name in manifest.into_iter().chain(pieces).chain(segments) {
-            self.store.delete(&name)?;
+        for name in [MANIFEST, pruning::STORED] {
+            if self.store.get(name)?.is_some() {
+                self.store.delete(name)?;
+            }
         }
-        let peers = std::mem::take(&mut self.peers);
-        *self = Self { peers, ..Self::new(self.config.clone(), Arc::clone(&self.store)) };
+        for folder in [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER] {
+            self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
+        }
+        let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
+        let Self { peers, shared, attesting, handled, .. } = std::mem::replace(self, blank);
+        (self.peers, self.shared, self.attesting, self.handled) =
+            (peers, shared, attesting, handled);
         self.report(Report::Erased);
         Ok(())
     }
@@ -215,7 +244,11 @@ impl Archive {
                 self.receive_for_loading(peer, file, None)?;
                 self.receive_for_mending(peer, file, None)?;
             }
-            None => self.remark(Remark::Garbled(peer)),
+            Some(Message::Stored { through }) => self.skip_stored(through)?,
+            Some(Message::Signed { batch, signature }) if signature.node == peer => {
+                self.attesting.gather(batch, signature);
+            }
+            Some(Message::Signed { .. }) | None => self.remark(Remark::Garbled(peer)),
         }
         Ok(())
     }
@@ -276,6 +309,8 @@ impl Default for Tuning {
             supply_bytes_per_tick: 32 << 20,
             scrub_bytes_per_tick: 256 << 10,
             sealed_bytes: 512 << 20,
+            landmark_every: 1,
+            local_batches: 10_000,
         }
     }
 }
@@ -283,6 +318,6 @@ impl Default for Tuning {
 impl Tuning {
     /// So small that little state makes many pieces and chunks.
     pub fn tiny() -> Self {
-        Self { piece_bytes: 4 << 10, chunk_bytes: 1 << 10, ..Self::default() }
+        Self { piece_bytes: 4 << 10, chunk_bytes: 1 << 10, landmark_every: 0, ..Self::default() }
     }
 }

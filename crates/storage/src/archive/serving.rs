@@ -62,6 +62,10 @@ impl Archive {
                 self.leases.entry(peer).and_modify(|lease| lease.renewed_at = self.ticks);
                 self.read_piece(id)?
             }
+            File::Segment(batch) if batch <= self.history.stored() => {
+                self.handled.send(peer, &Message::Stored { through: self.history.stored() });
+                return Ok(());
+            }
             File::Segment(batch) => match self.history.holding(batch) {
                 Some(span) => self.read_segment(span)?.map(|(file, _)| file),
                 None => None,

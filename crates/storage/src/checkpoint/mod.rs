@@ -4,6 +4,7 @@
 //! layers few. Pieces are small and named by their hash, so one is the unit of memory, of transfer and of
 //! repair, and whoever has one can supply it.
 
+pub mod landmark;
 mod layer;
 pub(crate) mod merge;
 mod piece;
@@ -16,8 +17,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use layer::Layer;
 pub use piece::PieceId;
 
-use crate::StoreError;
 use crate::envelope::{self, Damage, Kind};
+use crate::{StoreError, Summary};
 
 /// The name of the manifest's file. Replacing it is what keeps a checkpoint.
 pub const MANIFEST: &str = "checkpoint";
@@ -36,6 +37,8 @@ pub struct Manifest {
     pub(crate) kernel: KernelId,
     /// Its batch and root.
     pub checkpoint: Checkpoint,
+    /// Of the history that led to it.
+    pub summary: Summary,
     /// Oldest first.
     pub(crate) layers: Vec<Layer>,
 }
@@ -61,7 +64,8 @@ impl Manifest {
     /// The state before the first batch.
     pub fn genesis(kernel: KernelId) -> Self {
         let root: Hash = RootSum::default().root();
-        Self { kernel, checkpoint: Checkpoint { batch: BatchIndex(0), root }, layers: Vec::new() }
+        let checkpoint = Checkpoint { batch: BatchIndex(0), root };
+        Self { kernel, checkpoint, summary: Summary::default(), layers: Vec::new() }
     }
 
     /// Its file.
@@ -73,6 +77,8 @@ impl Manifest {
     pub fn decode(kernel: KernelId, file: &[u8]) -> Result<Self, Damage> {
         let manifest: Self = envelope::unwrap(KIND, file)?;
         Damage::unless(manifest.kernel == kernel, "it is another kernel's")?;
+        let is_of_one_batch = manifest.summary.batch == manifest.checkpoint.batch;
+        Damage::unless(is_of_one_batch, "its summary is of another batch")?;
         Ok(manifest)
     }
 

@@ -3,17 +3,32 @@
 mod memory;
 mod object;
 mod on_demand;
+mod s3;
+mod within;
 
 use bytes::Bytes;
 
 pub use memory::MemoryStore;
 pub use object::ObjectStore;
 pub(crate) use on_demand::OnDemand;
+pub(crate) use within::Within;
 
 /// Whole files by name. Every call blocks.
 pub trait Store: Send + Sync {
     /// Writes or replaces a file: all of it or none, and durably before it returns.
     fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    /// Writes a file unless there is one of that name, and says whether it did. A store that several
+    /// processes write must do this in one step.
+    fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        let is_new = self.get(name)?.is_none();
+        is_new.then(|| self.put(name, bytes)).transpose().map(|_| is_new)
+    }
+
+    /// Gives a file a second name, if there is such a file, and says whether there is.
+    fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        Ok(self.get(from)?.map(|file| self.put(to, file)).transpose()?.is_some())
+    }
 
     /// A file, if there is one. Callers check what they get: it may have rotted.
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError>;

@@ -1,4 +1,4 @@
-//! The real store: `object_store`, on a local folder.
+//! The real store: `object_store`, on a local folder or in an S3 bucket.
 
 use std::error::Error;
 use std::io;
@@ -8,63 +8,92 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use object_store::ObjectStoreExt;
 use object_store::local::LocalFileSystem;
+use object_store::{ObjectStoreExt, PutMode};
 
-use super::{Store, StoreError};
+use super::{Store, StoreError, s3};
 
-/// A [`Store`] that syncs each file, and the folder that names it.
+/// A [`Store`] at a *location*: `s3://bucket/prefix`, or else a folder, in which it syncs each file and
+/// the folder that names it.
 #[derive(Debug, Clone)]
-pub struct ObjectStore(Arc<dyn object_store::ObjectStore>);
+pub struct ObjectStore {
+    store: Arc<dyn object_store::ObjectStore>,
+    is_remote: bool,
+}
 
 impl ObjectStore {
-    /// The store in a folder that exists.
+    /// The store at a location that exists.
     pub fn open(location: impl AsRef<Path>) -> Result<Self, StoreError> {
-        let folder = local(location.as_ref())?;
+        let folder = location.as_ref();
+        if let Some(path) = in_bucket(folder)? {
+            return Ok(Self { store: s3::connect(path)?, is_remote: true });
+        }
         if !folder.is_dir() {
             return Err(StoreError::Failed(format!("{} is not a folder", folder.display())));
         }
-        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true))))
+        let store = Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true));
+        Ok(Self { store, is_remote: false })
     }
 
-    /// The store in a folder, which is made if need be.
+    /// The store at a location. A folder is made if need be; a bucket is not.
     pub fn create(location: impl AsRef<Path>) -> Result<Self, StoreError> {
-        let folder = local(location.as_ref())?;
-        crate::folder::create_durably(folder).map_err(|error| {
-            StoreError::Failed(format!("cannot create {}: {error}", folder.display()))
-        })?;
+        let folder = location.as_ref();
+        if in_bucket(folder)?.is_none() {
+            crate::folder::create_durably(folder).map_err(|error| {
+                StoreError::Failed(format!("cannot create {}: {error}", folder.display()))
+            })?;
+        }
         Self::open(folder)
+    }
+
+    fn wait<T>(&self, work: impl Future<Output = T>) -> T {
+        let _sockets = self.is_remote.then(|| s3::RUNTIME.enter());
+        block_on(work)
     }
 }
 
-/// Refuses a URL, which would otherwise quietly become a folder called `s3:`.
-fn local(location: &Path) -> Result<&Path, StoreError> {
-    if location.to_string_lossy().contains("://") {
-        let location = location.display();
-        return Err(StoreError::Failed(format!("{location}: only local folders are supported")));
+/// Refuses any other URL, which would otherwise quietly become a folder called `gs:`.
+fn in_bucket(location: &Path) -> Result<Option<&str>, StoreError> {
+    match location.to_str().and_then(|location| location.split_once("://")) {
+        None => Ok(None),
+        Some(("s3", path)) => Ok(Some(path)),
+        Some((scheme, _)) => {
+            Err(StoreError::Failed(format!("{scheme}:// is not supported; give a folder or s3://")))
+        }
     }
-    Ok(location)
 }
 
 impl Store for ObjectStore {
     fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
-        block_on(self.0.put(&name.into(), bytes.into()))?;
+        self.wait(self.store.put(&name.into(), bytes.into()))?;
         Ok(())
     }
 
+    fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        match self.wait(self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into())) {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            other => Ok(other.map(|_| true)?),
+        }
+    }
+
+    /// In a folder, this is a hard link.
+    fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        Ok(unless_absent(self.wait(self.store.copy(&from.into(), &to.into())))?.is_some())
+    }
+
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        unless_absent(block_on(async { self.0.get(&name.into()).await?.bytes().await }))
+        unless_absent(self.wait(async { self.store.get(&name.into()).await?.bytes().await }))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        let files = self.0.list(Some(&folder.into())).map_ok(|file| file.location.to_string());
-        let mut names: Vec<String> = block_on(files.try_collect())?;
+        let files = || self.store.list(Some(&folder.into())).map_ok(|it| it.location.to_string());
+        let mut names: Vec<String> = self.wait(async { files().try_collect().await })?;
         names.sort();
         Ok(names)
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {
-        unless_absent(block_on(self.0.delete(&name.into()))).map(drop)
+        unless_absent(self.wait(self.store.delete(&name.into()))).map(drop)
     }
 }
 

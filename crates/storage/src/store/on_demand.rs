@@ -29,6 +29,10 @@ impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
         self.store()?.put(name, bytes)
     }
 
+    fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        self.store()?.copy(from, to)
+    }
+
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         self.store()?.get(name)
     }

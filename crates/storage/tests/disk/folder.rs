@@ -65,5 +65,5 @@ fn the_store_keeps_files_and_sweeps_drafts() {
     fs::write(&draft, "half").unwrap();
     assert_eq!(folder.store(KernelId(3)).unwrap().list("pieces").unwrap(), ["pieces/b"]);
     assert!(!draft.exists());
-    assert!(ObjectStore::create("s3://bucket/key").is_err());
+    assert!(ObjectStore::create("gs://bucket/key").is_err());
 }

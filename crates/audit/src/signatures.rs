@@ -1,0 +1,146 @@
+//! Checks that a history is the one that its replicas signed, without running it.
+//!
+//! Each segment's digest is worked out from its bytes and the digest before it, so one signature covers
+//! all earlier batches. The signature at the cut therefore proves the whole export. Those at checkpoints
+//! prove the state there, say where a forgery begins, and are all that there is if the cluster is gone.
+
+use std::collections::BTreeSet;
+
+use crank_kernel::{BatchIndex, KernelId, Time};
+use crank_node::NodeId;
+use crank_storage::checkpoint::landmark;
+use crank_storage::segment::Span;
+use crank_storage::{Signature, Statement, Summary};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::index::INDEX;
+use crate::{Export, Finding, Keyring, Progress};
+
+/// A kernel whose whole history a majority has signed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Signed {
+    /// The kernel.
+    pub kernel: KernelId,
+    /// Its last batch.
+    pub batch: BatchIndex,
+    /// The trusted nodes that signed for that as the end.
+    pub signers: BTreeSet<NodeId>,
+    /// They say that no batch is left out that is older than this. If it is long before the export was
+    /// asked for, the export is an old one.
+    pub as_of: Time,
+    /// How many checkpoints a majority signed on the way.
+    pub checkpoints: usize,
+}
+
+/// What one segment says, taken by itself.
+struct Link {
+    span: Span,
+    before: Summary,
+    after: Summary,
+    /// Whether a majority signed it, or else why it is a forgery.
+    is_signed: Result<bool, String>,
+}
+
+impl Export {
+    /// For each kernel, who signed it, or else the first batch that no majority is known to stand behind.
+    pub fn check_signatures(
+        &self,
+        keyring: &Keyring,
+        progress: &Progress,
+    ) -> Vec<Result<Signed, Finding>> {
+        progress.expect(self.index.kernels.iter().map(|listing| listing.batch.0).sum());
+        let kernels: Vec<_> = self.kernels().collect();
+        let mut results: Vec<_> =
+            kernels.into_par_iter().map(|id| self.check_kernel(id, keyring, progress)).collect();
+        if results.iter().all(Result::is_ok) && self.index.hash_of_cut() != self.index.cut.0 {
+            let error = "the settings, or the number of kernels, are not those that were signed";
+            let finding =
+                |listing: &crate::index::Listing| Err(listing.finding(BatchIndex(1), INDEX, error));
+            results = self.index.kernels.iter().map(finding).collect();
+        }
+        results
+    }
+
+    fn check_kernel(
+        &self,
+        kernel: KernelId,
+        keyring: &Keyring,
+        progress: &Progress,
+    ) -> Result<Signed, Finding> {
+        let listing = self.listing(kernel);
+        let links = self.spans(kernel).into_par_iter().map(|span| {
+            progress.advance(span.last.0 + 1 - span.first.0);
+            self.link(kernel, span, keyring)
+        });
+        let (mut summary, mut vouched, mut checkpoints) = (Summary::default(), BatchIndex(0), 0);
+        for link in links.collect::<Vec<_>>() {
+            let Link { span, before, after, is_signed } = link?;
+            let follows = (before == summary)
+                .then_some(())
+                .ok_or("it does not follow from the batches before it".to_owned());
+            match follows.and(is_signed) {
+                Ok(true) => (vouched, checkpoints) = (span.last, checkpoints + 1),
+                Ok(false) => {}
+                Err(error) => return Err(listing.finding(vouched.next(), &span.name(), error)),
+            }
+            summary = after;
+        }
+
+        let (digest, cut) = (summary.digest, self.index.cut.0);
+        let endorsed = listing.endorsements.iter().filter(|it| {
+            keyring.knows(&it.signature)
+                && it.signature.is_for(&Statement::Cut { kernel, digest, cut, as_of: it.as_of })
+        });
+        let (signers, times): (BTreeSet<_>, Vec<_>) =
+            endorsed.map(|it| (it.signature.node, it.as_of)).unzip();
+        if !keyring.is_majority(&signers, &summary.members) {
+            let known = listing.endorsements.iter().filter(|it| keyring.knows(&it.signature));
+            let error = match known.count() > signers.len() {
+                true => "its end is not the one that was signed: it was changed or cut off".into(),
+                false => format!(
+                    "no majority of {} has signed its end with a key that is trusted; {} did",
+                    summary.members,
+                    signers.len()
+                ),
+            };
+            return Err(listing.finding(vouched.next(), INDEX, error));
+        }
+        let as_of = times.into_iter().min().unwrap_or_default();
+        Ok(Signed { kernel, batch: listing.batch, signers, as_of, checkpoints })
+    }
+
+    fn link(&self, kernel: KernelId, span: Span, keyring: &Keyring) -> Result<Link, Finding> {
+        let (listing, segment) = (self.listing(kernel), self.segment(kernel, span)?);
+        let finding = |error| listing.finding(span.first, &span.name(), error);
+        let after = segment.summary(span.last).map_err(|damage| finding(damage.0))?;
+        if after.digest != segment.digest() {
+            return Err(finding("its batches were changed: they do not give its digest".into()));
+        }
+        let name = landmark::name(span.last);
+        if listing.files.contains_key(&name) {
+            let manifest = self.manifest(kernel, span.last)?;
+            let root = manifest.checkpoint.root;
+            if manifest.summary != after || segment.root().is_some_and(|signed| signed != root) {
+                return Err(listing.finding(
+                    span.last,
+                    &name,
+                    "it does not belong to this history",
+                ));
+            }
+        }
+        let is_signed = segment.signatures().map_or(Ok(false), |(statement, signatures)| {
+            let trusted: Vec<&Signature> =
+                signatures.iter().filter(|it| keyring.knows(it)).collect();
+            match trusted.iter().find(|signature| !signature.is_for(&statement)) {
+                Some(false_one) => Err(format!(
+                    "the history up to batch {} is not the one that node {} signed",
+                    span.last, false_one.node
+                )),
+                None => Ok(keyring
+                    .is_majority(&trusted.iter().map(|it| it.node).collect(), &after.members)),
+            }
+        });
+        Ok(Link { span, before: segment.before().clone(), after, is_signed })
+    }
+}

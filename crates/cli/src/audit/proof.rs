@@ -1,0 +1,200 @@
+//! `crank history keys` and `crank history verify`: what an auditor holds a history to.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail};
+use crank_audit::{Export, Finding, Keyring, NodeKey, Receipt, Signed};
+use crank_client::Method;
+use crank_client::api::Cluster;
+use crank_kernel::Outcome;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::source::{Machine, Source};
+use crate::progress::showing_progress;
+use crate::remote::Remote;
+use crate::report::{CheckFailed, Report};
+
+#[derive(clap::Args)]
+pub struct Keys {
+    /// Where to keep them. Those that it holds already stay, since they signed earlier history
+    file: PathBuf,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("against").args(["keys", "receipts"]).required(true).multiple(true))]
+pub struct Verify {
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    against: Against,
+}
+
+/// What an auditor knows apart from the history.
+#[derive(clap::Args)]
+pub struct Against {
+    /// Require a majority's signatures, made with the public keys in this file (`crank history keys`)
+    #[arg(long, value_name = "FILE")]
+    keys: Option<PathBuf>,
+    /// Require the history to bear out these answers, one JSON object after another, as clients got
+    /// them. The report of an earlier export will do too
+    #[arg(long, value_name = "FILE")]
+    receipts: Vec<PathBuf>,
+}
+
+/// What came of holding a history to keys and receipts.
+#[derive(Default, Serialize)]
+pub struct Proof {
+    /// Null if no keys were given.
+    signed: Option<Vec<Signed>>,
+    /// How many were borne out.
+    receipts: usize,
+    #[serde(skip)]
+    pub errors: Vec<Finding>,
+}
+
+impl Keys {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+        let replicas =
+            cluster.kernels.iter().map(|kernel| kernel.replicas.len()).min().unwrap_or(1);
+        let mut keyring = match self.file.exists() {
+            true => read_keyring(&self.file)?,
+            false => Keyring { replicas, keys: Default::default() },
+        };
+        let (before, mut silent) = (keyring.keys.len(), Vec::new());
+        for node in &cluster.nodes {
+            let key = async {
+                let endpoint = self.remote.endpoint(node.url.as_ref()?).ok()?;
+                let response =
+                    tokio::time::timeout(self.remote.timeout(), endpoint.get("/v1/node/key"));
+                response.await.ok()?.ok()?.json::<NodeKey>().ok()
+            };
+            match key.await.filter(|key| key.node.0 == node.id) {
+                Some(key) => drop(keyring.keys.insert(key)),
+                None => silent.push(node.id),
+            }
+        }
+        fs::write(&self.file, serde_json::to_string_pretty(&keyring)? + "\n")
+            .with_context(|| format!("cannot write {}", self.file.display()))?;
+        let (keys, new) = (keyring.keys.len(), keyring.keys.len() - before);
+        let mut words =
+            format!("{} holds {keys} keys, of which {new} are new", self.file.display());
+        if !silent.is_empty() {
+            write!(words, "\nnodes {silent:?} did not answer; run this again when they do")?;
+        }
+        report.result(&json!({"ok": true, "keys": keys, "new": new, "silent": silent}), words);
+        Ok(())
+    }
+}
+
+impl Verify {
+    pub fn run(self, report: Report) -> Result<()> {
+        let export = self.source.open()?;
+        let proof = self.against.check(&export, &self.source.machine)?;
+        let mut json = json!(proof);
+        (json["ok"], json["errors"]) = (proof.errors.is_empty().into(), json!(proof.errors));
+        report.result(&json, proof.words());
+        if !proof.errors.is_empty() {
+            let findings: String = proof.errors.iter().map(|it| format!("\n  {it}")).collect();
+            bail!(CheckFailed(format!("the history cannot be trusted:{findings}")));
+        }
+        Ok(())
+    }
+}
+
+impl Against {
+    pub fn check(&self, export: &Export, machine: &Machine) -> Result<Proof> {
+        let mut proof = Proof::default();
+        if let Some(file) = &self.keys {
+            let keyring = read_keyring(file)?;
+            let signed = proof.signed.insert(Vec::new());
+            for result in showing_progress("verifying", |it| export.check_signatures(&keyring, it))
+            {
+                result.map_or_else(|finding| proof.errors.push(finding), |it| signed.push(it));
+            }
+        }
+        for file in &self.receipts {
+            let (receipts, answers) = read_receipts(file)
+                .with_context(|| format!("cannot read receipts from {}", file.display()))?;
+            let checked =
+                machine.ask(export, "checking receipts", |it| it.check_receipts(&receipts))?;
+            for ((Receipt { kernel, batch, .. }, answer), checked) in
+                receipts.into_iter().zip(answers).zip(checked)
+            {
+                let error =
+                    format!("request {} ended otherwise than its answer says", answer["request"]);
+                match checked {
+                    Ok(outcome) if is_borne_out(&answer, outcome.as_ref()) => proof.receipts += 1,
+                    Ok(_) => proof.errors.push(Finding {
+                        kernel,
+                        batch,
+                        file: file.display().to_string(),
+                        error,
+                    }),
+                    Err(finding) => proof.errors.push(finding),
+                }
+            }
+        }
+        Ok(proof)
+    }
+}
+
+impl Proof {
+    pub fn words(&self) -> String {
+        let mut words = String::new();
+        for Signed { kernel, batch, signers, as_of, .. } in self.signed.iter().flatten() {
+            let signers: Vec<_> = signers.iter().map(ToString::to_string).collect();
+            let as_of =
+                humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(as_of.0));
+            let signers = signers.join(", ");
+            words += &format!(
+                "kernel {kernel}: nodes {signers} signed batches 1 to {batch}, as all until {as_of}\n"
+            );
+        }
+        if self.signed.is_none() {
+            words += "No signature was checked: give --keys for that.\n";
+        }
+        if self.receipts > 0 {
+            words += &format!("The history bears out {} receipts.\n", self.receipts);
+        }
+        words
+    }
+}
+
+/// Whether a request ended as its answer says, if that says how.
+fn is_borne_out(answer: &Value, outcome: Option<&Outcome>) -> bool {
+    match (answer.get("result"), answer["outcome"].as_str(), outcome) {
+        (Some(result), _, Some(Outcome::Returned(cbor))) => {
+            let mut json = Vec::new();
+            crank_json::write_json(&mut json, cbor).is_ok()
+                && serde_json::from_slice::<Value>(&json).is_ok_and(|it| it == *result)
+        }
+        (None, Some("failed"), Some(Outcome::Failed(_)))
+        | (None, Some("stalled"), Some(Outcome::Stalled(_)))
+        | (None, None, _) => true,
+        _ => false,
+    }
+}
+
+fn read_keyring(file: &Path) -> Result<Keyring> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
+    read().with_context(|| format!("cannot read keys from {}", file.display()))
+}
+
+fn read_receipts(file: &Path) -> Result<(Vec<Receipt>, Vec<Value>)> {
+    let mut answers = Vec::new();
+    for value in serde_json::Deserializer::from_slice(&fs::read(file)?).into_iter::<Value>() {
+        let value = value?;
+        match value["kernels"].as_array() {
+            Some(ends) => answers.extend(ends.iter().filter(|end| end["batch"] != 0).cloned()),
+            None => answers.push(value),
+        }
+    }
+    Ok((answers.iter().map(Receipt::deserialize).collect::<Result<_, _>>()?, answers))
+}

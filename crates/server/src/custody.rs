@@ -1,0 +1,148 @@
+//! What becomes of this node's history beyond its own disk: who signs it, and where it is carried.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::Charter;
+use crank_kernel::KernelId;
+use crank_node::NodeId;
+use crank_node::archive::Order;
+use crank_storage::{
+    Archive, ArchiveConfig, Courier, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store,
+    Tuning,
+};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tracing::Level;
+
+use crate::driver::Hands;
+use crate::http::Door;
+use crate::{Settings, StartError};
+
+const ROUND: Duration = Duration::from_secs(1);
+
+/// Couriers at work at once. Each holds a thread and a whole file.
+static TRIPS: Semaphore = Semaphore::const_new(4);
+
+/// What a server is told about its history.
+#[derive(Debug, Clone, Default)]
+pub struct Archiving {
+    /// The cluster's shared store: an `s3://` URL, or a folder that all nodes have.
+    pub store: Option<String>,
+    /// The file that holds the key with which history is signed, if not in the data folder.
+    pub signing_key: Option<PathBuf>,
+    /// Sizes and paces.
+    pub tuning: Tuning,
+}
+
+/// What all of a node's archives have in common.
+#[derive(Clone)]
+pub struct Custody {
+    pub node: NodeId,
+    pub signer: Signer,
+    shared: Option<SharedStore>,
+}
+
+/// A courier, and whether its last round failed.
+type Trip = (Box<Courier>, bool);
+
+impl Custody {
+    /// The shared store is not asked anything yet: a node must start while that is down.
+    pub fn open(settings: &Settings, node: NodeId, charter: &Charter) -> Result<Self, StartError> {
+        let Archiving { store, signing_key, .. } = &settings.archiving;
+        let key = signing_key.clone().unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
+        let signer = Signer::from_file(node, &key).map_err(|error| {
+            StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
+        })?;
+        let store =
+            store.as_ref().map(ObjectStore::create).transpose().map_err(StartError::storage)?;
+        let (cluster, kernels) = (charter.to_string(), &settings.kernel);
+        let shared = store.map(|store| SharedStore::new(Arc::new(store), cluster, kernels.clone()));
+        Ok(Self { node, signer, shared })
+    }
+
+    /// A kernel's archive, and a reader of it.
+    pub fn archive(&self, config: ArchiveConfig, store: Arc<dyn Store>) -> (Archive, Reader) {
+        let shared = self.shared_for(config.kernel).map(|shared| shared.kernel(config.kernel));
+        let reader = Reader::new(config.kernel, config.settings.clone(), Arc::clone(&store));
+        let archive = Archive::new(config, store).signing(self.signer.clone());
+        match shared {
+            Some(shared) => (archive.sharing(Arc::clone(&shared)), reader.sharing(shared)),
+            None => (archive, reader),
+        }
+    }
+
+    /// The control plane's history is of no use without its cluster, and stays on its disks.
+    fn shared_for(&self, kernel: KernelId) -> Option<&SharedStore> {
+        self.shared.as_ref().filter(|shared| kernel.0 < shared.settings().kernels)
+    }
+}
+
+/// Sends a courier on a round for each replica here, every second, unless it is still on the last.
+pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
+    let mut trips = BTreeMap::<KernelId, JoinHandle<Trip>>::new();
+    while door.custody.shared.is_some() {
+        tokio::time::sleep(ROUND).await;
+        // What a halted replica holds may be wrong, and one that is loading has nothing new.
+        let mut replicas = door.inbox.status().await;
+        replicas.retain(|replica| replica.answers);
+        trips.retain(|&kernel, trip| {
+            !trip.is_finished() || replicas.iter().any(|it| it.kernel == kernel)
+        });
+        for replica in replicas {
+            let kernel = replica.kernel;
+            let (Some(shared), Some(local)) =
+                (door.custody.shared_for(kernel), door.histories.get(kernel))
+            else {
+                continue;
+            };
+            let trip = match trips.remove(&kernel) {
+                Some(trip) if !trip.is_finished() => {
+                    trips.insert(kernel, trip);
+                    continue;
+                }
+                Some(trip) => trip.await.expect("a panic ends the process"),
+                None => (Box::new(Courier::new(&local, shared.clone())), false),
+            };
+            let leads = replica.leader == Some(door.custody.node);
+            let (door, hands) = (Arc::clone(&door), Arc::clone(&hands));
+            let round = async move {
+                let _turn = TRIPS.acquire().await;
+                let round = spawn_blocking(move || go_round(trip, (kernel, leads), &door, &hands));
+                round.await.expect("a panic ends the process")
+            };
+            trips.insert(kernel, tokio::spawn(round));
+        }
+    }
+}
+
+fn go_round(trip: Trip, (kernel, leads): (KernelId, bool), door: &Door, hands: &Hands) -> Trip {
+    let (mut courier, had_failed) = trip;
+    let before = courier.stored();
+    let tail =
+        || Handle::current().block_on(door.inbox.inspect(kernel, move |node| node.tail(kernel)));
+    let result = courier.round(leads, tail);
+    if courier.stored() > before {
+        hands.archives.order(kernel, Order::Stored(courier.stored()));
+    }
+    match &result {
+        Err(error) if !had_failed => {
+            let words =
+                format!("cannot archive to the shared store, and will keep trying: {error}");
+            door.metrics.remark(kernel, "store_failed", Level::WARN, &words);
+        }
+        Ok(()) if had_failed => {
+            door.metrics.remark(
+                kernel,
+                "store_back",
+                Level::INFO,
+                &"archives to the shared store again",
+            );
+        }
+        _ => {}
+    }
+    (courier, result.is_err())
+}

@@ -1,0 +1,218 @@
+//! Carries one kernel's history from a node's disk to the shared store.
+//!
+//! Every replica has a [`Courier`], and all do the same: take the next segment, and see that the store
+//! holds it. If it does not, the leader's puts it there, and the others wait for that. They step in only
+//! when the store has stood still for long, and a conditional write settles any race. So a segment is as
+//! a rule sent once, and is never replaced.
+//!
+//! Each courier reads the store's copy back and compares it with its own before it reports, since its
+//! archive will delete on that report. It shares nothing with the archive but the files, so a store that
+//! is slow or gone holds up nobody.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_node::archive::Recorded;
+
+use crate::checkpoint::{Manifest, PieceId, landmark};
+use crate::segment::{Segment, Span};
+use crate::shared::TAIL;
+use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader};
+
+/// For how many rounds a follower leaves a segment to the leader.
+const PATIENCE_ROUNDS: u32 = 15;
+
+/// After so many rounds without a new segment, the batches since the last are sent as they are.
+const TAIL_ROUNDS: u32 = 5;
+
+/// The most segments in a round, so that one kernel's backlog holds up no other.
+const SEGMENTS_A_ROUND: usize = 16;
+
+/// One replica's courier. A round is about a second.
+pub struct Courier {
+    kernel: KernelId,
+    /// Of this node's disk alone.
+    local: Reader,
+    shared: SharedStore,
+    /// The kernel's folder there.
+    store: Arc<dyn Store>,
+    /// The store holds our history up to this batch, which has this digest. None until it is asked.
+    stored: Option<(BatchIndex, Hash)>,
+    /// Rounds since that moved, or since the store last failed.
+    still: u32,
+    /// Whether the last segment was put there by this courier.
+    is_carrying: bool,
+    /// The pieces of the last landmark that it sent, which the next mostly shares.
+    pieces: BTreeSet<PieceId>,
+    tail_end: BatchIndex,
+}
+
+/// Why the store is no further. It will be tried again, and meanwhile the disk keeps everything.
+#[derive(Debug, thiserror::Error)]
+pub enum CourierError {
+    /// The store, or the disk, failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// A file here is damaged, and has yet to be mended.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// The store has something else in a segment's place.
+    #[error("its {} is damaged, or of another history; move that file away", .0.name())]
+    Occupied(Span),
+}
+
+type Result<T> = std::result::Result<T, CourierError>;
+
+impl Courier {
+    /// A courier for the archive that a reader reads.
+    pub fn new(archive: &Reader, shared: SharedStore) -> Self {
+        let (kernel, local) = archive.unshared();
+        Self {
+            kernel,
+            local,
+            store: shared.kernel(kernel),
+            shared,
+            stored: None,
+            still: 0,
+            is_carrying: false,
+            pieces: BTreeSet::new(),
+            tail_end: BatchIndex(0),
+        }
+    }
+
+    /// The store holds every batch up to this one, as this replica has it.
+    pub fn stored(&self) -> BatchIndex {
+        self.stored.unwrap_or_default().0
+    }
+
+    /// Does what there is to do, or some of it. `tail` gives the batches since the kept checkpoint.
+    pub fn round(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
+        let result = self.carry(leads, tail);
+        if result.is_err() {
+            // After an outage the leader gets its head start again.
+            (self.still, self.is_carrying) = (0, false);
+        }
+        result
+    }
+
+    fn carry(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
+        self.still += 1;
+        // A segment's landmark is written before the manifest is.
+        let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
+        let mut spans = reader::spans(self.local.store())?;
+        spans.retain(|span| span.last <= kept.checkpoint.batch);
+
+        let next = self.stored().next();
+        let goes_on = spans.iter().any(|span| span.first == next);
+        if self.stored.is_none() || (!goes_on && self.stored() != kept.checkpoint.batch) {
+            self.resume(&spans, &kept)?;
+        }
+        let next = self.stored().next();
+        for &span in spans.iter().filter(|span| span.first >= next).take(SEGMENTS_A_ROUND) {
+            if span.first != self.stored().next() || !self.deliver(span, leads)? {
+                return Ok(());
+            }
+        }
+        if self.stored() == kept.checkpoint.batch {
+            self.is_carrying = false;
+            if self.still >= TAIL_ROUNDS {
+                self.still = 0;
+                self.deliver_tail(if leads { tail() } else { Vec::new() })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the furthest point up to which the store has no gap, and at which we can compare.
+    fn resume(&mut self, spans: &[Span], kept: &Manifest) -> Result<()> {
+        self.shared.claim()?;
+        self.stored = Some(Default::default());
+        let mut unbroken = Vec::<Span>::new();
+        for span in reader::spans(&*self.store)? {
+            if span.first == unbroken.last().map_or(BatchIndex(1), |before| before.last.next()) {
+                unbroken.push(span);
+            }
+        }
+        for theirs in unbroken.into_iter().rev() {
+            let touches =
+                |ours: &&Span| ours.last == theirs.last || ours.first == theirs.last.next();
+            let digest = match spans.iter().find(touches) {
+                _ if theirs.last == kept.checkpoint.batch => kept.summary.digest,
+                Some(&ours) if ours.last == theirs.last => self.local.segment(ours)?.digest(),
+                Some(&ours) => self.local.segment(ours)?.before().digest,
+                None => continue,
+            };
+            if self.holds(theirs, digest)? {
+                self.stored = Some((theirs.last, digest));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the store now holds a segment.
+    fn deliver(&mut self, span: Span, leads: bool) -> Result<bool> {
+        let segment = self.local.segment(span)?;
+        if self.stored != Some((segment.before().batch, segment.before().digest)) {
+            // The kernel was reopened at an earlier batch.
+            self.stored = None;
+            return Ok(false);
+        }
+        if self.holds(span, segment.digest())? {
+            self.is_carrying = false;
+        } else if leads || self.is_carrying || self.still > PATIENCE_ROUNDS {
+            self.deliver_landmark(span.last)?;
+            self.is_carrying = self.store.put_new(&span.name(), segment.encode())?;
+            if !self.holds(span, segment.digest())? {
+                return Ok(false);
+            }
+        } else {
+            return Ok(false);
+        }
+        (self.stored, self.still) = (Some((span.last, segment.digest())), 0);
+        Ok(true)
+    }
+
+    fn holds(&self, span: Span, digest: Hash) -> Result<bool> {
+        match self.store.get(&span.name())?.map(|it| Segment::decode_as(self.kernel, span, &it)) {
+            None => Ok(false),
+            Some(Ok(theirs)) if theirs.digest() == digest => Ok(true),
+            Some(_) => Err(CourierError::Occupied(span)),
+        }
+    }
+
+    /// Sends the landmark at a batch, if there is a whole one.
+    fn deliver_landmark(&mut self, batch: BatchIndex) -> Result<()> {
+        let Some(file) = self.local.file(&landmark::name(batch))? else { return Ok(()) };
+        let Ok(manifest) = Manifest::decode(self.kernel, &file) else { return Ok(()) };
+        // Another replica may have sent the last one.
+        if manifest.pieces().any(|id| !self.pieces.contains(&id))
+            && let Some(last) = self.store.get(&landmark::name(self.stored()))?
+            && let Ok(last) = Manifest::decode(self.kernel, &last)
+        {
+            self.pieces.extend(last.pieces());
+        }
+        for id in manifest.pieces() {
+            if !self.pieces.contains(&id) {
+                let Some(piece) = self.local.file(&id.name())? else { return Ok(()) };
+                self.store.put_new(&id.name(), piece)?;
+                self.pieces.insert(id);
+            }
+        }
+        self.store.put_new(&landmark::name(batch), file)?;
+        self.pieces = manifest.pieces().collect();
+        Ok(())
+    }
+
+    fn deliver_tail(&mut self, batches: Vec<Recorded>) -> Result<()> {
+        if let Some(tail) = self.local.tail(&batches)?
+            && tail.span().first == self.stored().next()
+            && tail.span().last != self.tail_end
+        {
+            self.store.put(TAIL, tail.encode())?;
+            self.tail_end = tail.span().last;
+        }
+        Ok(())
+    }
+}
