@@ -1,6 +1,6 @@
 //! The flags of every command that talks to a cluster.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crank_client::api::{Outcome, Problem};
@@ -9,6 +9,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::report::Usage;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -44,6 +46,27 @@ impl Remote {
     /// The same, with a body.
     pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
         self.exchange(Method::POST, path, &body.to_string()).await
+    }
+
+    /// For a request that may be repeated: sends it until it has an answer that will not change, or
+    /// time runs out.
+    pub async fn insist<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &str,
+    ) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            let answer = self.exchange(method.clone(), path, body).await;
+            let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
+            if problem.is_none_or(|it| !it.problem.is_transient())
+                || began.elapsed() > self.timeout()
+            {
+                return answer;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     }
 
     async fn exchange<T: DeserializeOwned>(

@@ -28,20 +28,24 @@ impl Options {
 
 impl fmt::Display for Tables<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Cluster { nodes, kernels } = self.0;
-        writeln!(out, "node  state  leads  url")?;
+        let Cluster { nodes, kernels, control, .. } = self.0;
+        writeln!(out, "node  state     leads  url")?;
         for node in nodes {
             let leads = kernels.iter().filter(|kernel| kernel.leader == Some(node.id)).count();
-            let state = if node.up { "up" } else { "DOWN" };
+            let state = match &*node.standing {
+                _ if !node.up => "DOWN",
+                "draining" => "draining",
+                _ => "up",
+            };
             writeln!(
                 out,
-                "{:<4}  {state:<5}  {leads:<5}  {}",
+                "{:<4}  {state:<8}  {leads:<5}  {}",
                 node.id,
                 or_dash(node.url.as_ref())
             )?;
         }
         writeln!(out, "\nkernel  leader  batch       hash          replicas")?;
-        for Kernel { id, leader, replicas } in kernels {
+        for Kernel { id, leader, replicas, .. } in kernels {
             let serving = replicas.iter().filter(|replica| replica.state == ReplicaState::Serving);
             let furthest = serving.max_by_key(|replica| replica.batch);
             let batch = or_dash(furthest.and_then(|replica| replica.batch));
@@ -51,13 +55,37 @@ impl fmt::Display for Tables<'_> {
             writeln!(out, "{id:<6}  {leader:<6}  {batch:<10}  {hash:<12.12}  {states}")?;
         }
         writeln!(out)?;
-        for kernel in kernels {
+        if let Some(Kernel { id, leader, .. }) = control {
+            match leader {
+                Some(node) => writeln!(out, "the control plane is kernel {id}, led by node {node}"),
+                None => writeln!(
+                    out,
+                    "the control plane is down: kernel {id} has no leader. Requests are served, but \
+                     nothing heals, joins or moves"
+                ),
+            }?;
+        }
+        if self.0.outage {
+            writeln!(out, "so many nodes are down that none is healed around; bring them back")?;
+        }
+        for kernel in self.0.all_kernels() {
+            unrest(kernel).map_or(Ok(()), |words| writeln!(out, "{words}"))?;
             for trouble in kernel.replicas.iter().filter_map(|replica| trouble(kernel.id, replica))
             {
                 writeln!(out, "{trouble}")?;
             }
         }
         Ok(())
+    }
+}
+
+/// How a kernel is not where, or not as large as, the map wants it.
+fn unrest(kernel: &Kernel) -> Option<String> {
+    let Kernel { id, size, wanted, joining, leaving, .. } = kernel;
+    if kernel.is_moving() {
+        Some(format!("kernel {id} is moving: nodes {joining:?} join, and nodes {leaving:?} leave"))
+    } else {
+        (wanted.len() != *size).then(|| format!("kernel {id} waits to have {size} replicas"))
     }
 }
 

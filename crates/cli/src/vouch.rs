@@ -63,7 +63,13 @@ impl Options {
         let obstacles: String = self.describe().await?.iter().map(what_it_waits_for).collect();
         ensure!(obstacles.is_empty(), "{obstacles}");
         let (mut found, mut words) = (Vec::new(), format!("{risk}\n"));
+        let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
         for &Kernel { id, .. } in &kernels {
+            if let Some(control) = cluster.control.as_ref().filter(|control| control.id == id) {
+                ensure!(control.leader.is_some(), "kernel {id} has not reopened yet");
+                words += "\nThe control plane goes on from the newest map that any node has.\n";
+                continue;
+            }
             let path = format!("/v1/kernels/{id}/recoveries");
             let unfinished = || {
                 format!("kernel {id} has not reopened yet; see `crank status`, and later {path}")
@@ -81,7 +87,7 @@ impl Options {
     async fn describe(&self) -> Result<Vec<Kernel>> {
         let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
         let find = |&id: &u32| {
-            let kernel = cluster.kernels.iter().find(|kernel| kernel.id == id);
+            let kernel = cluster.all_kernels().find(|kernel| kernel.id == id);
             kernel.cloned().with_context(|| format!("there is no kernel {id}"))
         };
         self.kernel.iter().map(find).collect()
@@ -93,8 +99,9 @@ impl Options {
         while began.elapsed() < self.remote.timeout() {
             let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
             let (ours, others): (Vec<_>, Vec<_>) =
-                cluster.kernels.iter().partition(|kernel| self.kernel.contains(&kernel.id));
-            let is_blocked = others.into_iter().any(is_shut);
+                cluster.all_kernels().partition(|kernel| self.kernel.contains(&kernel.id));
+            let is_blocked =
+                others.into_iter().any(|it| is_shut(it) && cluster.kernels.contains(it));
             let has_settled = |leader: &Replica| {
                 leader.state == ReplicaState::Serving || (is_blocked && says(leader, "reopened"))
             };

@@ -53,6 +53,14 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// Every kernel.
     pub kernels: Vec<Kernel>,
+    /// The kernel that keeps the cluster map. Clients' requests do not need it.
+    pub control: Option<Kernel>,
+    /// The version of that map.
+    #[serde(default)]
+    pub version: u64,
+    /// So many nodes are down that none is healed around.
+    #[serde(default)]
+    pub outage: bool,
 }
 
 /// One node of a [`Cluster`].
@@ -64,10 +72,17 @@ pub struct Node {
     pub url: Option<String>,
     /// Whether the node that answered can reach it.
     pub up: bool,
+    /// What it may fail together with. Empty if it names nothing.
+    #[serde(default)]
+    pub zone: String,
+    /// `active` or `draining`.
+    #[serde(default)]
+    pub standing: String,
 }
 
 /// One kernel of a [`Cluster`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Kernel {
     /// Its number.
     pub id: u32,
@@ -75,6 +90,16 @@ pub struct Kernel {
     pub leader: Option<u64>,
     /// Its copies.
     pub replicas: Vec<Replica>,
+    /// How many it should have.
+    pub size: usize,
+    /// The nodes that should have them, the preferred leader first.
+    pub wanted: Vec<u64>,
+    /// Those of them that may not vote yet.
+    pub joining: Vec<u64>,
+    /// Nodes that have yet to be voted out.
+    pub leaving: Vec<u64>,
+    /// An operator has placed it, so it is not evened out.
+    pub pinned: bool,
 }
 
 /// One copy of a [`Kernel`].
@@ -157,6 +182,20 @@ pub struct Deployed {
     pub version: String,
     /// The hash of its module, in hex.
     pub module: String,
+}
+
+impl Cluster {
+    /// Every kernel, and last the control kernel.
+    pub fn all_kernels(&self) -> impl Iterator<Item = &Kernel> {
+        self.kernels.iter().chain(&self.control)
+    }
+}
+
+impl Kernel {
+    /// Whether its members are changing.
+    pub fn is_moving(&self) -> bool {
+        !(self.joining.is_empty() && self.leaving.is_empty())
+    }
 }
 
 impl Problem {

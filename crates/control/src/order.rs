@@ -65,6 +65,8 @@ fn stand(map: &Map, node: NodeId, standing: Standing) -> Facts {
     let needed = sizes.map(|(_, group)| group.size).max().unwrap_or(1);
     match member.standing {
         same if same == standing => Ok(Vec::new()),
+        // It holds nothing, or soon will not. So a removal that was cut short can begin again.
+        Standing::Removed if standing == Standing::Draining => Ok(Vec::new()),
         Standing::Removed => refuse(format!("node {node} was removed")),
         Standing::Active if map.active() <= needed => refuse(format!(
             "without node {node} there are too few nodes for {needed} replicas; add a node first"

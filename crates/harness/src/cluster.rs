@@ -55,6 +55,8 @@ enum State {
     #[default]
     Running,
     Paused,
+    /// It runs, and may end by itself.
+    Leaving,
     Down,
 }
 
@@ -159,6 +161,41 @@ impl Cluster {
         Ok(())
     }
 
+    /// Starts one more node with the first one's command, but for its own ports, folder and these flags.
+    /// Returns its id once it has joined, or else what it said.
+    pub fn add_node(&mut self, flags: &[(&str, &str)]) -> Result<u64> {
+        let (first, id) = (self.node(1).clone(), self.nodes.len() as u64 + 1);
+        // The ports after the last node's are in the block that `crank dev` has marked as ours.
+        let shifted = |address: &str| -> Result<String> {
+            let (host, port) = address.rsplit_once(':').context("no port")?;
+            Ok(format!("{host}:{}", port.parse::<u64>()? + id - 1))
+        };
+        let (url, peer) = (shifted(&first.url)?, shifted(&first.peer)?);
+        let data_dir = self.folder().join(format!("node-{id}"));
+        let (folder, http) =
+            (data_dir.display().to_string(), url.rsplit('/').next().map(str::to_owned));
+        let own = [
+            ("--data-dir", &*folder),
+            ("--advertise", &peer),
+            ("--http", &http.context("no host")?),
+        ];
+        let node = Node { id, url, peer: peer.clone(), data_dir, state: State::Down, ..first };
+        self.nodes.insert(id, node);
+        own.iter().chain(flags).try_for_each(|(flag, value)| self.set_flag(id, flag, value))?;
+        self.restart(&[id])?;
+        let joined = poll("a node to join", || {
+            ensure!(self.pen.holds(self.nodes[&id].pid), "{}", self.log(id)?);
+            Ok(self.get(id, "/healthz").ok())
+        });
+        joined.map(|_| id).inspect_err(|_| drop(self.nodes.remove(&id)))
+    }
+
+    /// From now on these nodes may end by themselves, and are not asked anything.
+    pub fn expect_to_end(&mut self, nodes: &[u64]) {
+        let ours = self.nodes.values_mut().filter(|node| nodes.contains(&node.id));
+        ours.for_each(|node| node.state = State::Leaving);
+    }
+
     /// Waits for a node to end by itself.
     pub fn wait_until_ended(&mut self, id: u64) -> Result<()> {
         let node = self.nodes.get_mut(&id).context("no such node")?;
@@ -201,7 +238,7 @@ impl Cluster {
     /// Fails if a node has ended although nobody stopped it.
     pub fn check_alive(&mut self) -> Result<()> {
         for Node { id, pid, state, .. } in self.nodes.values() {
-            let alive = *state == State::Down || self.pen.holds(*pid);
+            let alive = matches!(state, State::Down | State::Leaving) || self.pen.holds(*pid);
             ensure!(alive, "node {id} has ended by itself{}", log_tails(self.pen.folder()));
         }
         Ok(())

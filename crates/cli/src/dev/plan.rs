@@ -23,6 +23,8 @@ const FREE_PORTS: Range<u16> = 10_000..30_000;
 /// A port that is free may be another local cluster's, whose node is down or has yet to start. So each
 /// cluster keeps to one block of this many ports, and marks it as taken by listening on the first.
 const BLOCK: u16 = 200;
+/// Left free in the block after the last node's, for nodes that join later.
+const SPARE_PORTS: u16 = 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -148,7 +150,7 @@ impl Plan {
         for _ in 0..1000 {
             let block = rand::random_range(FREE_PORTS) / BLOCK * BLOCK;
             // Anywhere in it, so that a cluster that is stopped seldom loses its ports.
-            let slack = BLOCK.saturating_sub(self.peer_offset() + self.nodes).max(1);
+            let slack = BLOCK.saturating_sub(self.peer_offset() + self.nodes + SPARE_PORTS).max(1);
             self.port = block + rand::random_range(1..=slack);
             self.mark = self.mark_block();
             if self.mark.is_some() && self.try_ports().is_ok() {

@@ -1,7 +1,10 @@
-//! The commands that look into kernels and set them. `docs/incidents.md` is their guide.
+//! Operators' commands. `docs/operations.md` and `docs/incidents.md` are their guides.
 
 mod incidents;
 mod levers;
+mod nodes;
+mod order;
+mod placement;
 mod survey;
 mod table;
 mod top;
@@ -13,6 +16,16 @@ use crate::report::Report;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// List, drain and remove nodes
+    #[command(subcommand)]
+    Nodes(nodes::Command),
+    /// Move a replica or a leader
+    #[command(subcommand)]
+    Move(placement::Move),
+    /// Change how many replicas kernels have
+    Replicas(placement::Replicas),
+    /// Show or change how the cluster heals and evens itself out
+    Policy(placement::Policy),
     /// Show the hottest vats, the longest lanes and the fullest streams
     Top(top::Options),
     /// List dead letters and stalled tasks, and resolve them
@@ -40,6 +53,10 @@ pub struct Why {
 impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
         match self {
+            Self::Nodes(command) => command.run(report).await,
+            Self::Move(command) => command.run(report).await,
+            Self::Replicas(replicas) => replicas.run(report).await,
+            Self::Policy(policy) => policy.run(report).await,
             Self::Top(options) => options.run(report).await,
             Self::Incidents(command) => command.run(report).await,
             Self::Vat(command) => command.run(report).await,

@@ -20,6 +20,7 @@ mod levers;
 mod lost_disks;
 mod lost_majority;
 mod mishaps;
+mod operations;
 mod stage;
 mod streams;
 mod tutorial;

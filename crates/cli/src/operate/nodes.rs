@@ -1,0 +1,88 @@
+//! `crank nodes`: listing, draining and removing them.
+
+use anyhow::Result;
+use crank_client::Method;
+use crank_client::api::Cluster;
+use serde_json::{Value, json};
+
+use super::order::Orders;
+use super::survey::items;
+use super::table::table;
+use crate::remote::Remote;
+use crate::report::Report;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show every node, with its zone, its release and what it holds
+    List(Remote),
+    /// Move all replicas off nodes, and give them none
+    Drain(Nodes),
+    /// Let drained nodes take replicas again
+    Activate(Nodes),
+    /// Drain nodes, and then forget them. Any that still runs stops
+    Remove {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// Shut them out at once. Their kernels are a replica short until it is rebuilt
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Nodes {
+    /// Their numbers
+    #[arg(value_name = "N", required = true)]
+    nodes: Vec<u64>,
+    #[command(flatten)]
+    orders: Orders,
+}
+
+impl Command {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let (nodes, orders, done): (_, &[_], _) = match &self {
+            Self::List(remote) => return list(remote, report).await,
+            Self::Drain(nodes) => (nodes, &["drain"], "drained"),
+            Self::Activate(nodes) => (nodes, &["activate"], "active"),
+            Self::Remove { nodes, force: false } => (nodes, &["drain", "remove"], "removed"),
+            Self::Remove { nodes, force: true } => (nodes, &["expel"], "removed"),
+        };
+        for order in orders {
+            nodes.order(order).await?;
+        }
+        let names: Vec<_> = nodes.nodes.iter().map(u64::to_string).collect();
+        let words = format!("node {} is {done}", names.join(", "));
+        nodes.orders.report(report, json!({"nodes": nodes.nodes}), words);
+        Ok(())
+    }
+}
+
+impl Nodes {
+    /// Gives an order about each, and waits for any replicas to leave them.
+    async fn order(&self, order: &str) -> Result<()> {
+        let mut version = 0;
+        for node in &self.nodes {
+            version = self.orders.give(&format!("/v1/nodes/{node}/{order}"), json!({})).await?;
+        }
+        let remaining = |cluster: &Cluster| {
+            let holders = cluster.all_kernels().flat_map(|it| it.wanted.iter().chain(&it.leaving));
+            holders.filter(|node| order != "activate" && self.nodes.contains(node)).count()
+        };
+        self.orders.wait(version, remaining).await
+    }
+}
+
+async fn list(remote: &Remote, report: Report) -> Result<()> {
+    let listed: Value = remote.ask(Method::GET, "/v1/nodes").await?;
+    let row = |node: &Value| {
+        let mut row = node.clone();
+        row["replicas"] = items(&node["kernels"]).count().into();
+        row["leads"] = items(&node["leads"]).count().into();
+        row
+    };
+    let columns =
+        ["id", "up", "standing", "zone", "replicas", "leads", "release", "rules", "peer", "url"];
+    let rows: Vec<_> = items(&listed["nodes"]).map(row).collect();
+    report.result(&listed, table("nodes", &columns, &rows));
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! `crank move`, `crank replicas` and `crank policy`: where replicas go, and when.
+
+use anyhow::Result;
+use crank_client::Method;
+use crank_client::api::{Cluster, Kernel};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::order::Orders;
+use crate::remote::Remote;
+use crate::report::Report;
+
+#[derive(clap::Args)]
+pub struct Which {
+    /// The kernel
+    #[arg(long, value_name = "K")]
+    kernel: u32,
+    #[command(flatten)]
+    orders: Orders,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Move {
+    /// Move a replica to another node. Its kernel is then pinned: it is not evened out
+    Replica {
+        /// The node that has it
+        #[arg(long, value_name = "N")]
+        from: u64,
+        /// The node that is to have it
+        #[arg(long, value_name = "N")]
+        to: u64,
+        #[command(flatten)]
+        which: Which,
+    },
+    /// Have another replica lead whenever it can. This pins the kernel too
+    Leader {
+        /// That replica's node
+        #[arg(long, value_name = "N")]
+        to: u64,
+        #[command(flatten)]
+        which: Which,
+    },
+    /// Unpin a kernel, so that the cluster places it again
+    Auto(Which),
+}
+
+#[derive(clap::Args)]
+pub struct Replicas {
+    /// 1, 3 or 5
+    #[arg(value_name = "R")]
+    replicas: usize,
+    /// Only this kernel [default: all]
+    #[arg(long, value_name = "K")]
+    kernel: Option<u32>,
+    #[command(flatten)]
+    orders: Orders,
+}
+
+#[derive(clap::Args, Serialize)]
+pub struct Policy {
+    /// Rebuild a node's replicas elsewhere once it has been down for this long
+    #[arg(long, value_name = "SECONDS")]
+    heal_after_s: Option<u32>,
+    /// Replicas on their way at once, for every hundred nodes. Two always may be
+    #[arg(long, value_name = "N")]
+    moves_percent: Option<u8>,
+    /// With a greater share of the nodes down, move nothing unless told to
+    #[arg(long, value_name = "N")]
+    outage_percent: Option<u8>,
+    /// Even out replicas and leaders
+    #[arg(long, value_name = "BOOL")]
+    balance: Option<bool>,
+    /// Rebuild a halted replica without waiting for `crank repair`
+    #[arg(long, value_name = "BOOL")]
+    repair_halted: Option<bool>,
+    #[command(flatten)]
+    #[serde(skip)]
+    remote: Remote,
+}
+
+impl Move {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let (Which { kernel, orders }, route, body, done) = match &self {
+            Self::Replica { from, to, which } => {
+                (which, "move", json!({"from": from, "to": to}), format!("is on node {to}"))
+            }
+            Self::Leader { to, which } => {
+                (which, "leader", json!({"node": to}), format!("is led by node {to}"))
+            }
+            Self::Auto(which) => (which, "unpin", json!({}), "is unpinned".to_owned()),
+        };
+        let version = orders.give(&format!("/v1/kernels/{kernel}/{route}"), body).await?;
+        let is_pending = |it: &&Kernel| match self {
+            Self::Replica { .. } => it.is_moving(),
+            Self::Leader { .. } => it.leader.as_ref() != it.wanted.first(),
+            Self::Auto(_) => false,
+        };
+        let remaining = |cluster: &Cluster| {
+            cluster.all_kernels().filter(|it| it.id == *kernel).filter(is_pending).count()
+        };
+        orders.wait(version, remaining).await?;
+        orders.report(report, json!({"kernel": kernel}), format!("kernel {kernel} {done}"));
+        Ok(())
+    }
+}
+
+impl Replicas {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let Self { replicas, kernel, orders } = self;
+        let (path, whom) = match kernel {
+            Some(kernel) => (format!("/v1/kernels/{kernel}/replicas"), format!("kernel {kernel}")),
+            None => ("/v1/replicas".to_owned(), "every kernel".to_owned()),
+        };
+        let version = orders.give(&path, json!({"replicas": replicas})).await?;
+        let remaining = |cluster: &Cluster| {
+            let ours = cluster.kernels.iter().filter(|it| kernel.is_none_or(|id| it.id == id));
+            ours.map(|it| it.size.abs_diff(it.wanted.len()) + usize::from(it.is_moving())).sum()
+        };
+        orders.wait(version, remaining).await?;
+        let done = format!("{whom} has {replicas} replicas");
+        orders.report(report, json!({"kernel": kernel, "replicas": replicas}), done);
+        Ok(())
+    }
+}
+
+impl Policy {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let mut changes = members(json!(self));
+        changes.retain(|_, value| !value.is_null());
+        let policy: Value = match changes.is_empty() {
+            true => self.remote.ask(Method::GET, "/v1/policy").await?,
+            false => {
+                self.remote.insist(Method::POST, "/v1/policy", &json!(changes).to_string()).await?
+            }
+        };
+        let line = |(name, value): (String, _)| format!("{:<15} {value}\n", name.replace('_', "-"));
+        report.result(&policy, members(policy.clone()).into_iter().map(line).collect::<String>());
+        Ok(())
+    }
+}
+
+fn members(object: Value) -> serde_json::Map<String, Value> {
+    serde_json::from_value(object).unwrap_or_default()
+}

@@ -1,0 +1,232 @@
+//! A cluster that runs itself: forming, growing, shrinking and healing, while it trades.
+
+use std::collections::BTreeSet;
+
+use crank_client::Method;
+use crank_client::api::{self, Outcome, ReplicaState};
+use crank_harness::Cluster;
+use serde_json::json;
+
+use crate::stage::{Trading, crank, hosts, open_firm_on, problem, replica, start};
+
+/// Waits until nothing moves, all replicas serve, and the cluster passes a test.
+fn at_rest(
+    cluster: &mut Cluster,
+    what: &str,
+    test: impl Fn(&api::Cluster) -> bool,
+) -> api::Cluster {
+    let rests = |kernel: &api::Kernel| {
+        let mut states = kernel.replicas.iter().map(|replica| replica.state);
+        states.all(|state| state == ReplicaState::Serving)
+            && !kernel.is_moving()
+            && kernel.leader.is_some()
+    };
+    let mut last = None;
+    let seen = cluster.wait_for(what, |cluster| {
+        last = cluster.describe().ok();
+        last.clone().filter(|it| it.all_kernels().all(rests) && test(it))
+    });
+    seen.unwrap_or_else(|error| panic!("{error:#}; last seen: {last:?}"))
+}
+
+/// Whether each of so many nodes has its share of replicas, and of leaders by the map.
+fn is_even(cluster: &api::Cluster, nodes: usize) -> bool {
+    let is_fair = |seats: usize| {
+        let taken = || cluster.kernels.iter().flat_map(|kernel| &kernel.wanted[..seats]);
+        let share = |node: &api::Node| taken().filter(|&&it| it == node.id).count();
+        let (least, most) = (taken().count() / nodes, taken().count().div_ceil(nodes));
+        cluster.nodes.iter().all(|node| (least..=most).contains(&share(node)))
+    };
+    cluster.nodes.len() == nodes && is_fair(3) && is_fair(1)
+}
+
+fn name(cluster: &Cluster, node: u64) -> String {
+    let said: serde_json::Value = cluster.get(node, "/v1/cluster").unwrap().json().unwrap();
+    let identity = std::fs::read_to_string(cluster.node(node).data_dir.join("identity.json"));
+    let identity: serde_json::Value = serde_json::from_str(&identity.unwrap()).unwrap();
+    assert_eq!(
+        (&identity["content"]["identity"]["node"], said["name"].is_string()),
+        (&json!(node), true)
+    );
+    identity["content"]["identity"]["cluster"].to_string()
+}
+
+#[test]
+fn it_grows_from_five_nodes_to_nine_and_shrinks_back() {
+    let mut cluster = start(5, 6);
+    let trading = Trading::begin(&mut cluster);
+    let newcomers: Vec<_> = (0..4).map(|_| cluster.add_node(&[]).unwrap()).collect();
+    assert_eq!(newcomers, [6, 7, 8, 9]);
+    at_rest(&mut cluster, "nine even nodes", |it| is_even(it, 9));
+    trading.goes_on(&mut cluster);
+
+    // Three of them are seeds and keep the map, so the control kernel moves too.
+    crank(&cluster, &["nodes", "drain", "2", "3", "4", "9"]);
+    cluster.expect_to_end(&[2, 3, 4, 9]);
+    crank(&cluster, &["nodes", "remove", "2", "3", "4", "9"]);
+    [2, 3, 4, 9].into_iter().for_each(|node| cluster.wait_until_ended(node).unwrap());
+    at_rest(&mut cluster, "five even nodes", |it| is_even(it, 5));
+    trading.goes_on(&mut cluster);
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+
+    let again = cluster.run(&cluster.node(9).command).unwrap();
+    let said = String::from_utf8_lossy(&again.stderr);
+    assert!(again.status.code() == Some(1) && said.contains("was removed"), "{said}");
+}
+
+#[test]
+fn a_destroyed_node_is_healed_with_no_command_even_if_it_led_the_control_plane() {
+    let mut cluster = start(5, 4);
+    crank(&cluster, &["policy", "--heal-after-s", "2"]);
+    let trading = Trading::begin(&mut cluster);
+    let victim = at_rest(&mut cluster, "a steward", |_| true).control.unwrap().leader.unwrap();
+    cluster.kill(&[victim]).and_then(|()| cluster.wipe(victim)).unwrap();
+
+    let is_whole = |kernel: &api::Kernel| {
+        let serving = kernel.replicas.iter().filter(|it| it.state == ReplicaState::Serving);
+        serving.count() == 3 && kernel.replicas.len() == 3
+    };
+    let healed =
+        |cluster: &Cluster| cluster.describe().ok()?.kernels.iter().all(is_whole).then_some(());
+    cluster.wait_for("three serving replicas of every kernel", healed).unwrap();
+    trading.goes_on(&mut cluster);
+
+    // That was no mere show: it can lose another now.
+    cluster.kill(&cluster.running()[..1]).unwrap();
+    trading.goes_on(&mut cluster);
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn without_a_control_plane_it_trades_restarts_and_replaces_a_disk_but_takes_no_order() {
+    // The kernel is on nodes 1 to 3 at first, and the control kernel on nodes 1 to 5.
+    let mut cluster = start(8, 1);
+    for (from, to) in [("1", "6"), ("2", "7"), ("3", "8")] {
+        crank(&cluster, &["move", "replica", "--kernel", "0", "--from", from, "--to", to]);
+    }
+    let before = at_rest(&mut cluster, "the moves", |_| true);
+    assert_eq!(hosts(before.control.as_ref().unwrap()), [1, 2, 3, 4, 5]);
+    let trading = Trading::begin(&mut cluster);
+    cluster.kill(&[1, 2, 3, 4, 5]).unwrap();
+    trading.goes_on(&mut cluster);
+
+    cluster.kill(&[6, 7, 8]).and_then(|()| cluster.restart(&[6, 7, 8])).unwrap();
+    trading.goes_on(&mut cluster);
+    // Every seed is down. It learns who it is from the peers that dial it.
+    cluster.wait_until_serving().unwrap();
+    cluster.kill(&[7]).and_then(|()| cluster.wipe(7)).and_then(|()| cluster.restart(&[7])).unwrap();
+    assert_eq!(cluster.wait_until_serving().unwrap().control.unwrap().leader, None);
+    trading.goes_on(&mut cluster);
+
+    let status = cluster.crank().arg("status").output().unwrap();
+    let said = String::from_utf8_lossy(&status.stdout);
+    assert!(status.status.success() && said.contains("the control plane is down"), "{status:?}");
+    let order = cluster.http(6, (Method::POST, "/v1/nodes/1/drain"), &[], "").unwrap();
+    problem(&order, 503, Outcome::Refused);
+
+    cluster.restart(&[1, 2, 3, 4, 5]).unwrap();
+    crank(&cluster, &["move", "leader", "--kernel", "0", "--to", "8"]);
+    assert_eq!(cluster.describe().unwrap().kernels[0].wanted[0], 8);
+    trading.goes_on(&mut cluster);
+    trading.finish();
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request() {
+    let mut cluster = start(5, 5);
+    let trading = Trading::begin(&mut cluster);
+    for node in cluster.all() {
+        cluster.terminate(&[node]).and_then(|()| cluster.restart(&[node])).unwrap();
+        let is_ready =
+            |cluster: &Cluster| cluster.get(node, "/readyz").ok().filter(|it| it.status == 200);
+        cluster.wait_for("the node to be ready", is_ready).unwrap();
+        trading.goes_on(&mut cluster);
+    }
+    let report = trading.finish();
+    assert_eq!((report.refused, report.unknown), (0, 0), "{report}");
+}
+
+#[test]
+fn a_kernel_goes_from_three_replicas_to_five_to_one_and_back() {
+    let mut cluster = start(5, 2);
+    let trading = Trading::begin(&mut cluster);
+    for size in [5, 1, 3] {
+        crank(&cluster, &["replicas", &size.to_string(), "--kernel", "1"]);
+        let sizes = |it: &api::Cluster| it.kernels.iter().map(|it| it.replicas.len()).eq([3, size]);
+        at_rest(&mut cluster, "the new size", sizes);
+        trading.goes_on(&mut cluster);
+    }
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_halted_replica_is_rebuilt_if_so_configured_and_its_evidence_kept() {
+    let mut cluster = crate::stage::setup(3, 1).flags(["--allow-faults"]).start().unwrap();
+    let trading = Trading::begin(&mut cluster);
+    crank(&cluster, &["fault", "diverge", "--node", "2", "--kernel", "0"]);
+    let halted =
+        |cluster: &Cluster| replica(cluster, 0, 2).filter(|it| it.state == ReplicaState::Halted);
+    cluster.wait_for("the halt", halted).unwrap();
+    crank(&cluster, &["policy", "--repair-halted", "true"]);
+    cluster.wait_until_serving().unwrap();
+    assert!(cluster.node(2).data_dir.join("kernels/0/evidence").exists());
+    trading.goes_on(&mut cluster);
+    trading.finish();
+}
+
+#[test]
+fn wiped_seeds_wait_for_the_last_disk_and_come_back_as_themselves() {
+    let mut cluster = start(3, 1);
+    let (founded, firm) = (name(&cluster, 3), open_firm_on(&cluster, 0));
+    cluster
+        .hash_at(
+            3,
+            0,
+            cluster.describe().unwrap().kernels[0]
+                .replicas
+                .iter()
+                .filter_map(|it| it.committed)
+                .max()
+                .unwrap(),
+        )
+        .unwrap();
+    cluster.kill(&[1, 2, 3]).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    cluster.restart(&[1, 2]).unwrap();
+    let waits = |cluster: &Cluster| cluster.log(1).ok()?.find("2 nodes are ready to found");
+    cluster.wait_for("the first seed to say what it waits for", waits).unwrap();
+
+    cluster.restart(&[3]).unwrap();
+    let all_up =
+        |cluster: &Cluster| cluster.describe().ok()?.nodes.iter().all(|it| it.up).then_some(());
+    cluster.wait_for("all three", all_up).unwrap();
+    assert_eq!([name(&cluster, 1), name(&cluster, 2)], [founded.clone(), founded]);
+
+    // The control kernel has lost its majority like the other, and is reopened like it.
+    crank(&cluster, &["vouch", "--kernel", "0,1", "--accept-loss"]);
+    crank(&cluster, &["move", "leader", "--kernel", "0", "--to", "2"]);
+    assert!(crate::stage::is_open(&cluster, &firm));
+}
+
+#[test]
+fn replicas_spread_over_zones_as_nodes_name_them_and_a_stranger_is_told_why_not() {
+    let mut cluster = start(3, 2);
+    for zone in ["east", "west"] {
+        cluster.add_node(&[("--zone", zone)]).unwrap();
+    }
+    let is_spread = |cluster: &api::Cluster| {
+        let zone = |id: &u64| &cluster.nodes[*id as usize - 1].zone;
+        cluster
+            .kernels
+            .iter()
+            .all(|it| it.wanted.iter().map(zone).collect::<BTreeSet<_>>().len() == 3)
+    };
+    at_rest(&mut cluster, "three zones for each kernel", is_spread);
+
+    let refusal = cluster.add_node(&[("--kernels", "7")]).unwrap_err().to_string();
+    assert!(refusal.contains("with 2 kernels") && refusal.contains("with 7 kernels"), "{refusal}");
+    assert_eq!(crank(&cluster, &["nodes", "list"])["nodes"].as_array().unwrap().len(), 5);
+}
