@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use crank_client::Method;
 use crank_client::api::{self, Outcome, ReplicaState};
 use crank_harness::Cluster;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::stage::{Trading, crank, hosts, open_firm_on, problem, replica, start};
+use crate::stage::{Trading, crank, hosts, is_open, open_firm_on, problem, replica, setup, start};
 
 /// Waits until nothing moves, all replicas serve, and the cluster passes a test.
 fn at_rest(
@@ -40,15 +40,11 @@ fn is_even(cluster: &api::Cluster, nodes: usize) -> bool {
     cluster.nodes.len() == nodes && is_fair(3) && is_fair(1)
 }
 
-fn name(cluster: &Cluster, node: u64) -> String {
-    let said: serde_json::Value = cluster.get(node, "/v1/cluster").unwrap().json().unwrap();
-    let identity = std::fs::read_to_string(cluster.node(node).data_dir.join("identity.json"));
-    let identity: serde_json::Value = serde_json::from_str(&identity.unwrap()).unwrap();
-    assert_eq!(
-        (&identity["content"]["identity"]["node"], said["name"].is_string()),
-        (&json!(node), true)
-    );
-    identity["content"]["identity"]["cluster"].to_string()
+/// Which node of which cluster a node's folder says that it is.
+fn identity(cluster: &Cluster, node: u64) -> (Value, Value) {
+    let file = std::fs::read(cluster.node(node).data_dir.join("identity.json")).unwrap();
+    let said = &serde_json::from_slice::<Value>(&file).unwrap()["content"]["identity"];
+    (said["node"].clone(), said["cluster"].clone())
 }
 
 #[test]
@@ -60,7 +56,7 @@ fn it_grows_from_five_nodes_to_nine_and_shrinks_back() {
     at_rest(&mut cluster, "nine even nodes", |it| is_even(it, 9));
     trading.goes_on(&mut cluster);
 
-    // Three of them are seeds and keep the map, so the control kernel moves too.
+    // Three of them are seeds.
     crank(&cluster, &["nodes", "drain", "2", "3", "4", "9"]);
     cluster.expect_to_end(&[2, 3, 4, 9]);
     crank(&cluster, &["nodes", "remove", "2", "3", "4", "9"]);
@@ -101,34 +97,33 @@ fn a_destroyed_node_is_healed_with_no_command_even_if_it_led_the_control_plane()
 
 #[test]
 fn without_a_control_plane_it_trades_restarts_and_replaces_a_disk_but_takes_no_order() {
-    // The kernel is on nodes 1 to 3 at first, and the control kernel on nodes 1 to 5.
     let mut cluster = start(8, 1);
-    for (from, to) in [("1", "6"), ("2", "7"), ("3", "8")] {
-        crank(&cluster, &["move", "replica", "--kernel", "0", "--from", from, "--to", to]);
-    }
-    let before = at_rest(&mut cluster, "the moves", |_| true);
-    assert_eq!(hosts(before.control.as_ref().unwrap()), [1, 2, 3, 4, 5]);
+    let before = at_rest(&mut cluster, "a steward", |_| true);
+    let (traders, keepers) = (hosts(&before.kernels[0]), hosts(&before.control.unwrap()));
+    assert_eq!((&*traders, &*keepers), (&[1, 2, 3][..], &[4, 5, 6, 7, 8][..]));
     let trading = Trading::begin(&mut cluster);
-    cluster.kill(&[1, 2, 3, 4, 5]).unwrap();
+    cluster.kill(&keepers).unwrap();
     trading.goes_on(&mut cluster);
 
-    cluster.kill(&[6, 7, 8]).and_then(|()| cluster.restart(&[6, 7, 8])).unwrap();
+    cluster.kill(&traders).and_then(|()| cluster.restart(&traders)).unwrap();
     trading.goes_on(&mut cluster);
-    // Every seed is down. It learns who it is from the peers that dial it.
+    // Its only seed is down. It learns who it is from the peers that dial it.
     cluster.wait_until_serving().unwrap();
-    cluster.kill(&[7]).and_then(|()| cluster.wipe(7)).and_then(|()| cluster.restart(&[7])).unwrap();
+    cluster.set_flag(2, "--seeds", &cluster.node(4).peer.clone()).unwrap();
+    cluster.kill(&[2]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.restart(&[2])).unwrap();
     assert_eq!(cluster.wait_until_serving().unwrap().control.unwrap().leader, None);
     trading.goes_on(&mut cluster);
 
     let status = cluster.crank().arg("status").output().unwrap();
     let said = String::from_utf8_lossy(&status.stdout);
     assert!(status.status.success() && said.contains("the control plane is down"), "{status:?}");
-    let order = cluster.http(6, (Method::POST, "/v1/nodes/1/drain"), &[], "").unwrap();
+    let order = cluster.http(1, (Method::POST, "/v1/nodes/1/drain"), &[], "").unwrap();
     problem(&order, 503, Outcome::Refused);
 
-    cluster.restart(&[1, 2, 3, 4, 5]).unwrap();
-    crank(&cluster, &["move", "leader", "--kernel", "0", "--to", "8"]);
-    assert_eq!(cluster.describe().unwrap().kernels[0].wanted[0], 8);
+    cluster.restart(&keepers).unwrap();
+    crank(&cluster, &["move", "replica", "--kernel", "0", "--from", "2", "--to", "7"]);
+    crank(&cluster, &["move", "leader", "--kernel", "0", "--to", "7"]);
+    at_rest(&mut cluster, "the move", |it| it.kernels[0].wanted == [7, 3, 1]);
     trading.goes_on(&mut cluster);
     trading.finish();
 }
@@ -164,7 +159,7 @@ fn a_kernel_goes_from_three_replicas_to_five_to_one_and_back() {
 
 #[test]
 fn a_halted_replica_is_rebuilt_if_so_configured_and_its_evidence_kept() {
-    let mut cluster = crate::stage::setup(3, 1).flags(["--allow-faults"]).start().unwrap();
+    let mut cluster = setup(3, 1).flags(["--allow-faults"]).start().unwrap();
     let trading = Trading::begin(&mut cluster);
     crank(&cluster, &["fault", "diverge", "--node", "2", "--kernel", "0"]);
     let halted =
@@ -180,19 +175,9 @@ fn a_halted_replica_is_rebuilt_if_so_configured_and_its_evidence_kept() {
 #[test]
 fn wiped_seeds_wait_for_the_last_disk_and_come_back_as_themselves() {
     let mut cluster = start(3, 1);
-    let (founded, firm) = (name(&cluster, 3), open_firm_on(&cluster, 0));
-    cluster
-        .hash_at(
-            3,
-            0,
-            cluster.describe().unwrap().kernels[0]
-                .replicas
-                .iter()
-                .filter_map(|it| it.committed)
-                .max()
-                .unwrap(),
-        )
-        .unwrap();
+    let ((_, founded), firm) = (identity(&cluster, 3), open_firm_on(&cluster, 0));
+    let replicas = cluster.describe().unwrap().kernels.remove(0).replicas;
+    cluster.hash_at(3, 0, replicas.iter().filter_map(|it| it.committed).max().unwrap()).unwrap();
     cluster.kill(&[1, 2, 3]).unwrap();
     [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&[1, 2]).unwrap();
@@ -203,12 +188,14 @@ fn wiped_seeds_wait_for_the_last_disk_and_come_back_as_themselves() {
     let all_up =
         |cluster: &Cluster| cluster.describe().ok()?.nodes.iter().all(|it| it.up).then_some(());
     cluster.wait_for("all three", all_up).unwrap();
-    assert_eq!([name(&cluster, 1), name(&cluster, 2)], [founded.clone(), founded]);
+    for node in [1, 2] {
+        assert_eq!(identity(&cluster, node), (json!(node), founded.clone()));
+    }
 
     // The control kernel has lost its majority like the other, and is reopened like it.
     crank(&cluster, &["vouch", "--kernel", "0,1", "--accept-loss"]);
     crank(&cluster, &["move", "leader", "--kernel", "0", "--to", "2"]);
-    assert!(crate::stage::is_open(&cluster, &firm));
+    assert!(is_open(&cluster, &firm));
 }
 
 #[test]
