@@ -1,296 +1,305 @@
-//! Deployed code, and who may call it.
+//! Deployed code: which modules a kernel keeps, and which of them runs a delivery.
 //!
-//! A deploy has two steps. *Install* checks a module and keeps it; *activate* starts new deliveries
-//! on it. Kernels activate at different moments, so a message may name a type or method that only
-//! an installed module has yet. It is run on that module. Clients see active modules alone.
+//! A deploy has two steps. *Install* checks a module and keeps it. A *release* starts new deliveries on
+//! it. An app's releases are numbered, and its active module is the one with the highest number, so
+//! kernels agree in the end in whatever order they hear of them. A rollback is one more release, of
+//! the module before.
+//!
+//! A module is kept for as long as it is active, is the one to roll back to, has a task waiting on it,
+//! is the last to know some [shape](crate::shape) of stored state, or may be about to be released.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod fit;
+mod program;
+mod resolve;
+mod schema;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_abi::{
-    Access, ActorType, Address, Caller, Failure, FailureKind, Manifest, MethodKind, VatId, Vats,
-};
-use crank_sandbox::{LoadError, Module, Sandbox};
+use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::program::Program;
+use self::resolve::TypeEntry;
+pub(crate) use self::resolve::{Target, unknown_type};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::encoding::decode;
-use crate::reader::describe;
+use crate::obey::{Objection, require};
+use crate::rules::OFFER_MS;
 use crate::stored::Stored;
 use crate::table::Table;
-use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, NAME_BYTES_MAX, Problem, Vat};
+use crate::tasks::Tasks;
+use crate::{App, Code, Fault, Hash, MODULE_BYTES_MAX, Problem, Time};
 
-/// A module that is ready to run.
-pub(crate) struct Program {
-    pub hash: Hash,
-    pub module: Module,
-    manifest: Manifest,
-    /// Its place in the order of installs.
-    order: u64,
+/// The word that a module is active, until a higher number says otherwise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// The hash of the `.wasm` file.
+    pub module: Hash,
+    /// Its place among its app's releases, from 1.
+    pub number: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Installed {
-    order: u64,
-    wasm: Stored,
+/// A module that a kernel keeps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Its app.
+    pub app: String,
+    /// What its author calls it.
+    pub version: String,
+    /// Its latest release, whose number is 0 if it has had none.
+    pub release: Release,
+    /// When that was, or else when it was installed.
+    pub time: Time,
+    /// Why it is kept.
+    pub role: Role,
+    /// How many tasks wait on it.
+    pub tasks: u64,
 }
 
-/// What never changes about an actor type, and the modules that can run it now.
-struct TypeEntry {
-    app: String,
-    vats: Vats,
-    active: Option<Arc<Program>>,
-    /// Installed since the app's active module, newest first.
-    pending: Vec<Arc<Program>>,
+/// Why a module is kept. Of several reasons, the first is given.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// New deliveries start on it.
+    Active,
+    /// It was active before, so a rollback needs it.
+    Previous,
+    /// Actors may have state that no later module knows.
+    Converter,
+    /// It is installed, and waits for its release.
+    Installed,
+    /// Tasks that began on it have yet to end.
+    Draining,
 }
 
-/// A method that a caller may run.
-pub(crate) struct Target<'a> {
-    pub program: &'a Arc<Program>,
-    pub kind: MethodKind,
-    pub vat: VatId,
+/// What has happened to a module. It is a record apart, since the module's own is large.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Career {
+    /// The number of its latest release, or 0.
+    release: u64,
+    time: Time,
+    /// When it was installed, if no release has followed.
+    offered: Option<Time>,
 }
 
+struct Kept {
+    program: Arc<Program>,
+    career: Career,
+    role: Role,
+}
+
+/// Invariant: `modules`, `careers` and `kept` have the same hashes.
 pub(crate) struct Apps {
     sandbox: Sandbox,
-    installed: Table<Hash, Installed>,
-    active: Table<String, Hash>,
-    /// Derived from `installed`.
-    programs: BTreeMap<Hash, Arc<Program>>,
-    /// Derived from `programs` and `active`.
+    modules: Table<Hash, Stored>,
+    careers: Table<Hash, Career>,
+    /// Derived, as is all below. The latest release comes first.
+    kept: Vec<Kept>,
     types: BTreeMap<String, TypeEntry>,
+    has_migrations: bool,
 }
 
 impl Apps {
     pub fn restore(sandbox: Sandbox, saved: &mut Saved) -> Result<Self, Fault> {
-        let installed = Table::<Hash, Installed>::restore(Section::Modules, saved)?;
-        let mut programs = BTreeMap::new();
-        for (hash, Installed { order, wasm }) in installed.range(..) {
-            let program = Program::load(&sandbox, wasm.read()?, *order)?;
+        let modules = Table::<Hash, Stored>::restore(Section::Modules, saved)?;
+        let careers = Table::<Hash, Career>::restore(Section::Careers, saved)?;
+        if !modules.range(..).map(|(hash, _)| hash).eq(careers.range(..).map(|(hash, _)| hash)) {
+            return Err(Fault::Damaged("the records of the modules do not fit together".into()));
+        }
+        let mut kept = Vec::new();
+        for (hash, wasm) in modules.range(..) {
             let damaged = |why| Fault::Damaged(format!("module {hash} no longer loads: {why}"));
-            programs.insert(*hash, Arc::new(program.map_err(damaged)?));
+            kept.push(Kept::new(Program::load(&sandbox, wasm.read()?)?.map_err(damaged)?));
         }
-        let active = Table::<String, Hash>::restore(Section::ActiveApps, saved)?;
-        if active.range(..).any(|(_, hash)| !programs.contains_key(hash)) {
-            return Err(Fault::Damaged("an active module is not installed".into()));
-        }
-        let mut apps = Self { sandbox, installed, active, programs, types: BTreeMap::new() };
-        apps.index_types();
+        let (types, has_migrations) = Default::default();
+        let mut apps = Self { sandbox, modules, careers, kept, types, has_migrations };
+        apps.derive();
         Ok(apps)
     }
 
-    pub fn install(&mut self, wasm: &[u8]) -> Result<Result<(), Problem>, Fault> {
-        if wasm.len() > MODULE_BYTES_MAX {
-            let detail = format!("a module may have at most {MODULE_BYTES_MAX} bytes");
-            return Ok(Err(Problem::new(Code::TooLarge, detail)));
+    pub fn install(&mut self, wasm: &[u8], now: Time) -> Result<(), Objection> {
+        let too_large = format!("a module may have at most {MODULE_BYTES_MAX} bytes");
+        require(wasm.len() <= MODULE_BYTES_MAX, Code::TooLarge, too_large)?;
+        let hash = Hash::of(wasm);
+        let mut career = Career { time: now, ..Career::default() };
+        if let Ok(kept) = self.find(hash) {
+            self.check_fit(&kept.program)?;
+            career = kept.career;
+        } else {
+            let program = Program::load(&self.sandbox, wasm)?;
+            let program = program.map_err(|why| Problem::new(Code::BadModule, why))?;
+            self.check_fit(&program)?;
+            self.modules.insert(hash, Stored::new(wasm));
+            self.kept.push(Kept::new(program));
         }
-        if self.programs.contains_key(&Hash::of(wasm)) {
-            return Ok(Ok(()));
-        }
-        let order = self.programs.len() as u64;
-        let program = Program::load(&self.sandbox, wasm, order)?
-            .and_then(|program| self.check_fit(&program.manifest).map(|()| program));
-        Ok(program.map_err(|why| Problem::new(Code::BadModule, why)).map(|program| {
-            self.installed.insert(program.hash, Installed { order, wasm: Stored::new(wasm) });
-            self.programs.insert(program.hash, Arc::new(program));
-            self.index_types();
-        }))
+        self.careers.insert(hash, Career { offered: Some(now), ..career });
+        self.derive();
+        Ok(())
     }
 
-    pub fn activate(&mut self, hash: Hash) -> Result<(), Problem> {
-        let program = self.programs.get(&hash).ok_or_else(|| {
-            Problem::new(
-                Code::BadModule,
-                format!("module {hash} is not installed; install it first"),
-            )
-        })?;
-        self.active.insert(program.manifest.name.clone(), hash);
-        self.index_types();
-        Ok(())
+    /// The release that makes a module active, or has made it so.
+    pub fn next_release(&self, module: Hash) -> Result<Release, Problem> {
+        let kept = self.find(module)?;
+        // Another module may have been released since this one was installed.
+        self.check_fit(&kept.program)?;
+        let latest = self.of_app(kept.app()).map(|kept| kept.career.release).max().unwrap_or(0);
+        Ok(Release { module, number: latest.saturating_add((kept.role != Role::Active).into()) })
+    }
+
+    /// Takes note of a release, and says whether it was news.
+    pub fn release(&mut self, release: Release, now: Time) -> Result<bool, Problem> {
+        let mut career = Career { offered: None, ..self.find(release.module)?.career };
+        require(release.number > 0, Code::BadArgument, "releases are numbered from 1")?;
+        let is_news = release.number > career.release;
+        if is_news {
+            (career.release, career.time) = (release.number, now);
+        }
+        self.careers.insert(release.module, career);
+        self.derive();
+        Ok(is_news)
+    }
+
+    /// The releases in force, of the apps that have more than one module to choose from.
+    pub fn contested(&self) -> impl Iterator<Item = Release> {
+        let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
+        active.filter(|kept| self.of_app(kept.app()).count() > 1).map(Kept::release)
+    }
+
+    pub fn is_same_app(&self, one: Hash, other: Hash) -> bool {
+        let app = |module| self.find(module).ok().map(Kept::app);
+        app(one) == app(other)
+    }
+
+    /// Drops the modules that nothing needs any more.
+    pub fn drop_spare(&mut self, tasks: &Tasks, now: Time) {
+        let is_spare = |apps: &Self, kept: &Kept| {
+            let has_lapsed = kept.career.offered.is_none_or(|at| now.0 - at.0 >= OFFER_MS);
+            matches!(kept.role, Role::Installed | Role::Draining)
+                && has_lapsed
+                && tasks.waiting_on(kept.program.hash) == 0
+                // Until an app's first release has reached this kernel, others' messages run on it.
+                && apps.of_app(kept.app()).any(|kept| kept.role == Role::Active)
+        };
+        while let Some(place) = self.kept.iter().position(|kept| is_spare(self, kept)) {
+            let hash = self.kept.remove(place).program.hash;
+            self.modules.remove(&hash);
+            self.careers.remove(&hash);
+            self.derive();
+        }
     }
 
     /// The module that a task is pinned to.
     pub fn program(&self, hash: Hash) -> Result<&Arc<Program>, Fault> {
         let missing = || Fault::Damaged(format!("a task's module {hash} is not installed"));
-        self.programs.get(&hash).ok_or_else(missing)
+        self.kept.iter().map(|kept| &kept.program).find(|it| it.hash == hash).ok_or_else(missing)
     }
 
-    /// An actor's vat, if any installed module has its type.
-    pub fn vat_of(&self, actor: Address<'_>) -> Option<VatId> {
-        self.types.get(actor.actor_type).map(|entry| entry.vats.vat_of(actor))
+    /// Whether any stored value can need converting.
+    pub fn has_migrations(&self) -> bool {
+        self.has_migrations
     }
 
-    /// A vat's name, if it is in a pool or `actor` is its own.
-    pub fn name_vat(&self, id: VatId, actor: Option<Address<'_>>) -> Vat {
-        let own = actor.filter(|actor| self.vat_of(*actor) == Some(id));
-        let own = own.map(|actor| self.types[actor.actor_type].vats.vat_name(actor));
-        let pooled = || {
-            let place = |(name, entry): (&String, &TypeEntry)| {
-                Some(format!("{name}#{}", entry.vats.place_in_pool(name, id)?))
-            };
-            self.types.iter().find_map(place)
-        };
-        own.or_else(pooled).map_or_else(|| Vat::nameless(id), |name| Vat { id, name })
-    }
-
-    /// Finds a method and checks the caller's right to it. An actor's own timer has no caller.
-    pub fn resolve(
-        &self,
-        caller: Option<Caller<'_>>,
-        actor: Address<'_>,
-        name: &str,
-    ) -> Result<Target<'_>, Failure> {
-        let actor_type = actor.actor_type;
-        if [actor_type, actor.id, name].iter().any(|name| name.len() > NAME_BYTES_MAX) {
-            let message = format!("a type, id or method may have at most {NAME_BYTES_MAX} bytes");
-            return Err(Failure::new(FailureKind::Violation, message));
-        }
-        let entry = self.types.get(actor_type).ok_or_else(|| unknown_type(actor_type))?;
-        let pending = if let Some(Caller::Client(_)) = caller { &[] } else { &entry.pending[..] };
-        let mut programs = entry.active.iter().chain(pending).peekable();
-        programs.peek().ok_or_else(|| unknown_type(actor_type))?;
-        let (program, method) = programs
-            .find_map(|program| {
-                Some((program, program.manifest.actor_type(actor_type)?.method(name)?))
-            })
-            .ok_or_else(|| {
-                let message = format!("`{actor_type}` has no method or view `{name}`");
-                Failure::new(FailureKind::UnknownMethod, message)
-            })?;
-
-        let forbidden = match (caller, &method.access) {
-            (None, _) | (Some(Caller::Client(_)), Access::Public) => None,
-            (Some(Caller::Client(_)), _) => Some("is not public".to_owned()),
-            (Some(Caller::Actor(Address { actor_type: from, .. })), access) => {
-                let same_app = self.types.get(from).is_some_and(|other| other.app == entry.app);
-                let listed = !matches!(access, Access::Only(types) if !types.iter().any(|name| name == from));
-                let granted = |other: &TypeEntry| method.grants.contains(&other.app);
-                (!(self.types.get(from).is_some_and(granted) || same_app && listed))
-                    .then(|| format!("may not be called by a `{from}`"))
-            }
-        };
-        match forbidden {
-            Some(why) => {
-                Err(Failure::new(FailureKind::Forbidden, format!("`{actor_type}.{name}` {why}")))
-            }
-            None => Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor) }),
-        }
-    }
-
+    /// In the order of their names.
     pub fn active(&self) -> Vec<App> {
-        let app = |module| App { module, manifest: self.programs[&module].manifest.clone() };
-        self.active.range(..).map(|(_, hash)| app(*hash)).collect()
+        let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
+        let app = |Kept { program, .. }: &Kept| App {
+            module: program.hash,
+            manifest: program.manifest.clone(),
+        };
+        let mut apps: Vec<_> = active.map(app).collect();
+        apps.sort_by(|one, other| one.manifest.name.cmp(&other.manifest.name));
+        apps
+    }
+
+    /// App by app, with the latest release first.
+    pub fn versions(&self, tasks: &Tasks) -> Vec<Version> {
+        let version = |kept: &Kept| Version {
+            app: kept.app().into(),
+            version: kept.program.manifest.version.clone(),
+            release: kept.release(),
+            time: kept.career.time,
+            role: kept.role,
+            tasks: tasks.waiting_on(kept.program.hash),
+        };
+        let mut versions: Vec<_> = self.kept.iter().map(version).collect();
+        versions.sort_by(|one, other| one.app.cmp(&other.app));
+        versions
     }
 
     pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
-        self.installed.scrub(budget, |installed| installed.wasm.check())
+        self.modules.scrub(budget, Stored::check)
     }
 
-    /// A type's app and vats are fixed by the first module that declares it, because its actors'
-    /// state and the messages on their way to them are placed by those.
-    fn check_fit(&self, manifest: &Manifest) -> Result<(), String> {
-        for ActorType { name, vats, .. } in &manifest.types {
-            match self.types.get(name) {
-                Some(entry) if entry.app != manifest.name => {
-                    let owner = &entry.app;
-                    return Err(format!(
-                        "the type `{name}` belongs to the app `{owner}`; rename it"
-                    ));
-                }
-                Some(entry) if entry.vats != *vats => {
-                    return Err(format!(
-                        "the type `{name}` was deployed with vats {:?}, and now asks for {vats:?}; \
-                         that would strand its actors, so keep the mapping or use a new type",
-                        entry.vats
-                    ));
-                }
-                _ => {}
-            }
+    fn find(&self, hash: Hash) -> Result<&Kept, Problem> {
+        self.kept.iter().find(|kept| kept.program.hash == hash).ok_or_else(|| {
+            Problem::new(Code::BadModule, format!("module {hash} is not installed; deploy it"))
+        })
+    }
+
+    fn of_app(&self, app: &str) -> impl Iterator<Item = &Kept> {
+        self.kept.iter().filter(move |kept| kept.app() == app)
+    }
+
+    /// Works out all that follows from the modules and their careers.
+    fn derive(&mut self) {
+        for kept in &mut self.kept {
+            kept.career = *self.careers.get(&kept.program.hash).expect("each module has a career");
         }
-        Ok(())
-    }
-
-    fn index_types(&mut self) {
-        let mut programs: Vec<_> = self.programs.values().collect();
-        programs.sort_by_key(|program| std::cmp::Reverse(program.order));
+        self.kept.sort_by_key(|kept| Reverse((kept.career.release, kept.program.hash)));
+        self.has_migrations = self.kept.iter().any(|kept| kept.program.has_migrations());
         self.types.clear();
-        for program in programs {
-            let app = &program.manifest.name;
-            let active = self.active.get(app).map(|hash| self.programs[hash].order);
-            for ActorType { name, vats, .. } in &program.manifest.types {
-                let entry = self.types.entry(name.clone()).or_insert_with(|| TypeEntry {
-                    app: app.clone(),
-                    vats: *vats,
-                    active: None,
-                    pending: Vec::new(),
-                });
-                if active == Some(program.order) {
-                    entry.active = Some(program.clone());
-                } else if active < Some(program.order) {
-                    entry.pending.push(program.clone());
+        let mut releases = BTreeMap::<String, usize>::new();
+        for kept in &mut self.kept {
+            let is_released = kept.career.release > 0;
+            let later = releases.entry(kept.app().into()).or_default();
+            let rank = is_released.then_some(*later);
+            // An app's first release is not announced, so a message may come before it does.
+            let may_run = is_released || *later == 0;
+            *later += usize::from(is_released);
+            let mut knows_more = false;
+            for actor_type in &kept.program.manifest.types {
+                let entry = self.types.entry(actor_type.name.clone());
+                let entry = entry.or_insert_with(|| TypeEntry::new(kept.app(), actor_type.vats));
+                if may_run {
+                    entry.add_runner(&kept.program, rank == Some(0));
                 }
+                knows_more |= is_released && entry.add_shapes(&kept.program, actor_type);
             }
+            kept.role = match rank {
+                Some(0) => Role::Active,
+                Some(1) => Role::Previous,
+                _ if knows_more => Role::Converter,
+                _ if kept.career.offered.is_some() => Role::Installed,
+                _ => Role::Draining,
+            };
         }
     }
 }
 
-impl Program {
-    fn load(sandbox: &Sandbox, wasm: &[u8], order: u64) -> Result<Result<Self, String>, Fault> {
-        let module = match sandbox.load(wasm) {
-            Ok(module) => module,
-            Err(LoadError::Refused(why)) => return Ok(Err(why)),
-            Err(LoadError::Fault(fault)) => return Err(fault.into()),
-        };
-        let manifest = describe(&module)?
-            .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
-            .and_then(|bytes| {
-                decode(&bytes)
-                    .ok_or("the module's manifest is malformed; rebuild it with the SDK".into())
-            })
-            .and_then(check_names);
-        Ok(manifest.map(|manifest| Self { hash: Hash::of(wasm), module, manifest, order }))
+impl Kept {
+    /// Its career and role are yet to be derived.
+    fn new(program: Program) -> Self {
+        Self { program: Arc::new(program), career: Career::default(), role: Role::Installed }
     }
-}
 
-pub(crate) fn unknown_type(name: &str) -> Failure {
-    Failure::new(FailureKind::UnknownType, format!("no deployed app has the actor type `{name}`"))
-}
-
-fn check_names(manifest: Manifest) -> Result<Manifest, String> {
-    check_distinct("app", [&manifest.name])?;
-    check_distinct("type", manifest.types.iter().map(|actor_type| &actor_type.name))?;
-    for actor_type in &manifest.types {
-        check_distinct("method", actor_type.methods.iter().map(|method| &method.name))?;
+    fn app(&self) -> &str {
+        &self.program.manifest.name
     }
-    Ok(manifest)
-}
 
-fn check_distinct<'a>(
-    what: &str,
-    names: impl IntoIterator<Item = &'a String>,
-) -> Result<(), String> {
-    let mut seen = BTreeSet::new();
-    for name in names {
-        if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains('/') {
-            return Err(format!(
-                "each {what} needs a name of 1 to {NAME_BYTES_MAX} bytes, without `/`"
-            ));
-        }
-        if !seen.insert(name) {
-            return Err(format!("the manifest declares the {what} `{name}` twice"));
-        }
+    fn release(&self) -> Release {
+        Release { module: self.program.hash, number: self.career.release }
     }
-    Ok(())
 }
 
 impl Part for Apps {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        self.installed.checkpoint(delta);
-        self.active.checkpoint(delta);
+        self.modules.checkpoint(delta);
+        self.careers.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.installed.list(listing);
-        self.active.list(listing);
+        self.modules.list(listing);
+        self.careers.list(listing);
     }
 }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{append, decode_own};
 use crate::rules::ENCODING;
 use crate::{
-    ActorId, Era, Fault, Hash, KernelId, KeyDigest, Members, Packet, Remedy, Revision, Time, Vat,
+    ActorId, Era, Fault, Hash, KernelId, KeyDigest, Members, Packet, Release, Remedy, Revision,
+    Time, Vat,
 };
 
 /// One entry of a kernel's log.
@@ -86,11 +87,13 @@ pub enum Command {
         /// The `.wasm` file.
         module: Bytes,
     },
-    /// The second step, once every kernel has taken the first: start new deliveries on it.
+    /// The second step, once every kernel has taken the first: make this module's next release.
     Activate {
         /// The hash of the `.wasm` file.
         module: Hash,
     },
+    /// The third: take the release that [`Activate`](Self::Activate) made on another kernel.
+    Follow(Release),
     /// Give a vat no more cranks. Its messages wait, and requests that need it are refused.
     Pause(Vat),
     /// Let a paused vat run again; or a parked one, until it next sends beyond its limit.

@@ -9,18 +9,19 @@
 //! everything before gone as it really did.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, Envelope, Failure, FailureKind, Manifest};
-use crank_sandbox::{Image, Module, Sandbox};
+use crank_abi::{Address, Ask, Cause, Envelope, Failure, FailureKind};
+use crank_sandbox::{Image, Sandbox};
 
 use crate::actors::ActorName;
-use crate::commit::check_end;
+use crate::apps::Program;
 use crate::crank::Crank;
 use crate::effects::Effects;
 use crate::encoding::{decode, decode_own};
 use crate::id::TaskId;
-use crate::reader::{Reader, describe, run_guest};
+use crate::shape::Lens;
 use crate::task::{Phase, Task};
 use crate::writer::Writer;
 use crate::{Alarm, Event, Fault, Invocation, Kernel, Sent, Write};
@@ -28,8 +29,7 @@ use crate::{Alarm, Event, Fault, Invocation, Kernel, Sent, Write};
 /// A module to be tried on the deliveries to the actor types that it declares.
 #[derive(Clone)]
 pub struct Candidate {
-    module: Module,
-    manifest: Manifest,
+    program: Arc<Program>,
     /// Its own memory of each task that it has played alike so far.
     images: BTreeMap<TaskId, Image>,
     /// It only sees those tasks to their end.
@@ -95,15 +95,12 @@ pub(crate) struct Rehearsal {
 impl Candidate {
     /// Compiles a module, or says why it cannot be tried.
     pub fn load(sandbox: &Sandbox, wasm: &[u8]) -> Result<Self, String> {
-        let module = sandbox.load(wasm).map_err(|error| error.to_string())?;
-        let manifest = describe(&module).map_err(|fault| fault.to_string())?;
-        let manifest = manifest.ok().and_then(|bytes| decode(&bytes));
-        let manifest = manifest.ok_or("the module gives no manifest; build it with the SDK")?;
-        Ok(Self { module, manifest, images: BTreeMap::new(), retiring: false })
+        let program = Arc::new(Program::load(sandbox, wasm).map_err(|fault| fault.to_string())??);
+        Ok(Self { program, images: BTreeMap::new(), retiring: false })
     }
 
     fn plays(&self, actor: Address<'_>) -> bool {
-        self.manifest.actor_type(actor.actor_type).is_some()
+        self.program.manifest.actor_type(actor.actor_type).is_some()
     }
 }
 
@@ -130,12 +127,12 @@ impl Crank<'_> {
         task: &Task,
         actor: Address<'_>,
         name: &ActorName,
-        entry: &[u8],
+        cause: Cause<'_>,
     ) -> Result<Option<Box<Rehearsal>>, Fault> {
         let Some(candidate) = self.state.candidate.as_mut().filter(|it| it.plays(actor)) else {
             return Ok(None);
         };
-        let (module, image) = (candidate.module.clone(), candidate.images.remove(&task.id));
+        let (program, image) = (&*candidate.program.clone(), candidate.images.remove(&task.id));
         if image.is_none() && (candidate.retiring || !matches!(task.phase, Phase::New)) {
             self.observe(|trace| trace.trial = Some(Trial::Skipped));
             return Ok(None);
@@ -143,9 +140,8 @@ impl Crank<'_> {
         // With the same next number, its timers and timeouts get the names that the real ones will.
         let before = (self.trace.take(), self.fuel, self.state.head.number);
         let mut effects = Effects::default();
-        let mut writer = Writer { crank: self, effects: &mut effects, task, actor, name };
-        let (_, end) = run_guest(&module, entry, image.as_ref(), &mut writer)?;
-        let end = end.and_then(|image| check_end(task, &effects, image));
+        let writer = Writer { crank: self, effects: &mut effects, task, program, actor, name };
+        let end = writer.run(cause, image.as_ref())?;
         let conduct = self.conduct(&effects, &end)?;
         self.state.actors.roll_back();
         (self.trace, self.fuel, self.state.head.number) = before;
@@ -175,13 +171,14 @@ impl Crank<'_> {
         &mut self,
         actor: Address<'_>,
         name: &ActorName,
+        cause: Cause<'_>,
         recorded: &Result<Vec<u8>, Failure>,
     ) -> Result<(), Fault> {
         let Some(candidate) = self.state.candidate.as_ref().filter(|it| it.plays(actor)) else {
             return Ok(());
         };
-        let reader = Reader { state: Some((&self.state.actors, name)), logs: None };
-        let (_, result) = reader.run(&candidate.module, &self.work.entry)?;
+        let lens = Lens { state: self.state, program: &candidate.program, actor, name };
+        let (_, result) = lens.view(&mut self.work.entry, cause, None)?;
         let [recorded, candidate] = [recorded.clone(), result].map(|result| {
             let ending = result.map_or_else(Ending::Failed, |it| Ending::Returned(it.into()));
             Conduct { ending: Some(ending), ..Conduct::default() }

@@ -28,7 +28,7 @@ pub struct Record {
 pub(crate) enum Section {
     Head = 0,
     Modules = 1,
-    ActiveApps = 2,
+    Careers = 2,
     Roots = 3,
     Rows = 4,
     Timers = 5,

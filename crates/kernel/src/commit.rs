@@ -13,7 +13,8 @@ use crate::crank::Crank;
 use crate::effects::Effects;
 use crate::encoding::decode_own;
 use crate::message::{Manner, Verdict};
-use crate::reader::{run_guest, write_entry};
+use crate::reader::run_guest;
+use crate::shape::Lens;
 use crate::stored::Stored;
 use crate::task::{Due, OpenCall, Phase, Task, Wait};
 use crate::writer::Writer;
@@ -41,24 +42,21 @@ impl Crank<'_> {
             Phase::Waiting { image, .. } => Some(Image(image.read()?.clone())),
             _ => None,
         };
-        let mut entry = mem::take(&mut self.work.entry);
-        write_entry(&mut entry, &self.state.actors, (actor, &name), self.state.head.time, cause)?;
         let rehearsal = match self.trace {
             Some(_) => {
                 self.note_root(&name)?;
-                self.rehearse(task, actor, &name, &entry)?
+                self.rehearse(task, actor, &name, cause.clone())?
             }
             None => None,
         };
         let mut effects = mem::take(&mut self.work.effects);
-        let mut writer = Writer { crank: self, effects: &mut effects, task, actor, name: &name };
-        let (fuel, end) = run_guest(&program.module, &entry, image.as_ref(), &mut writer)?;
-        let end = end.and_then(|image| check_end(task, &effects, image));
+        let writer =
+            Writer { crank: self, effects: &mut effects, task, program, actor, name: &name };
+        let end = writer.run(cause, image.as_ref())?;
         if let Some(rehearsal) = rehearsal {
             self.compare(task, *rehearsal, &effects, &end)?;
         }
-        (self.work.entry, self.work.effects) = (entry, effects);
-        self.fuel += fuel;
+        self.work.effects = effects;
         Ok(Run { actor, module: program.hash, end })
     }
 
@@ -129,8 +127,7 @@ impl Crank<'_> {
 
     /// Puts a task in the table, to wait.
     pub fn keep(&mut self, task: Task) {
-        let id = task.id;
-        self.state.tasks.insert(&id, Arc::new(task));
+        self.state.tasks.insert(Arc::new(task));
     }
 
     pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
@@ -195,8 +192,30 @@ impl Crank<'_> {
     }
 }
 
+impl Writer<'_, '_> {
+    /// Runs its program, and charges the crank for that.
+    #[inline]
+    pub fn run(
+        mut self,
+        cause: Cause<'_>,
+        image: Option<&Image>,
+    ) -> Result<Result<Option<Image>, Failure>, Fault> {
+        let Self { program, actor, name, .. } = self;
+        let lens = Lens { state: self.crank.state, program, actor, name };
+        let told = lens.write_entry(&mut self.crank.work.entry, cause, &mut self.crank.fuel)?;
+        if let Err(failure) = told {
+            return Ok(Err(failure));
+        }
+        let entry = mem::take(&mut self.crank.work.entry);
+        let (fuel, end) = run_guest(&program.module, &entry, image, &mut self)?;
+        self.crank.work.entry = entry;
+        self.crank.fuel += fuel;
+        Ok(end.and_then(|image| check_end(self.task, self.effects, image)))
+    }
+}
+
 /// Refuses the two ends that would leave a caller waiting for ever.
-pub(crate) fn check_end(
+fn check_end(
     task: &Task,
     effects: &Effects,
     image: Option<Image>,

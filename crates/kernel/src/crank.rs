@@ -17,11 +17,12 @@ use crate::encoding::{decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
-use crate::reader::{Reader, write_entry};
 use crate::rules::{EARLY_REPLIES_MAX, EARLY_REPLY_BYTES_MAX};
+use crate::shape::Lens;
 use crate::state::State;
 use crate::stored::Stored;
 use crate::task::{Phase, Task, Wait, open_start};
+use crate::upgrade::unconverted;
 use crate::work::Work;
 use crate::{
     Attempt, Code, Delivery, DeliveryId, Fault, Finished, Hash, KeyDigest, Notice, Outcome,
@@ -35,6 +36,8 @@ pub(crate) struct Crank<'k> {
     pub id: DeliveryId,
     pub vat: VatId,
     pub fuel: u64,
+    /// Its message is to stay where it is.
+    pub is_held_back: bool,
     /// Kept only while someone observes.
     pub trace: Option<&'k mut Delivery>,
 }
@@ -47,7 +50,11 @@ impl Crank<'_> {
                 Manner::Call(handle) => self.start(message, start, Some(handle)),
                 Manner::OneWay => self.start(message, start, None),
                 Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => {
-                    self.start(message, start, None)
+                    self.start(message, start, None)?;
+                    if self.is_held_back {
+                        self.unspend_timer(start.envelope.to, timer);
+                    }
+                    Ok(())
                 }
                 Manner::Timer(_) => Ok(()),
             },
@@ -101,6 +108,9 @@ impl Crank<'_> {
             Err(Failure { kind: FailureKind::Forbidden, message }) => {
                 Some(Problem::new(Code::Forbidden, message))
             }
+            Err(Failure { kind: FailureKind::Migration, message }) => {
+                Some(Problem::new(Code::MigrationFailed, message))
+            }
             Err(_) => None,
         };
         if let Some(problem) = problem {
@@ -139,23 +149,29 @@ impl Crank<'_> {
             MethodKind::View => self.view(task, &program, start),
             MethodKind::Update => {
                 let run = self.run(&task, &program, to, start.cause())?;
+                if let Some(failure) = unconverted(&run.end) {
+                    self.hold_back(to, failure);
+                    return Ok(());
+                }
                 self.conclude(task, run)
             }
         }
     }
 
     fn view(&mut self, task: Task, program: &Program, start: Start<'_>) -> Result<(), Fault> {
-        let (actors, actor) = (&self.state.actors, start.envelope.to);
+        let actor = start.envelope.to;
         let name = ActorName::new(self.vat, actor);
-        let entry = &mut self.work.entry;
-        write_entry(entry, actors, (actor, &name), self.state.head.time, start.cause())?;
+        let lens = Lens { state: self.state, program, actor, name: &name };
         let logs = self.trace.as_mut().map(|trace| &mut trace.logs);
-        let reader = Reader { state: Some((actors, &name)), logs };
-        let (fuel, result) = reader.run(&program.module, entry)?;
+        let (fuel, result) = lens.view(&mut self.work.entry, start.cause(), logs)?;
         self.fuel += fuel;
         if self.trace.is_some() {
             self.note_root(&name)?;
-            self.try_view(actor, &name, &result)?;
+            self.try_view(actor, &name, start.cause(), &result)?;
+        }
+        if let Some(failure) = unconverted(&result) {
+            self.hold_back(actor, failure);
+            return Ok(());
         }
         match result {
             Ok(result) => {
@@ -227,7 +243,7 @@ impl Crank<'_> {
                 let has_room =
                     task.early.len() < EARLY_REPLIES_MAX && length <= EARLY_REPLY_BYTES_MAX;
                 if !(has_room && task.awaits_more_of(call.party, place)) {
-                    return self.resume(task, call.id, reply);
+                    return self.resume(task, (call.id, Wait::Reply), reply);
                 }
                 task.early.push(Stored::new(encode(&mut self.work.scratch, &(call.id, reply))));
                 self.keep(task);
@@ -244,17 +260,17 @@ impl Crank<'_> {
         };
         if task.calls[place].wait == Wait::Sleep {
             task.calls.remove(place);
-            return self.resume(task, call, Ok(&[]));
+            return self.resume(task, (call, Wait::Sleep), Ok(&[]));
         }
         (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
         let message = "no reply came in time; the call may still take effect";
-        self.resume(task, call, Err(Failure::new(FailureKind::Timeout, message)))
+        self.resume(task, (call, Wait::Reply), Err(Failure::new(FailureKind::Timeout, message)))
     }
 
     fn resume(
         &mut self,
         mut task: Task,
-        call: CallId,
+        (call, wait): (CallId, Wait),
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
         let Phase::Waiting { module, .. } = task.phase else {
@@ -271,6 +287,13 @@ impl Crank<'_> {
             Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
         };
         let run = self.run(&task, &program, actor, cause)?;
+        if let Some(failure) = unconverted(&run.end) {
+            self.hold_back(actor, failure);
+            task.early = early;
+            task.reopen(call, wait);
+            self.keep(task);
+            return Ok(());
+        }
         self.conclude(task, run)
     }
 

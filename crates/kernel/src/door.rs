@@ -12,7 +12,7 @@ use crate::actors::ActorName;
 use crate::apps::Target;
 use crate::keys::{Claim, Known, Owner};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
-use crate::reader::{Reader, write_entry};
+use crate::shape::Lens;
 use crate::state::State;
 use crate::work::Work;
 use crate::{
@@ -152,9 +152,8 @@ impl State {
         };
         let (mut entry, name) = (Vec::with_capacity(256), ActorName::new(target.vat, to));
         let cause = Cause::Start { caller, method, argument };
-        write_entry(&mut entry, &self.actors, (to, &name), self.head.time, cause)?;
-        let reader = Reader { state: Some((&self.actors, &name)), logs: None };
-        let (_, result) = reader.run(&target.program.module, &entry)?;
+        let lens = Lens { state: self, program: target.program, actor: to, name: &name };
+        let (_, result) = lens.view(&mut entry, cause, None)?;
         Ok(Answer::View(result.map(Bytes::from)))
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use crank_abi::VatId;
 
 use crate::actors::{ActorName, Place};
+use crate::shape::bare;
 use crate::{ActorId, Alarm, Fault, Kernel, KernelId, NAME_BYTES_MAX, StreamPosition};
 
 /// All that an actor has stored.
@@ -34,10 +35,10 @@ impl Kernel {
             {
                 let (map, key) = row.map_and_key();
                 let map = String::from_utf8_lossy(map).into_owned();
-                rows.push((map, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+                rows.push((map, Bytes::copy_from_slice(key), bare(value)));
             }
         }
-        Ok(ActorState { root: actors.root(&name)?.map(Bytes::copy_from_slice), rows })
+        Ok(ActorState { root: actors.root(&name)?.map(bare), rows })
     }
 
     /// Whether an alarm has neither rung nor been cancelled.

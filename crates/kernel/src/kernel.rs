@@ -73,6 +73,7 @@ impl Kernel {
                 Answer::Request(state.request_state(*request, principal)?)
             }
             Query::Apps => Answer::Apps(state.apps.active()),
+            Query::Versions => Answer::Versions(state.apps.versions(&state.tasks)),
             Query::Streams => Answer::Streams(state.mail.streams.positions()),
             Query::Resend { to, after } => {
                 Answer::Resend(state.stamp(state.mail.streams.pack(*to, *after)?))

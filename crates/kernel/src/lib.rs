@@ -51,20 +51,24 @@ mod rules;
 mod run;
 #[cfg(test)]
 mod shadow;
+mod shape;
 mod slots;
 mod state;
 mod stored;
 mod stream;
 mod table;
 mod task;
+mod tasks;
 mod trace;
 mod traffic;
 mod transcript;
 mod unwind;
+mod upgrade;
 mod work;
 mod write_off;
 mod writer;
 
+pub use apps::{Release, Role, Version};
 pub use batch::{Batch, Command, Directive, Input, Key, Quotas, Request, Settings};
 pub use candidate::{Candidate, Conduct, Ending, Trial};
 pub use checkpoint::{Delta, Record};

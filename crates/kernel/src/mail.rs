@@ -28,7 +28,7 @@ use crate::parcel::Frame;
 use crate::queue::Queue;
 use crate::slots::Slots;
 use crate::stream::Streams;
-use crate::{Fault, KernelId, Packet, ParkedVat, Quotas, TURN_FUEL};
+use crate::{Fault, KernelId, Packet, ParkedVat, Quotas, Release, TURN_FUEL};
 
 /// In an outbox a turn is this many small messages, or as many KiB.
 const MESSAGES_PER_TURN: u64 = 4;
@@ -38,6 +38,13 @@ const FLOOD_BACKLOG: u64 = 64;
 /// A flood is reported from this part of a vat's backlog limit on. That must be well under half a stream's
 /// window, which is all that ever piles up at a receiver that keeps pace.
 const FLOOD_PART_OF_LIMIT: u64 = 20;
+
+/// What a peer tells of itself.
+#[derive(Default)]
+pub(crate) struct News {
+    pub has_lost_batches: bool,
+    pub releases: Vec<Release>,
+}
 
 pub(crate) struct Mail {
     id: KernelId,
@@ -116,17 +123,17 @@ impl Mail {
         self.queue(kernel).push(message);
     }
 
-    /// Takes in a packet, however full this kernel is. Says whether its sender tells of lost batches.
-    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> bool {
-        let peer = packet.from;
-        let Some(frames) = self.streams.receive(packet, needs) else { return false };
-        let mut tells_of_loss = false;
+    /// Takes in a packet, however full this kernel is. Returns what it says beside its messages.
+    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> News {
+        let (peer, mut news) = (packet.from, News::default());
+        let Some(frames) = self.streams.receive(packet, needs) else { return news };
         for frame in frames {
             match frame {
                 Frame::Loss => {
                     self.forget_loads_of(peer);
-                    tells_of_loss = true;
+                    news.has_lost_batches = true;
                 }
+                Frame::Release(release) => news.releases.push(release),
                 Frame::Load(vat, load) => {
                     self.congestion.heard(vat, load);
                     match load {
@@ -148,7 +155,7 @@ impl Mail {
         }
         // What has waited gets the room that the ack made, before this batch's cranks can take it.
         self.fill_window(peer);
-        tells_of_loss
+        news
     }
 
     /// Takes a peer's vats to be clear, since the news that they are may have been lost.

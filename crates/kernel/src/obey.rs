@@ -56,11 +56,12 @@ impl State {
             // These are the cluster's own business, or too large for the logbook.
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
             Command::Revise(revision) => return Ok(self.registry.revise(revision)?),
-            Command::Install { module } => return Ok(self.apps.install(module)??),
+            Command::Install { module } => return self.apps.install(module, time),
+            Command::Follow(release) => return Ok(self.follow(*release).map(drop)?),
 
-            Command::Activate { module } => self.apps.activate(*module)?,
+            Command::Activate { module } => self.activate(*module)?,
             Command::Pause(vat) => {
-                let (principal, note) = (principal.to_owned(), note.to_owned());
+                let (principal, note) = (Some(principal.to_owned()), note.to_owned());
                 self.mail.pause(Pause { vat: self.own(vat)?.clone(), time, principal, note });
             }
             Command::Resume(vat) => self.mail.resume(self.own(vat)?.id),

@@ -1,11 +1,11 @@
 //! Watching a batch as it runs. A kernel that nobody watches builds none of what is shown here.
 
-use bytes::Bytes;
 use crank_abi::VatId;
 
 use crate::actors::ActorName;
 use crate::crank::Crank;
 use crate::message::Message;
+use crate::shape::bare;
 use crate::state::State;
 use crate::work::Work;
 use crate::{Attempt, Delivery, DeliveryId, Fault, Packet, Source};
@@ -73,7 +73,7 @@ impl Crank<'_> {
     /// Tells the observer what state the handler finds.
     #[cold]
     pub fn note_root(&mut self, actor: &ActorName) -> Result<(), Fault> {
-        let root = self.state.actors.root(actor)?.map(Bytes::copy_from_slice);
+        let root = self.state.actors.root(actor)?.map(bare);
         self.observe(|trace| trace.root = root);
         Ok(())
     }

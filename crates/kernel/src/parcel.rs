@@ -7,7 +7,7 @@ use crate::congestion::Load;
 use crate::encoding::append;
 use crate::message::Message;
 use crate::stored::Stored;
-use crate::{Fault, KernelId, PACKET_BYTES_MAX};
+use crate::{Fault, KernelId, PACKET_BYTES_MAX, Release};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,20 +17,22 @@ pub(crate) enum Frame {
     Load(VatId, Load),
     /// The sender has lost batches that some kernel had heard from.
     Loss,
+    /// Whatever follows may come from this release's code.
+    Release(Release),
 }
 
 impl Frame {
     pub fn len(&self) -> u64 {
         match self {
             Self::Message(message) => message.letter.len() as u64,
-            Self::Load(..) | Self::Loss => 0,
+            Self::Load(..) | Self::Loss | Self::Release(_) => 0,
         }
     }
 
     pub fn checksum(&self) -> Option<u64> {
         match self {
             Self::Message(message) => Some(message.letter.checksum()),
-            Self::Load(..) | Self::Loss => None,
+            Self::Load(..) | Self::Loss | Self::Release(_) => None,
         }
     }
 }

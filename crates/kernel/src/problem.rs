@@ -43,6 +43,10 @@ pub enum Code {
     Unavailable,
     /// No answer came in time.
     Timeout,
+    /// The module cannot take over from the one that is deployed.
+    Incompatible,
+    /// A value that the request needs could not be converted after an upgrade.
+    MigrationFailed,
     /// A vat that the request needs is paused.
     Paused,
     /// There is no such incident, or it is closed.

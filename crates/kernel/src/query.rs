@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, Era, Finished, Hash, Incident, KernelId, LogbookEntry, Packet, Problem, Recovery,
-    RequestId, Revision, Standing, StreamPosition, Traffic,
+    RequestId, Revision, Standing, StreamPosition, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -27,6 +27,8 @@ pub enum Query {
     Request(RequestId, String),
     /// Which apps are active?
     Apps,
+    /// Which modules are kept, and why?
+    Versions,
     /// Where does each stream that was ever used stand?
     Streams,
     /// The unacknowledged messages to a kernel, after the given number, as packets.
@@ -75,6 +77,8 @@ pub enum Answer {
     Request(RequestState),
     /// The active apps.
     Apps(Vec<App>),
+    /// The modules.
+    Versions(Vec<Version>),
     /// The streams.
     Streams(Vec<StreamPosition>),
     /// The packets to send again.

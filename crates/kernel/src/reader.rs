@@ -1,12 +1,13 @@
 //! The asks that change nothing, and the runs that may make no others: views and manifests.
 
-use crank_abi::{Address, Ask, Cause, Entry, Failure, FailureKind, LogLevel, Scene};
+use crank_abi::{Ask, Cause, Entry, Failure, FailureKind, LogLevel, Rows, Scene};
 use crank_sandbox::{End, Host, Module, Stop};
 
-use crate::actors::{ActorName, Actors, Place, RowName, Span};
+use crate::actors::{Place, RowName, Span};
 use crate::encoding::{append, decode, encode};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
-use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+use crate::shape::Lens;
+use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
 /// Why the host ends a run.
 pub(crate) enum Halt {
@@ -103,29 +104,36 @@ impl<A: Answers> Host for Decoder<'_, A> {
 
 /// One actor's state, to read.
 pub(crate) struct Reader<'a> {
-    /// Nothing while a module describes itself.
-    pub state: Option<(&'a Actors, &'a ActorName)>,
+    /// Nothing while a module describes itself or migrates a value.
+    pub lens: Option<Lens<'a>>,
     pub logs: Option<&'a mut Vec<(LogLevel, String)>>,
 }
 
 impl Reader<'_> {
     /// Answers an ask that has no effect, and refuses any other.
     pub fn read(&mut self, ask: Ask<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
-        match (ask, self.state) {
-            (Ask::Get { map, key }, Some((actors, actor))) => {
+        let mut fuel = 0;
+        match (ask, &self.lens) {
+            (Ask::Get { map, key }, Some(lens)) => {
                 check_row(map, key)?;
-                let value = actors.get(actor, &Place::Row(RowName::new(map, key)))?;
-                append(answer, &value.map(serde_bytes::Bytes::new));
-                Ok(0)
+                let stored =
+                    lens.state.actors.get(lens.name, &Place::Row(RowName::new(map, key)))?;
+                let value = stored.map(|it| lens.show(Some(map), it, &mut fuel)).transpose()?;
+                append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
+                Ok(fuel)
             }
-            (Ask::Range { map, from, until, reverse, limit }, Some((actors, actor))) => {
+            (Ask::Range { map, from, until, reverse, limit }, Some(lens)) => {
                 // A byte longer than any key, since that is how a scan goes on after one.
                 check_size("a range's bound", from, ROW_KEY_BYTES_MAX + 1)?;
                 check_size("a range's bound", until.unwrap_or_default(), ROW_KEY_BYTES_MAX + 1)?;
                 check_size("a map's name", map, NAME_BYTES_MAX)?;
-                let rows = actors.range(actor, &Span { map, from, until, reverse, limit })?;
-                append(answer, &rows);
-                Ok(ASK_FUEL * rows.rows.len() as u64)
+                let span = Span { map, from, until, reverse, limit };
+                let Rows { rows, more } = lens.state.actors.range(lens.name, &span)?;
+                let values = rows.iter().map(|(_, stored)| lens.show(Some(map), stored, &mut fuel));
+                let values = values.collect::<Result<Vec<_>, _>>()?;
+                let rows = rows.iter().zip(&values).map(|((key, _), value)| (*key, &**value));
+                append(answer, &Rows { rows: rows.collect(), more });
+                Ok(fuel + ASK_FUEL * values.len() as u64)
             }
             (Ask::Log { level, text }, _) => {
                 if let Some(logs) = &mut self.logs {
@@ -133,11 +141,15 @@ impl Reader<'_> {
                 }
                 Ok(0)
             }
+            // That kind pauses a vat, so it is the kernel's alone.
+            (Ask::Fail(Failure { kind: FailureKind::Migration, message }), _) => {
+                Err(Halt::Failure(Failure::new(FailureKind::Error, message)))
+            }
             (Ask::Fail(failure), _) => Err(Halt::Failure(failure)),
             (_, Some(_)) => Err(Halt::violation(
                 "a view may only read: to write, send or draw randomness, make it a method",
             )),
-            (_, None) => Err(Halt::violation("there is no actor while a module describes itself")),
+            (_, None) => Err(Halt::violation("a manifest or a migration has no actor to use")),
         }
     }
 
@@ -179,19 +191,42 @@ pub(crate) fn answered_twice() -> Halt {
 
 /// A module's encoded manifest.
 pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Fault> {
-    let reader = Reader { state: None, logs: None };
+    let reader = Reader { lens: None, logs: None };
     Ok(reader.run(module, encode(&mut Vec::new(), &Entry::Describe))?.1)
 }
 
-/// Writes what a guest is told as its run starts.
-pub(crate) fn write_entry(
-    entry: &mut Vec<u8>,
-    actors: &Actors,
-    (actor, name): (Address<'_>, &ActorName),
-    now: Time,
-    cause: Cause<'_>,
-) -> Result<(), Fault> {
-    let scene = Scene { actor, now_ms: now.0, root: actors.root(name)? };
-    encode(entry, &Entry::Deliver { scene, cause });
-    Ok(())
+impl Lens<'_> {
+    /// Writes what a guest is told as its run starts. That fails if the root value cannot be converted.
+    #[inline]
+    pub fn write_entry(
+        &self,
+        entry: &mut Vec<u8>,
+        cause: Cause<'_>,
+        fuel: &mut u64,
+    ) -> Result<Result<(), Failure>, Fault> {
+        let root = self.state.actors.root(self.name)?;
+        let root = match root.map(|stored| self.show(None, stored, fuel)).transpose() {
+            Ok(root) => root,
+            Err(halt) => return halt.into_failure().map(Err),
+        };
+        let now_ms = self.state.head.time.0;
+        let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
+        encode(entry, &Entry::Deliver { scene, cause });
+        Ok(Ok(()))
+    }
+
+    /// Runs a view.
+    pub fn view(
+        self,
+        entry: &mut Vec<u8>,
+        cause: Cause<'_>,
+        logs: Option<&mut Vec<(LogLevel, String)>>,
+    ) -> Result<Viewed, Fault> {
+        let mut fuel = 0;
+        if let Err(failure) = self.write_entry(entry, cause, &mut fuel)? {
+            return Ok((fuel, Err(failure)));
+        }
+        let (spent, result) = Reader { lens: Some(self), logs }.run(&self.program.module, entry)?;
+        Ok((fuel + spent, result))
+    }
 }

@@ -61,8 +61,15 @@ impl State {
             self.eras.peers.insert(peer, packet.era);
         }
         if !packet.is_tally() {
-            if !self.eras.is_reconciling() && self.mail.receive(packet, &mut work.needs) {
+            if self.eras.is_reconciling() {
+                return Ok(());
+            }
+            let news = self.mail.receive(packet, &mut work.needs);
+            // Only with lost batches can the module be missing. Then it must be deployed again.
+            news.releases.into_iter().for_each(|release| _ = self.follow(release));
+            if news.has_lost_batches {
                 self.limit_waits(peer, at, work);
+                self.remind(peer);
             }
         } else if packet.probe {
             let mut tally = Vec::new();
@@ -127,7 +134,7 @@ impl State {
     }
 
     /// The control kernel has none.
-    fn peers(&self) -> impl Iterator<Item = KernelId> + use<> {
+    pub fn peers(&self) -> impl Iterator<Item = KernelId> + use<> {
         let (me, kernels) = (self.id, self.mail.slots.kernels);
         (0..kernels).map(KernelId).filter(move |&peer| peer != me && me.0 < kernels)
     }

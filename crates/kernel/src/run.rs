@@ -52,6 +52,9 @@ impl State {
         {
             self.crank(&message, &mut work, &mut observer)?;
         }
+        if fuel > 0 {
+            self.apps.drop_spare(&self.tasks, time);
+        }
         self.finish(batch, work)
     }
 
@@ -117,11 +120,18 @@ impl State {
         {
             trace = Some(Box::new(Delivery::begin(id, self.head.time, message, work.chain.len())?));
         }
-        let mut crank =
-            Crank { state: self, work, id, vat, fuel: BASE_FUEL, trace: trace.as_deref_mut() };
+        let mut crank = Crank {
+            state: self,
+            work,
+            id,
+            vat,
+            fuel: BASE_FUEL,
+            is_held_back: false,
+            trace: trace.as_deref_mut(),
+        };
         crank.deliver(message)?;
-        let fuel = crank.fuel;
-        if self.mail.delivered(fuel) || work.flooded == Some(vat) {
+        let Crank { fuel, is_held_back, .. } = crank;
+        if (!is_held_back && self.mail.delivered(fuel)) || work.flooded == Some(vat) {
             work.flooded = Some(vat);
             work.flood_fuel += fuel;
         }

@@ -1,7 +1,5 @@
 //! Everything that a kernel remembers from one batch to the next.
 
-use std::sync::Arc;
-
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +9,6 @@ use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::era::Eras;
 use crate::heat::Heat;
-use crate::id::TaskId;
 use crate::incident::Incidents;
 use crate::keys::Keys;
 use crate::logbook::Logbook;
@@ -20,8 +17,9 @@ use crate::message::Message;
 use crate::registry::Registry;
 use crate::rules::Rules;
 use crate::slots::Slots;
-use crate::table::{HashedTable, Table};
-use crate::task::{Due, Task};
+use crate::table::Table;
+use crate::task::Due;
+use crate::tasks::Tasks;
 use crate::{BatchIndex, Candidate, FIRST_RULES, Fault, Hash, KernelId, Settings, Time};
 
 /// Where the kernel stands. It is a record like any other, so the state can never be saved apart
@@ -65,7 +63,7 @@ pub(crate) struct State {
     pub head: Register<(), Head>,
     pub apps: Apps,
     pub actors: Actors,
-    pub tasks: HashedTable<TaskId, Arc<Task>>,
+    pub tasks: Tasks,
     /// The messages of timers, sleeps and timeouts, until they fall due.
     pub alarms: Table<Due, Message>,
     pub keys: Keys,
@@ -101,7 +99,7 @@ impl State {
             head,
             apps: Apps::restore(sandbox, &mut saved)?,
             actors: Actors::restore(&mut saved)?,
-            tasks: HashedTable::restore(Section::Tasks, &mut saved)?,
+            tasks: Tasks::restore(&mut saved)?,
             alarms: Table::restore(Section::Alarms, &mut saved)?,
             keys: Keys::restore(settings.key_window_ms, &mut saved)?,
             mail: Mail::restore(id, slots, settings.quotas, &mut saved)?,
@@ -126,7 +124,7 @@ impl State {
             let finished = match self.scrubbing {
                 0 => self.actors.scrub_pages(&mut budget),
                 1 => self.actors.scrub_large(&mut budget),
-                2 => self.tasks.scrub(&mut budget, |task| task.check()),
+                2 => self.tasks.scrub(&mut budget),
                 3 => self.alarms.scrub(&mut budget, |message| message.letter.check()),
                 4 => self.keys.scrub(&mut budget),
                 _ => self.apps.scrub(&mut budget),

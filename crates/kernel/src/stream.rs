@@ -341,7 +341,7 @@ impl Streams {
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
-            Frame::Loss => return true,
+            Frame::Loss | Frame::Release(_) => return true,
             Frame::Message(message) => message,
         };
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Place, Value, Written};
 use crate::id::ParseError;
 use crate::message::{Body, Message, Verdict};
+use crate::shape::bare;
 use crate::slots::Slots;
 use crate::task::Due;
 use crate::{
@@ -214,7 +215,7 @@ impl Write {
         if let Place::Timer(_) = place {
             return Ok(None);
         }
-        let copy = |value: Value<'_>| value.read().map(Bytes::copy_from_slice);
+        let copy = |value: Value<'_>| value.read().map(bare);
         let [before, after] = [before, after].map(|value| value.map(copy).transpose());
         Ok(Some(Self { row: row_of(place), before: before?, after: after? }))
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
 use crate::chain::Link;
+use crate::shape::bare;
 use crate::stored::Stored;
 use crate::task::Due;
 use crate::{Hash, Time};
@@ -65,7 +66,7 @@ impl Step {
         let is = |expected: Link| link == expected as u8;
         Some(if is(Link::Write) {
             let (_, place, value): (ActorName, Place, Option<Stored>) = take(rest)?;
-            let value = value.and_then(|value| Some(Bytes::copy_from_slice(value.read().ok()?)));
+            let value = value.and_then(|value| Some(bare(value.read().ok()?)));
             match place {
                 Place::Timer(_) => Self::Timer { set: value.is_some() },
                 place => Self::Wrote { row: crate::trace::row_of(&place), value },

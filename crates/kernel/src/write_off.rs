@@ -78,7 +78,7 @@ impl State {
 
     fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: 0 };
-        Crank { state: self, work, id, vat, fuel: 0, trace: None }
+        Crank { state: self, work, id, vat, fuel: 0, is_held_back: false, trace: None }
     }
 }
 

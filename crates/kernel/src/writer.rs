@@ -4,12 +4,14 @@ use bytes::Bytes;
 use crank_abi::{Address, Ask, CallId, Caller, Envelope, TimerId};
 
 use crate::actors::{ActorName, Place, RowName};
+use crate::apps::Program;
 use crate::crank::Crank;
 use crate::effects::Effects;
 use crate::encoding::{append, decode_own, encode};
 use crate::message::{Body, Handle, Manner, Start, Waiter};
 use crate::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
 use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
+use crate::shape::Lens;
 use crate::stored::Stored;
 use crate::task::{OpenCall, Task, Wait};
 use crate::{ActorId, Event, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
@@ -19,6 +21,7 @@ pub(crate) struct Writer<'a, 'k> {
     pub crank: &'a mut Crank<'k>,
     pub effects: &'a mut Effects,
     pub task: &'a Task,
+    pub program: &'a Program,
     pub actor: Address<'a>,
     pub name: &'a ActorName,
 }
@@ -27,14 +30,18 @@ impl Answers for Writer<'_, '_> {
     fn answer(&mut self, ask: Ask<'_>, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt> {
         match ask {
             Ask::Get { .. } | Ask::Range { .. } | Ask::Log { .. } | Ask::Fail(_) => {
-                let state = Some((&self.crank.state.actors, self.name));
+                let Self { program, actor, name, .. } = *self;
+                let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                return Reader { state, logs }.read(ask, answer);
+                return Reader { lens, logs }.read(ask, answer);
             }
-            Ask::SetRoot(value) => self.write(Place::Root, Some(value))?,
+            Ask::SetRoot(value) => return self.store(None, value),
             Ask::Put { map, key, value } => {
                 check_row(map, key)?;
-                self.write(Place::Row(RowName::new(map, key)), value)?;
+                match value {
+                    Some(value) => return self.store(Some((map, key)), value),
+                    None => self.remove(Place::Row(RowName::new(map, key))),
+                }
             }
             Ask::Destroy => return self.destroy(),
             Ask::Send(envelope) => {
@@ -94,10 +101,20 @@ impl Answers for Writer<'_, '_> {
 }
 
 impl Writer<'_, '_> {
-    fn write(&mut self, place: Place, value: Option<&[u8]>) -> Result<(), Halt> {
-        check_size("a stored value", value.unwrap_or_default(), VALUE_BYTES_MAX)?;
-        self.crank.state.actors.write(self.name, place, value);
-        Ok(())
+    /// Writes a row or, with none, the root value.
+    #[inline]
+    fn store(&mut self, row: Option<(&str, &[u8])>, value: &[u8]) -> Result<u64, Halt> {
+        check_size("a stored value", value, VALUE_BYTES_MAX)?;
+        let (Self { program, actor, name, .. }, mut fuel) = (&*self, EFFECT_FUEL);
+        let lens = Lens { state: self.crank.state, program, actor: *actor, name };
+        let value = lens.keep(row, value, &mut fuel)?;
+        let place = row.map_or(Place::Root, |(map, key)| Place::Row(RowName::new(map, key)));
+        self.crank.state.actors.write(self.name, place, Some(&value));
+        Ok(fuel)
+    }
+
+    fn remove(&mut self, place: Place) {
+        self.crank.state.actors.write(self.name, place, None);
     }
 
     fn destroy(&mut self) -> Result<u64, Halt> {
@@ -111,11 +128,11 @@ impl Writer<'_, '_> {
                  crank; remove some first"
             )));
         }
-        self.write(Place::Root, None)?;
+        self.remove(Place::Root);
         for place in places {
             match place {
                 Place::Timer(timer) => _ = self.cancel_timer(timer)?,
-                row => self.write(row, None)?,
+                row => self.remove(row),
             }
         }
         Ok(EFFECT_FUEL * (1 + count as u64))

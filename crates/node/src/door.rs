@@ -99,8 +99,10 @@ impl Door {
             }
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
-                matches!(problem.code, Code::Overloaded | Code::Unavailable | Code::Paused)
-                    || pending.give_up(cx, kernel, problem)
+                matches!(
+                    problem.code,
+                    Code::Overloaded | Code::Unavailable | Code::Paused | Code::MigrationFailed
+                ) || pending.give_up(cx, kernel, problem)
             }
             Response::Reply(reply) => pending.end(cx, reply),
             Response::NotTaken | Response::LostTrack => {

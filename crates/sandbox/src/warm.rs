@@ -28,7 +28,8 @@ struct Warm {
     /// The most recently used comes last.
     #[allow(clippy::vec_box, reason = "one is moved out and back for every run")]
     instances: Vec<Box<Instance>>,
-    stack: Option<DefaultStack>,
+    /// One for each run that has been under way at once.
+    stacks: Vec<DefaultStack>,
 }
 
 thread_local! {
@@ -42,7 +43,7 @@ pub fn with_instance<T>(
 ) -> Result<T, Fault> {
     let (instance, stack) = WARM.with_borrow_mut(|warm| {
         let position = warm.instances.iter().rposition(|warm| Arc::ptr_eq(&warm.module, module));
-        (position.map(|position| warm.instances.remove(position)), warm.stack.take())
+        (position.map(|position| warm.instances.remove(position)), warm.stacks.pop())
     });
     let mut instance = instance.map_or_else(|| Instance::new(module).map(Box::new), Ok)?;
     let mut stack = stack.map_or_else(new_stack, Ok)?;
@@ -50,7 +51,7 @@ pub fn with_instance<T>(
     let outcome = corosensei::on_stack(&mut stack, || work(&mut instance))?;
 
     WARM.with_borrow_mut(|warm| {
-        warm.stack = Some(stack);
+        warm.stacks.push(stack);
         if !instance.has_grown() {
             if warm.instances.len() == MAX_INSTANCES {
                 warm.instances.remove(0);

@@ -31,8 +31,8 @@ pub struct Pause {
     pub vat: Vat,
     /// Since when.
     pub time: Time,
-    /// Who paused it.
-    pub principal: String,
+    /// Who paused it. Nobody, if a migration failed: then the next release ends the pause.
+    pub principal: Option<String>,
     /// Why.
     pub note: String,
 }
@@ -79,6 +79,11 @@ impl Mail {
     pub fn resume(&mut self, vat: VatId) {
         self.levers.pauses.remove(&vat);
         self.run_queue.resume(vat);
+    }
+
+    pub fn resume_held_back(&mut self) {
+        let held = self.levers.pauses.range(..).filter(|(_, pause)| pause.principal.is_none());
+        held.map(|(vat, _)| *vat).collect::<Vec<_>>().into_iter().for_each(|vat| self.resume(vat));
     }
 
     pub fn set_quotas(&mut self, quotas: Quotas) {

@@ -23,7 +23,7 @@ fn a_paused_vat_keeps_its_messages_in_order_and_closes_the_door_on_every_kernel(
     cluster.drain();
     assert_eq!((cluster.topics().len(), cluster.count(&c)), (0, 1));
     let (pause, waiting) = cluster.standing(1).paused.remove(0);
-    assert_eq!((&*pause.principal, &*pause.note, waiting), ("olga", "a drill", 2));
+    assert_eq!((pause.principal.as_deref(), &*pause.note, waiting), (Some("olga"), "a drill", 2));
     assert_eq!(cluster.query(1, &Query::Parked), Answer::Parked(Vec::new()));
 
     assert_eq!(cluster.perform(&b, &[Add(1)]).refusal().code, Code::Paused);

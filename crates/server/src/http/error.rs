@@ -154,6 +154,8 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         Code::WrongKernel => (StatusCode::SERVICE_UNAVAILABLE, "wrong_kernel"),
         Code::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        Code::Incompatible => (StatusCode::CONFLICT, "incompatible"),
+        Code::MigrationFailed => (StatusCode::SERVICE_UNAVAILABLE, "migration_failed"),
         Code::Paused => (StatusCode::SERVICE_UNAVAILABLE, "paused"),
         Code::UnknownIncident => (StatusCode::NOT_FOUND, "unknown_incident"),
         Code::Conflict => (StatusCode::CONFLICT, "conflict"),

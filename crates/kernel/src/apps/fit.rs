@@ -1,0 +1,131 @@
+//! Whether a module may take over from those before it.
+//!
+//! *State* must have exactly the shape that it had, or a migration from that shape. Even a new optional
+//! field needs one: a task of the old code would read the value, write it back, and drop the field.
+//!
+//! A *method* must take all that it took and return nothing that it did not, since old callers go on:
+//! clients, waiting tasks, timers, and messages in flight.
+
+use crank_abi::{ActorType, Manifest, Method};
+
+use super::program::places;
+use super::schema::{Demand, differences};
+use super::{Apps, Program, Role};
+use crate::{Code, Problem};
+
+/// A refusal lists this many differences.
+const SHOWN_MAX: usize = 20;
+
+impl Apps {
+    pub(super) fn check_fit(&self, program: &Program) -> Result<(), Problem> {
+        let new = &program.manifest;
+        self.check_types(new).map_err(|why| Problem::new(Code::BadModule, why))?;
+        let role = self.find(program.hash).map(|kept| kept.role);
+        if let Ok(Role::Active | Role::Previous) = role {
+            // What came after it was checked against it, and is kept for the calls that it lacks.
+            return Ok(());
+        }
+        for kept in self.of_app(&new.name).filter(|kept| kept.career.release > 0) {
+            let old = &kept.program.manifest;
+            let mut found = Vec::new();
+            for was in &old.types {
+                let is = new.actor_type(&was.name);
+                is.inspect(|is| compare_state(was, is, &mut found));
+                if kept.role == Role::Active {
+                    compare_interface(was, is, &mut found);
+                }
+            }
+            if !found.is_empty() {
+                return Err(refusal(old, kept.role, &found));
+            }
+        }
+        Ok(())
+    }
+
+    /// A type's app and vats are fixed by the first module that declares it, because its actors'
+    /// state and the messages on their way to them are placed by those.
+    fn check_types(&self, manifest: &Manifest) -> Result<(), String> {
+        for ActorType { name, vats, .. } in &manifest.types {
+            match self.types.get(name) {
+                Some(entry) if entry.app != manifest.name => {
+                    let owner = &entry.app;
+                    return Err(format!(
+                        "the type `{name}` belongs to the app `{owner}`; rename it"
+                    ));
+                }
+                Some(entry) if entry.vats != *vats => {
+                    return Err(format!(
+                        "the type `{name}` was deployed with vats {:?}, and now asks for {vats:?}; \
+                         that would strand its actors, so keep the mapping or use a new type",
+                        entry.vats
+                    ));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
+    for (map, new_shapes) in places(is) {
+        let Some((_, old_shapes)) = places(was).find(|(other, _)| *other == map) else { continue };
+        let place =
+            format!("{} {}", is.name, map.map_or("state".into(), |map| format!("map `{map}`")));
+        let (last, before) = (new_shapes.len() - 1, found.len());
+        for (shape, (old, new)) in old_shapes.into_iter().zip(new_shapes).enumerate() {
+            let place = match shape == last {
+                true => place.clone(),
+                false => format!("{place}, as its migration {} takes it", shape + 1),
+            };
+            found.extend(differences(old, new, Demand::Same).map(|it| format!("{place}{it}")));
+            if shape == last && found.len() > before {
+                found.push(format!("{place} needs a migration from the shape that is deployed"));
+            }
+        }
+    }
+    for map in &is.maps {
+        let Some(old) = was.maps.iter().find(|old| old.name == map.name) else { continue };
+        let keys = differences(&old.key_schema, &map.key_schema, Demand::Same);
+        let (of, map) = (&is.name, &map.name);
+        found
+            .extend(keys.map(|it| format!("{of} map `{map}` keys{it}; other keys need a new map")));
+    }
+}
+
+fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<String>) {
+    let of = &was.name;
+    let Some(is) = is else {
+        return found
+            .push(format!("the type `{of}` is gone; keep it, with all that it had retired"));
+    };
+    let gone = |what, name: &String| {
+        let advice = "if nothing needs it, list it as retired";
+        (!is.retired.contains(name)).then(|| format!("{of} {what} `{name}` is gone; {advice}"))
+    };
+    let lost_maps = was.maps.iter().filter(|old| is.maps.iter().all(|map| map.name != old.name));
+    found.extend(lost_maps.filter_map(|map| gone("map", &map.name)));
+    for old @ Method { name, .. } in &was.methods {
+        let Some(new) = is.method(name) else {
+            found.extend(gone("method", name));
+            continue;
+        };
+        if old.kind != new.kind {
+            found.push(format!("{of}.{name} was a {:?}, and is now a {:?}", old.kind, new.kind));
+        }
+        let argument = differences(&old.argument_schema, &new.argument_schema, Demand::NoNarrower);
+        found.extend(argument.map(|it| format!("{of}.{name} argument{it}")));
+        let result = differences(&old.result_schema, &new.result_schema, Demand::NoWider);
+        found.extend(result.map(|it| format!("{of}.{name} result{it}")));
+    }
+}
+
+fn refusal(old: &Manifest, role: Role, found: &[String]) -> Problem {
+    let why = if role == Role::Active { "is active" } else { "may have left state behind" };
+    let mut detail = format!("the module does not fit {} {}, which {why}:", old.name, old.version);
+    found.iter().take(SHOWN_MAX).for_each(|difference| detail += &format!("\n  {difference}"));
+    if found.len() > SHOWN_MAX {
+        detail += &format!("\n  and {} more", found.len() - SHOWN_MAX);
+    }
+    Problem::new(Code::Incompatible, detail)
+}

@@ -1,0 +1,110 @@
+//! A module that is ready to run, and what it says of itself.
+
+use std::collections::BTreeSet;
+
+use crank_abi::{ActorType, Manifest};
+use crank_sandbox::{LoadError, Module, Sandbox};
+
+use crate::encoding::decode;
+use crate::reader::describe;
+use crate::shape::Shape;
+use crate::{Fault, Hash, NAME_BYTES_MAX};
+
+pub(crate) struct Program {
+    pub hash: Hash,
+    pub module: Module,
+    pub manifest: Manifest,
+    has_migrations: bool,
+}
+
+impl Program {
+    /// The inner error says why no kernel would take it.
+    pub fn load(sandbox: &Sandbox, wasm: &[u8]) -> Result<Result<Self, String>, Fault> {
+        let module = match sandbox.load(wasm) {
+            Ok(module) => module,
+            Err(LoadError::Refused(why)) => return Ok(Err(why)),
+            Err(LoadError::Fault(fault)) => return Err(fault.into()),
+        };
+        let manifest = describe(&module)?
+            .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
+            .and_then(|bytes| {
+                decode(&bytes)
+                    .ok_or("the module's manifest is malformed; rebuild it with the SDK".into())
+            })
+            .and_then(check_names);
+        Ok(manifest.map(|manifest| {
+            let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
+            Self { hash: Hash::of(wasm), module, manifest, has_migrations }
+        }))
+    }
+
+    #[inline]
+    pub fn has_migrations(&self) -> bool {
+        self.has_migrations
+    }
+
+    /// The shape in which its code reads and writes a map's values or, with no map, the root value.
+    #[inline]
+    pub fn shape_of(&self, actor_type: &str, map: Option<&str>) -> Shape {
+        match self.has_migrations {
+            true => Shape(self.migrations_of(actor_type, map).count() as u8),
+            false => Shape(0),
+        }
+    }
+
+    /// Where in its type's list each migration of that place stands.
+    pub fn migrations_of(&self, actor_type: &str, map: Option<&str>) -> impl Iterator<Item = u32> {
+        let all = self.manifest.actor_type(actor_type).into_iter().flat_map(|it| &it.migrations);
+        (0..).zip(all).filter(move |(_, it)| it.map.as_deref() == map).map(|(place, _)| place)
+    }
+}
+
+/// Each place where a type keeps values, with the schema of each shape that it has had there.
+pub(super) fn places(actor_type: &ActorType) -> impl Iterator<Item = (Option<&str>, Vec<&str>)> {
+    let maps = actor_type.maps.iter().map(|map| (Some(&*map.name), &*map.value_schema));
+    [(None, &*actor_type.state_schema)].into_iter().chain(maps).map(|(map, latest)| {
+        let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
+        (map, migrations.map(|it| &*it.before_schema).chain([latest]).collect())
+    })
+}
+
+fn check_names(manifest: Manifest) -> Result<Manifest, String> {
+    check_distinct("app", [&manifest.name])?;
+    check_distinct("type", manifest.types.iter().map(|actor_type| &actor_type.name))?;
+    for actor_type in &manifest.types {
+        check_distinct("method", actor_type.methods.iter().map(|method| &method.name))?;
+        check_distinct("map", actor_type.maps.iter().map(|map| &map.name))?;
+        check_migrations(actor_type)?;
+    }
+    Ok(manifest)
+}
+
+fn check_distinct<'a>(
+    what: &str,
+    names: impl IntoIterator<Item = &'a String>,
+) -> Result<(), String> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        if name.is_empty() || name.len() > NAME_BYTES_MAX || name.contains('/') {
+            return Err(format!(
+                "each {what} needs a name of 1 to {NAME_BYTES_MAX} bytes, without `/`"
+            ));
+        }
+        if !seen.insert(name) {
+            return Err(format!("the manifest declares the {what} `{name}` twice"));
+        }
+    }
+    Ok(())
+}
+
+fn check_migrations(actor_type: &ActorType) -> Result<(), String> {
+    let ActorType { name, maps, migrations, retired, .. } = actor_type;
+    if migrations.len() > usize::from(u8::MAX) {
+        return Err(format!("`{name}` may have at most {} migrations", u8::MAX));
+    }
+    let is_known = |map: &&String| maps.iter().any(|it| it.name == **map) || retired.contains(map);
+    match migrations.iter().filter_map(|it| it.map.as_ref()).find(|map| !is_known(map)) {
+        Some(map) => Err(format!("a migration names `{map}`, which is no map of `{name}`")),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,150 @@
+//! From an actor's type and a method's name to code, and whether the caller may run it.
+//!
+//! Apps share one space of type names, and nothing else. An actor may call another app's method only if
+//! that method names the caller's app among its grants.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crank_abi::{
+    Access, ActorType, Address, Caller, Failure, FailureKind, Method, MethodKind, VatId, Vats,
+};
+
+use super::program::places;
+use super::{Apps, Program};
+use crate::shape::Shape;
+use crate::{NAME_BYTES_MAX, Vat};
+
+/// What never changes about an actor type, and the modules that know it.
+pub(super) struct TypeEntry {
+    pub app: String,
+    pub vats: Vats,
+    active: Option<Arc<Program>>,
+    /// For methods that the active module lacks, which messages in flight and timers may still name.
+    /// The latest release comes first.
+    others: Vec<Arc<Program>>,
+    /// For the root value and each map, the latest release that knows each shape.
+    shapes: BTreeMap<Option<String>, Vec<Arc<Program>>>,
+}
+
+/// A method that a caller may run.
+pub(crate) struct Target<'a> {
+    pub program: &'a Arc<Program>,
+    pub kind: MethodKind,
+    pub vat: VatId,
+}
+
+impl TypeEntry {
+    pub fn new(app: &str, vats: Vats) -> Self {
+        Self { app: app.into(), vats, active: None, others: Vec::new(), shapes: BTreeMap::new() }
+    }
+
+    pub fn add_runner(&mut self, program: &Arc<Program>, is_active: bool) {
+        match is_active {
+            true => self.active = Some(program.clone()),
+            false => self.others.push(program.clone()),
+        }
+    }
+
+    /// Says whether the program knows a shape that none added before it does.
+    pub fn add_shapes(&mut self, program: &Arc<Program>, actor_type: &ActorType) -> bool {
+        let mut knows_more = false;
+        for (map, shapes) in places(actor_type) {
+            let known = self.shapes.entry(map.map(Into::into)).or_default();
+            if shapes.len() > known.len() {
+                known.resize(shapes.len(), program.clone());
+                knows_more = true;
+            }
+        }
+        knows_more
+    }
+}
+
+impl Apps {
+    /// An actor's vat, if any installed module has its type.
+    pub fn vat_of(&self, actor: Address<'_>) -> Option<VatId> {
+        self.types.get(actor.actor_type).map(|entry| entry.vats.vat_of(actor))
+    }
+
+    /// A vat's name, if it is in a pool or `actor` is its own.
+    pub fn name_vat(&self, id: VatId, actor: Option<Address<'_>>) -> Vat {
+        let own = actor.filter(|actor| self.vat_of(*actor) == Some(id));
+        let own = own.map(|actor| self.types[actor.actor_type].vats.vat_name(actor));
+        let pooled = || {
+            let place = |(name, entry): (&String, &TypeEntry)| {
+                Some(format!("{name}#{}", entry.vats.place_in_pool(name, id)?))
+            };
+            self.types.iter().find_map(place)
+        };
+        own.or_else(pooled).map_or_else(|| Vat::nameless(id), |name| Vat { id, name })
+    }
+
+    /// The module that new deliveries to a type start on.
+    pub fn active_for(&self, actor_type: &str) -> Option<&Program> {
+        self.types.get(actor_type)?.active.as_deref()
+    }
+
+    /// The module whose migration leads to a shape. It is the latest to know that shape, so that a
+    /// deploy can mend a migration that fails.
+    pub fn converter(&self, actor_type: &str, map: Option<&str>, to: Shape) -> Option<&Program> {
+        let mut places = self.types.get(actor_type)?.shapes.iter();
+        let (_, knowers) = places.find(|(place, _)| place.as_deref() == map)?;
+        knowers.get(usize::from(to.0)).map(|program| &**program)
+    }
+
+    /// Finds a method and checks the caller's right to it. An actor's own timer has no caller.
+    pub fn resolve(
+        &self,
+        caller: Option<Caller<'_>>,
+        actor: Address<'_>,
+        name: &str,
+    ) -> Result<Target<'_>, Failure> {
+        let actor_type = actor.actor_type;
+        if [actor_type, actor.id, name].iter().any(|name| name.len() > NAME_BYTES_MAX) {
+            let message = format!("a type, id or method may have at most {NAME_BYTES_MAX} bytes");
+            return Err(Failure::new(FailureKind::Violation, message));
+        }
+        let entry = self.types.get(actor_type).ok_or_else(|| unknown_type(actor_type))?;
+        let others = if let Some(Caller::Client(_)) = caller { &[] } else { &entry.others[..] };
+        let mut programs = entry.active.iter().chain(others).peekable();
+        programs.peek().ok_or_else(|| unknown_type(actor_type))?;
+        let (program, method) = programs
+            .find_map(|program| {
+                Some((program, program.manifest.actor_type(actor_type)?.method(name)?))
+            })
+            .ok_or_else(|| {
+                let message = format!("`{actor_type}` has no method or view `{name}`");
+                Failure::new(FailureKind::UnknownMethod, message)
+            })?;
+
+        match caller.and_then(|caller| self.objection(caller, &entry.app, method)) {
+            Some(why) => {
+                Err(Failure::new(FailureKind::Forbidden, format!("`{actor_type}.{name}` {why}")))
+            }
+            None => Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor) }),
+        }
+    }
+
+    fn objection(&self, caller: Caller<'_>, app: &str, method: &Method) -> Option<String> {
+        let from = match (caller, &method.access) {
+            (Caller::Client(_), Access::Public) => return None,
+            (Caller::Client(_), _) => return Some("is not public".to_owned()),
+            (Caller::Actor(caller), _) => caller.actor_type,
+        };
+        match (self.types.get(from).map(|entry| &entry.app), &method.access) {
+            (Some(own), Access::Public | Access::Internal) if own == app => None,
+            (Some(own), Access::Only(types)) if own == app && types.iter().any(|it| it == from) => {
+                None
+            }
+            (Some(other), _) if method.grants.contains(other) => None,
+            (Some(other), _) if other != app => Some(format!(
+                "may not be called by a `{from}`: it has no grant for the app `{other}`"
+            )),
+            _ => Some(format!("may not be called by a `{from}`")),
+        }
+    }
+}
+
+pub(crate) fn unknown_type(name: &str) -> Failure {
+    Failure::new(FailureKind::UnknownType, format!("no deployed app has the actor type `{name}`"))
+}

@@ -1,0 +1,87 @@
+use serde_json::{Value, json};
+
+use super::Demand::{self, *};
+
+fn found(old: &Value, new: &Value, demand: Demand) -> Vec<String> {
+    super::differences(&old.to_string(), &new.to_string(), demand).collect()
+}
+
+fn record(properties: Value, required: &[&str]) -> Value {
+    json!({"type": "object", "properties": properties, "required": required})
+}
+
+#[test]
+fn what_is_wider_may_be_an_argument_but_neither_a_result_nor_state() {
+    let integer = |format| json!({"type": "integer", "format": format});
+    let (text, number) = (json!({"type": "string"}), json!({"type": "number"}));
+    let tagged = |tag| record(json!({"status": {"const": tag}}), &["status"]);
+    let pair = |second| json!({"type": "array", "prefixItems": [text, second], "maxItems": 2});
+    for (narrow, wide) in [
+        (integer("uint32"), integer("uint64")),
+        (integer("uint32"), integer("int64")),
+        (integer("int64"), number.clone()),
+        (text.clone(), json!({"type": ["string", "null"]})),
+        (text.clone(), json!(true)),
+        (json!({"enum": ["a"]}), json!({"type": "string", "enum": ["a", "b"]})),
+        (json!({"enum": ["a", "b"]}), text.clone()),
+        (json!({"type": "string", "pattern": "^a"}), text.clone()),
+        (json!({"oneOf": [tagged("a")]}), json!({"oneOf": [tagged("b"), tagged("a")]})),
+        (record(json!({"a": text}), &["a"]), record(json!({"a": text}), &[])),
+        (record(json!({"a": text}), &["a"]), record(json!({}), &[])),
+        (pair(integer("int8")), pair(integer("int16"))),
+        (json!({"type": "array", "items": text}), json!({"type": "array"})),
+        (
+            json!({"type": "object", "additionalProperties": integer("int8")}),
+            json!({"type": "object", "additionalProperties": number}),
+        ),
+    ] {
+        let fits = |old, new, demand| found(old, new, demand).is_empty();
+        let widened = [NoNarrower, NoWider, Same].map(|demand| fits(&narrow, &wide, demand));
+        let narrowed = [NoNarrower, NoWider, Same].map(|demand| fits(&wide, &narrow, demand));
+        assert_eq!(
+            [widened, narrowed],
+            [[true, false, false], [false, true, false]],
+            "{narrow} {wide}"
+        );
+    }
+}
+
+#[test]
+fn a_new_optional_property_suits_messages_but_not_state_nor_a_reader_that_denies_it() {
+    let (mut old, new) = (record(json!({}), &[]), record(json!({"fee": {"type": "string"}}), &[]));
+    assert!(found(&old, &new, NoNarrower).is_empty() && found(&old, &new, NoWider).is_empty());
+    assert_eq!(found(&old, &new, Same), [" at .fee: was absent, is now optional"]);
+    old["additionalProperties"] = false.into();
+    assert!(found(&old, &new, NoNarrower).is_empty() && !found(&old, &new, NoWider).is_empty());
+}
+
+#[test]
+fn names_and_descriptions_make_no_difference_even_in_a_type_that_holds_itself() {
+    let tree = |name: &str, leaf: &str| {
+        let reference = json!({"$ref": format!("#/$defs/{name}"), "description": name});
+        let below = json!({"type": "array", "items": reference});
+        let node = record(json!({"below": below, "leaf": {"type": leaf}}), &["below"]);
+        json!({"title": name, "anyOf": [reference, {"type": "null"}], "$defs": {name: node}})
+    };
+    assert!(found(&tree("Old", "string"), &tree("New", "string"), Same).is_empty());
+    let changed = found(&tree("Old", "string"), &tree("New", "boolean"), Same);
+    assert!(changed.contains(&" at .leaf: was string, is now boolean".to_owned()), "{changed:?}");
+}
+
+#[test]
+fn a_schema_that_would_take_for_ever_is_refused() {
+    let bomb = |title| {
+        let level = |depth: u32| {
+            let next = json!({"$ref": format!("#/$defs/{}", depth + 1)});
+            (depth.to_string(), record(json!({"a": next, "b": next}), &[]))
+        };
+        let levels = (0..45).map(level).chain([("45".into(), json!(true))]);
+        json!({"title": title, "$ref": "#/$defs/0", "$defs": levels.collect::<Value>()})
+    };
+    let circle = |title| json!({"title": title, "$ref": "#"});
+    for schema in [bomb, circle] {
+        assert!(
+            found(&schema("old"), &schema("new"), Same).iter().any(|it| it.contains("intricate"))
+        );
+    }
+}

@@ -1,0 +1,178 @@
+//! Old and new code on the same state.
+//!
+//! An upgrade rewrites nothing. Each stored value says which *shape* it has, and each module which shape
+//! its code uses. Where they differ, the value is converted as it is read, by the migrations that the app
+//! declares: up for new code, and down for a task that began before the upgrade, or after a rollback. A value
+//! changes its shape only when it is next written. So no actor is ever waited for or stopped, an actor with a
+//! million rows pays for those that it touches, and a migration that fails has overwritten nothing.
+//!
+//! What an old task writes lacks whatever the new shape added. Where it replaces a value of the new shape,
+//! it is therefore migrated at once, and the migration is shown the value that it replaces.
+//!
+//! Shape 0 is stored bare, so an app that has never migrated pays one comparison for each value.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use crank_abi::{Address, Conversion, Direction, Entry, Failure, FailureKind};
+
+use crate::CRANK_FUEL;
+use crate::actors::{ActorName, RowName};
+use crate::apps::Program;
+use crate::encoding::encode;
+use crate::reader::{Halt, Reader};
+use crate::state::State;
+
+/// Leads a value that names its shape. No CBOR begins with it.
+const MARK: u8 = 0xff;
+
+/// How many migrations a value has been through.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Shape(pub u8);
+
+/// A stored value's shape, and the value itself.
+#[inline]
+pub(crate) fn unmark(stored: &[u8]) -> (Shape, &[u8]) {
+    match stored {
+        [MARK, shape, value @ ..] => (Shape(*shape), value),
+        value => (Shape(0), value),
+    }
+}
+
+/// A stored value for people to read, in whichever shape it has.
+pub(crate) fn bare(stored: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(unmark(stored).1)
+}
+
+#[inline]
+fn mark(shape: Shape, value: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
+    if shape == Shape(0) && value.first() != Some(&MARK) {
+        return value;
+    }
+    [&[MARK, shape.0], &*value].concat().into()
+}
+
+/// One actor's state, as one module's code sees it. A `map` of nothing is the root value.
+#[derive(Clone, Copy)]
+pub(crate) struct Lens<'a> {
+    pub state: &'a State,
+    pub program: &'a Program,
+    pub actor: Address<'a>,
+    pub name: &'a ActorName,
+}
+
+impl Lens<'_> {
+    /// A stored value, in the code's own shape.
+    #[inline]
+    pub fn show<'v>(
+        &self,
+        map: Option<&str>,
+        stored: &'v [u8],
+        fuel: &mut u64,
+    ) -> Result<Cow<'v, [u8]>, Halt> {
+        let ((shape, value), wanted) = (unmark(stored), self.shape_of(self.program, map));
+        if shape == wanted {
+            return Ok(value.into());
+        }
+        self.convert(map, value, (shape, wanted), fuel).map(Cow::Owned)
+    }
+
+    /// What to store, for a value that the code writes to a row or to the root.
+    #[inline]
+    pub fn keep<'v>(
+        &self,
+        row: Option<(&str, &[u8])>,
+        value: &'v [u8],
+        fuel: &mut u64,
+    ) -> Result<Cow<'v, [u8]>, Halt> {
+        let (map, apps) = (row.map(|(map, _)| map), &self.state.apps);
+        let own = self.shape_of(self.program, map);
+        let is_newer = |active: &Program| self.shape_of(active, map) > own;
+        if apps.has_migrations() && apps.active_for(self.actor.actor_type).is_some_and(is_newer) {
+            let replaced = match row {
+                Some((map, key)) => self.state.actors.row(self.name, &RowName::new(map, key))?,
+                None => self.state.actors.root(self.name)?,
+            };
+            if let Some(replaced) = replaced.map(unmark).filter(|(shape, _)| *shape > own) {
+                return Ok(mark(replaced.0, self.merge(map, (own, value), replaced, fuel)?.into()));
+            }
+        }
+        Ok(mark(own, value.into()))
+    }
+
+    #[inline]
+    fn shape_of(&self, program: &Program, map: Option<&str>) -> Shape {
+        program.shape_of(self.actor.actor_type, map)
+    }
+
+    #[cold]
+    fn convert(
+        &self,
+        map: Option<&str>,
+        value: &[u8],
+        (from, to): (Shape, Shape),
+        fuel: &mut u64,
+    ) -> Result<Vec<u8>, Halt> {
+        let up = (from.0..to.0).map(|below| (below, Direction::Up { replaced: None }));
+        let down = (to.0..from.0).rev().map(|below| (below, Direction::Down));
+        let mut value = Cow::Borrowed(value);
+        for (below, direction) in up.chain(down) {
+            value = self.migrate(map, Shape(below), &value, direction, fuel)?.into();
+        }
+        Ok(value.into_owned())
+    }
+
+    /// Brings a value up to the shape of the one that it replaces. Each migration on the way is shown
+    /// that one, in the shape that the migration makes.
+    #[cold]
+    fn merge(
+        &self,
+        map: Option<&str>,
+        (own, value): (Shape, &[u8]),
+        (shape, replaced): (Shape, &[u8]),
+        fuel: &mut u64,
+    ) -> Result<Vec<u8>, Halt> {
+        let (below, mut value) = (Shape(shape.0 - 1), Cow::Borrowed(value));
+        if below > own {
+            let replaced = self.migrate(map, below, replaced, Direction::Down, fuel)?;
+            value = self.merge(map, (own, &value), (below, &replaced), fuel)?.into();
+        }
+        self.migrate(map, below, &value, Direction::Up { replaced: Some(replaced) }, fuel)
+    }
+
+    /// Takes a value across the migration that leads from the shape `below` to the next.
+    fn migrate(
+        &self,
+        map: Option<&str>,
+        below: Shape,
+        value: &[u8],
+        direction: Direction<'_>,
+        fuel: &mut u64,
+    ) -> Result<Vec<u8>, Halt> {
+        let Address { actor_type, id } = self.actor;
+        let failed = |why: &str| {
+            let place = map.map_or("the state".into(), |map| format!("a row of the map `{map}`"));
+            let way = if direction == Direction::Down { "down" } else { "up" };
+            let number = u32::from(below.0) + 1;
+            let message = format!(
+                "{place} of {actor_type}/{id} cannot go {way} its migration {number}: {why}"
+            );
+            Halt::Failure(Failure::new(FailureKind::Migration, message))
+        };
+        // One scan can ask for many conversions before the sandbox next looks at its fuel.
+        if *fuel > CRANK_FUEL {
+            let message = "the actor ran out of fuel, converting the values that it read";
+            return Err(Halt::Failure(Failure::new(FailureKind::OutOfFuel, message)));
+        }
+        let released = self.state.apps.converter(actor_type, map, Shape(below.0 + 1));
+        let program = released.unwrap_or(self.program);
+        let migration = program.migrations_of(actor_type, map).nth(below.0.into());
+        let migration = migration.ok_or_else(|| failed("no deployed module declares it"))?;
+
+        let mut entry = Vec::with_capacity(2 * value.len() + 64);
+        encode(&mut entry, &Entry::Migrate(Conversion { actor_type, migration, value, direction }));
+        let (spent, converted) = Reader { lens: None, logs: None }.run(&program.module, &entry)?;
+        *fuel += spent;
+        converted.map_err(|failure| failed(&failure.message))
+    }
+}

@@ -1,0 +1,71 @@
+//! The waiting tasks, and how many of them each module has.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::id::TaskId;
+use crate::table::HashedTable;
+use crate::task::{Phase, Task};
+use crate::{Fault, Hash};
+
+pub(crate) struct Tasks {
+    table: HashedTable<TaskId, Arc<Task>>,
+    /// Derived. There are seldom more than two.
+    counts: Vec<(Hash, u64)>,
+}
+
+impl Tasks {
+    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+        let table = HashedTable::<TaskId, Arc<Task>>::restore(Section::Tasks, saved)?;
+        let mut counts = Vec::new();
+        table.sorted().for_each(|(_, task)| count(&mut counts, task, 1));
+        Ok(Self { table, counts })
+    }
+
+    pub fn insert(&mut self, task: Arc<Task>) {
+        count(&mut self.counts, &task, 1);
+        let earlier = self.table.insert(&{ task.id }, task);
+        assert!(earlier.is_none(), "a task is out of the table while it runs");
+    }
+
+    pub fn remove(&mut self, id: &TaskId) -> Option<Arc<Task>> {
+        self.table.remove(id).inspect(|task| count(&mut self.counts, task, -1))
+    }
+
+    /// How many would resume on a module. One that has failed runs no more code.
+    pub fn waiting_on(&self, module: Hash) -> u64 {
+        self.counts.iter().find(|(other, _)| *other == module).map_or(0, |(_, count)| *count)
+    }
+
+    pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
+        self.table.scrub(budget, |task| task.check())
+    }
+}
+
+fn count(counts: &mut Vec<(Hash, u64)>, task: &Task, change: i64) {
+    let Phase::Waiting { module, .. } = &task.phase else { return };
+    match counts.iter().position(|(other, _)| other == module) {
+        Some(place) if counts[place].1 == 1 && change < 0 => _ = counts.swap_remove(place),
+        Some(place) => counts[place].1 = counts[place].1.strict_add_signed(change),
+        None => counts.push((*module, 1)),
+    }
+}
+
+impl Deref for Tasks {
+    type Target = HashedTable<TaskId, Arc<Task>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.table
+    }
+}
+
+impl Part for Tasks {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.table.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        self.table.list(listing);
+    }
+}

@@ -1,0 +1,98 @@
+//! An upgrade among messages in flight.
+//!
+//! Kernels take a release at different moments. Old code's messages suit new code, since the deploy was
+//! checked for that; but new code's need not suit old. So a kernel that takes a release *announces* it on
+//! every stream before it runs the new code. Streams keep their order, so whoever gets a message from the new
+//! code has taken the release already. This also finishes a deploy whose door has died midway.
+//!
+//! A migration may fail on some value. To fail the delivery for that could strand a settlement between its
+//! two commits. So the delivery is *held back*: it stays at the head of its lane, and its vat is paused until
+//! the next release, which may mend the migration or roll it back. A client's request is simply refused.
+
+use crank_abi::{Address, CallId, Failure, FailureKind, TimerId};
+
+use crate::actors::{ActorName, Place};
+use crate::chain::Link;
+use crate::crank::Crank;
+use crate::encoding::encode;
+use crate::parcel::Frame;
+use crate::state::State;
+use crate::task::{OpenCall, Task, Wait};
+use crate::{Hash, KernelId, Pause, Problem, Release};
+
+impl State {
+    /// Makes a module's next release. If it is active already, announces that again.
+    pub fn activate(&mut self, module: Hash) -> Result<(), Problem> {
+        let release = self.apps.next_release(module)?;
+        if !self.follow(release)? {
+            self.announce(release);
+        }
+        Ok(())
+    }
+
+    /// Takes a release that some kernel has made, and says whether it was news.
+    pub fn follow(&mut self, release: Release) -> Result<bool, Problem> {
+        self.eras.obstacle().map_or(Ok(()), Err)?;
+        let is_news = self.apps.release(release, self.head.time)?;
+        if is_news {
+            self.announce(release);
+            self.mail.resume_held_back();
+        }
+        Ok(is_news)
+    }
+
+    /// Tells a peer that has lost batches of the releases that it may have lost with them.
+    pub fn remind(&mut self, peer: KernelId) {
+        for release in self.apps.contested() {
+            self.mail.streams.send(peer, Frame::Release(release));
+        }
+    }
+
+    /// An app's only module needs no announcement, which keeps a new cluster's streams silent.
+    fn announce(&mut self, release: Release) {
+        if self.apps.contested().any(|it| self.apps.is_same_app(it.module, release.module)) {
+            self.peers().for_each(|peer| self.mail.streams.send(peer, Frame::Release(release)));
+        }
+    }
+}
+
+/// The failure, if it is a migration's.
+pub(crate) fn unconverted<T>(end: &Result<T, Failure>) -> Option<&Failure> {
+    end.as_ref().err().filter(|failure| failure.kind == FailureKind::Migration)
+}
+
+impl Crank<'_> {
+    /// Takes back the run that has just ended, and leaves its message to be delivered again.
+    #[cold]
+    pub fn hold_back(&mut self, actor: Address<'_>, failure: &Failure) {
+        self.roll_back();
+        self.work.chain.add(Link::Failure, failure);
+        self.observe(|trace| trace.failure = Some(failure.clone()));
+        let (vat, time) = (self.state.apps.name_vat(self.vat, Some(actor)), self.state.head.time);
+        let note = failure.message.clone();
+        self.state.mail.pause(Pause { vat, time, principal: None, note });
+        self.is_held_back = true;
+    }
+
+    /// Sets again a timer that was spent by a delivery which is now held back.
+    #[cold]
+    pub fn unspend_timer(&mut self, actor: Address<'_>, timer: TimerId) {
+        // It has rung, so no alarm has this name, and none is lost should the timer be cancelled.
+        let due = encode(&mut self.work.scratch, &(self.state.head.time, timer.0));
+        self.state.actors.write(&ActorName::new(self.vat, actor), Place::Timer(timer), Some(due));
+        self.state.actors.commit();
+    }
+}
+
+impl Task {
+    /// Has it wait again for a call or sleep whose end is held back. What that call did has been accounted for.
+    #[cold]
+    pub fn reopen(&mut self, id: CallId, wait: Wait) {
+        match self.calls.binary_search_by_key(&id, |call| call.id) {
+            Ok(place) => self.calls[place].wait = wait,
+            Err(place) => self
+                .calls
+                .insert(place, OpenCall { id, wait, alarm: None, covered: true, party: id }),
+        }
+    }
+}
