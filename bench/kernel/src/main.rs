@@ -41,6 +41,9 @@ struct Options {
     /// How many contracts the `large`, `node` and `sizes` workloads open.
     #[arg(long, default_value_t = 2_000_000)]
     contracts: usize,
+    /// How many milliseconds of peak traffic make one batch in the `node` workload.
+    #[arg(long, default_value_t = 1)]
+    batch_ms: usize,
     /// A build of Tidewater to use in place of this checkout's, so that two can be run in turn.
     #[arg(long, requires = "workload")]
     module: Option<PathBuf>,
@@ -73,7 +76,7 @@ enum Workload {
 }
 
 fn main() -> Result<()> {
-    let Options { workload, settlements, contracts, module } = Options::parse();
+    let Options { workload, settlements, contracts, batch_ms, module } = Options::parse();
     let Some(workload) = workload else {
         // Memory that one workload has freed would hide what the next one needs.
         for name in Workload::value_variants().iter().filter_map(Workload::to_possible_value) {
@@ -91,7 +94,9 @@ fn main() -> Result<()> {
         Workload::Small => bench.market("1,000 actors", 1, 100, 900),
         Workload::Streams => bench.market("1,000 actors on 4 kernels", 4, 100, 900),
         Workload::Large => bench.market(&format!("{contracts} contracts"), 1, 30_000, contracts),
-        Workload::Node => node::run(bench.exchange(&Settings::new(64))?, contracts, settlements),
+        Workload::Node => {
+            node::run(bench.exchange(&Settings::new(64))?, contracts, settlements, batch_ms)
+        }
         Workload::BigFirm => {
             bench.one_firm("a firm with 1 symbol, no holds", 1, 0)?;
             bench.one_firm("2,000 symbols, 10,000 holds", 2000, 10_000)

@@ -24,15 +24,21 @@ pub const REQUESTS_PER_STEP: usize = 135;
 /// One kernel takes a checkpoint after this many steps, each in its turn.
 const STEPS_PER_CHECKPOINT: usize = 4;
 
-pub fn run(mut exchange: Exchange, contracts: usize, settlements: usize) -> Result<()> {
+pub fn run(
+    mut exchange: Exchange,
+    contracts: usize,
+    settlements: usize,
+    step_ms: usize,
+) -> Result<()> {
+    let per_step = step_ms * REQUESTS_PER_STEP;
     open(&mut exchange, contracts)?;
     let (deltas, to_seal) = channel();
     let sealer = std::thread::Builder::new().name("sealer".into()).spawn(move || seal(to_seal))?;
     let (mut random, settled) = (SmallRng::seed_from_u64(1), json!({"status": "settled"}));
-    let (steps, mut answered) = (settlements.div_ceil(REQUESTS_PER_STEP), 0);
+    let (steps, mut answered) = (settlements.div_ceil(per_step), 0);
     (exchange.spent, exchange.acks_wait) = (Spent::default(), true);
     for step in 0..steps {
-        let arrivals = (0..REQUESTS_PER_STEP).map(|_| contract(random.random_range(0..contracts)));
+        let arrivals = (0..per_step).map(|_| contract(random.random_range(0..contracts)));
         exchange.trade(arrivals)?;
         answered += exchange.step(&settled)?;
         if step % STEPS_PER_CHECKPOINT == 0 {
@@ -40,7 +46,7 @@ pub fn run(mut exchange: Exchange, contracts: usize, settlements: usize) -> Resu
             deltas.send(exchange.kernels[kernel].checkpoint()).expect("the sealer waits for more");
         }
     }
-    let settlements = steps * REQUESTS_PER_STEP;
+    let settlements = steps * per_step;
     exchange.expect(settlements - answered, &settled)?;
     drop(deltas);
 

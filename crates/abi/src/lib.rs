@@ -23,6 +23,7 @@ mod entry;
 mod failure;
 mod manifest;
 mod placement;
+pub mod words;
 
 pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};

@@ -24,7 +24,7 @@ pub enum Vats {
 
 /// A vat's identity. Two vats whose names hash alike are one vat, which costs fairness but no order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct VatId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct VatId(#[serde(with = "crate::words")] pub u64);
 
 /// A set of vats that always live on the same kernel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ pub struct Request {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Key {
     /// A UUID. One of version 7 carries its own age, so it can be refused once it is too old.
-    Uuid([u8; 16]),
+    Uuid(#[serde(with = "crank_abi::words")] [u8; 16]),
     /// Any other text.
     Text(String),
 }

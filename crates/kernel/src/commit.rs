@@ -11,7 +11,7 @@ use crate::apps::Program;
 use crate::chain::Link;
 use crate::crank::Crank;
 use crate::effects::Effects;
-use crate::encoding::decode_own;
+use crate::encoding::{Word, decode_own};
 use crate::message::{Manner, Verdict};
 use crate::reader::run_guest;
 use crate::shape::Lens;
@@ -111,7 +111,7 @@ impl Crank<'_> {
 
         if let Some(Image(image)) = image {
             let image = Stored::new(image);
-            self.work.chain.add(Link::Task, &image.checksum().to_le_bytes());
+            self.work.chain.add(Link::Task, &Word(image.checksum()));
             if let Phase::New = task.phase {
                 task.actor = self.state.actors.tag(&ActorName::new(self.vat, run.actor));
             }

@@ -13,7 +13,7 @@ use crank_abi::{
 use crate::actors::{ActorName, Place};
 use crate::apps::{Program, unknown_type};
 use crate::chain::Link;
-use crate::encoding::{decode_own, encode};
+use crate::encoding::{Word, decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
@@ -349,9 +349,7 @@ impl Crank<'_> {
     }
 
     pub fn post(&mut self, message: Message) -> Result<(), Fault> {
-        self.work
-            .chain
-            .add(Link::Message, &(message.lane.to, message.letter.checksum().to_le_bytes()));
+        self.work.chain.add(Link::Message, &(message.lane.to, Word(message.letter.checksum())));
         if let Some(trace) = &mut self.trace {
             trace.sends.push(Sent::of(&message, self.state.mail.slots)?);
         }

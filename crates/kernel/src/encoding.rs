@@ -1,13 +1,32 @@
 //! Postcard, as the kernel uses it: into buffers that are reused, and with nothing left over.
+//!
+//! The format is the library's, and a test holds the two to the same bytes. The code is ours because a
+//! delivery encodes and decodes some twenty small values, and the library calls `memcpy` for every number.
 
-use postcard::ser_flavors::Flavor;
+mod read;
+mod write;
+
+use std::fmt::Display;
+
 use serde::{Deserialize, Serialize};
 
+use self::read::Reader;
+use self::write::Writer;
 use crate::Fault;
 
+/// A checksum, which is no shorter for being spelt as a number.
+#[derive(Serialize)]
+pub(crate) struct Word(#[serde(with = "crank_abi::words")] pub u64);
+
+/// Nobody asks why, and an error with no size keeps results out of memory.
+#[derive(Debug, thiserror::Error)]
+#[error("not postcard")]
+struct Malformed;
+
 /// Writes a value at the end of a buffer.
+#[inline]
 pub(crate) fn append(buffer: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
-    postcard::serialize_with_flavor(value, Append(buffer)).expect("the kernel's types all encode");
+    value.serialize(Writer(buffer)).expect("the kernel's types all encode");
 }
 
 /// Writes a value in place of what a buffer held.
@@ -17,9 +36,18 @@ pub(crate) fn encode<'a>(buffer: &'a mut Vec<u8>, value: &impl Serialize) -> &'a
     buffer
 }
 
+/// Reads one value, and returns what follows it.
+#[inline]
+pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    let mut reader = Reader(bytes);
+    T::deserialize(&mut reader).ok().map(|value| (value, reader.0))
+}
+
 /// Reads one value that fills the bytes exactly.
+#[inline]
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+    let mut reader = Reader(bytes);
+    T::deserialize(&mut reader).ok().filter(|_| reader.0.is_empty())
 }
 
 /// Reads what a kernel wrote itself, so that a failure means damage.
@@ -28,28 +56,17 @@ pub(crate) fn decode_own<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, F
         .ok_or_else(|| Fault::Damaged(format!("not a valid {}", std::any::type_name::<T>())))
 }
 
-struct Append<'a>(&'a mut Vec<u8>);
-
-impl Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    /// Most pieces are a tag or a length of one byte, which is not worth a call of `memcpy`.
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            [byte] => self.0.push(*byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
+impl serde::ser::Error for Malformed {
+    fn custom<T: Display>(_: T) -> Self {
+        Self
     }
 }
+
+impl serde::de::Error for Malformed {
+    fn custom<T: Display>(_: T) -> Self {
+        Self
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -28,7 +28,7 @@ pub struct Time(pub u64);
 
 /// A BLAKE3 hash. It prints and parses as hex.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Hash(pub [u8; 32]);
+pub struct Hash(#[serde(with = "crank_abi::words")] pub [u8; 32]);
 
 /// An actor: `type/id`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub struct Attempt {
 
 /// An idempotency key, hashed together with the caller and the actor that scope it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct KeyDigest(pub [u8; 16]);
+pub struct KeyDigest(#[serde(with = "crank_abi::words")] pub [u8; 16]);
 
 /// An admitted request. It prints and parses as `kernel-batch-digest`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

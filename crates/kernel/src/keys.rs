@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::encoding::append;
+use crate::encoding::{append, take};
 use crate::index::{Index, Tag};
 use crate::stored::Stored;
 use crate::table::{HashedTable, Table};
@@ -34,7 +34,7 @@ const STEPS_A_WINDOW: u64 = 32;
 pub(crate) struct Claim {
     pub digest: KeyDigest,
     /// A hash of the method and argument. Only the key's own caller could gain by a collision.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crank_abi::words")]
     pub fingerprint: u64,
     /// When a UUIDv7 says that it was made.
     pub made: Option<Time>,
@@ -104,7 +104,7 @@ enum Item {
     Owner(Owner),
     Key {
         digest: KeyDigest,
-        #[serde(with = "postcard::fixint::le")]
+        #[serde(with = "crank_abi::words")]
         fingerprint: u64,
         batches_run: u64,
         /// By how much the key's own time is later than its batch's.
@@ -328,8 +328,8 @@ impl Items<'_> {
             let mut rest: &[u8] = piece.read()?;
             while !rest.is_empty() {
                 let item;
-                (item, rest) = postcard::take_from_bytes(rest)
-                    .map_err(|_| Fault::Damaged("a page of keys does not decode".into()))?;
+                (item, rest) = take(rest)
+                    .ok_or_else(|| Fault::Damaged("a page of keys does not decode".into()))?;
                 visit(item);
             }
         }

@@ -3,6 +3,7 @@
 use crate::chain::{Chain, Link};
 use crate::crank::Crank;
 use crate::effects::Effects;
+use crate::encoding::Word;
 use crate::message::Message;
 use crate::rules::{ALARMS_PER_BATCH_MAX, BASE_FUEL};
 use crate::state::State;
@@ -135,7 +136,7 @@ impl State {
             work.flooded = Some(vat);
             work.flood_fuel += fuel;
         }
-        work.chain.add(Link::Crank, &(vat, message.letter.checksum().to_le_bytes(), fuel));
+        work.chain.add(Link::Crank, &(vat, Word(message.letter.checksum()), fuel));
         if self.heat.spend(fuel) {
             self.heat.sample(self.head.time, message, fuel);
         }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::encoding::encode;
+use crate::encoding::{encode, take};
 use crate::era::Tally;
 use crate::lookahead::Needs;
 use crate::message::{Body, Manner, Sender, Start};
@@ -288,7 +288,7 @@ impl Streams {
             let mut rest = &parcel.frames.read()?[..];
             for number in parcel.last + 1 - u64::from(parcel.count)..=parcel.last.min(through) {
                 let frame: Frame;
-                (frame, rest) = postcard::take_from_bytes(rest).expect("its checksum is right");
+                (frame, rest) = take(rest).expect("its checksum is right");
                 checksum = frame.checksum().filter(|_| number > position.acked).or(checksum);
             }
         }
@@ -326,10 +326,10 @@ impl Streams {
         frames: &mut Frames,
         needs: &mut Needs,
     ) -> Option<()> {
-        let (header, mut rest) = postcard::take_from_bytes::<(u8, u64)>(&packet.messages).ok()?;
+        let (header, mut rest) = take::<(u8, u64)>(&packet.messages)?;
         for number in 0..u64::from(packet.count) {
             let frame;
-            (frame, rest) = postcard::take_from_bytes(rest).ok()?;
+            (frame, rest) = take(rest)?;
             self.may_come_from(packet.from, &frame, needs).then_some(())?;
             if number >= repeated {
                 frames.push(frame);

@@ -3,9 +3,10 @@
 use std::mem::ManuallyDrop;
 use std::panic::{self, PanicHookInfo};
 
-use crank_abi::{ActorType, Ask, Cause, Conversion, DONE, Entry, FailureKind, Manifest, WAITING};
+use crank_abi::{ActorType, Ask, Conversion, DONE, Entry, FailureKind, Manifest, WAITING};
 
 use crate::migration::Step;
+use crate::told::{Cause, Told};
 use crate::{Actor, crank, host, task};
 
 /// Makes an app of some actor types: `crankworks::app!("tidewater": Firm, Contract);`.
@@ -46,10 +47,14 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     // SAFETY: only `crank` keeps references to these bytes, and hands none to the actor's code.
     // They are freed below, after it has let go, or never.
     let bytes: &'static [u8] = unsafe { std::slice::from_raw_parts(entry.as_ptr(), entry.len()) };
-    match host::parse(bytes) {
-        Entry::Describe => describe(name, version, types),
-        Entry::Migrate(conversion) => migrate(types, conversion),
-        Entry::Deliver { scene, cause: Cause::Start { caller, method, argument } } => {
+    let mut told = Told(bytes);
+    match told.delivery() {
+        None => match host::parse(bytes) {
+            Entry::Describe => describe(name, version, types),
+            Entry::Migrate(conversion) => migrate(types, conversion),
+            Entry::Deliver { .. } => unreachable!("it was not a delivery"),
+        },
+        Some((scene, Cause::Start { caller, method, argument })) => {
             // The hook lives in memory, so a task that resumes still has it.
             panic::set_hook(Box::new(report_panic));
             let wanted = scene.actor.actor_type;
@@ -59,13 +64,9 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
             crank::begin(&scene, Some(caller));
             (actor_type.start)(method, argument);
         }
-        Entry::Deliver { scene, cause: Cause::Resume { call, reply } } => {
+        Some((scene, Cause::Resume { replies })) => {
             crank::begin(&scene, None);
-            task::deliver(call, reply);
-        }
-        Entry::Deliver { scene, cause: Cause::ResumeAll(replies) } => {
-            crank::begin(&scene, None);
-            replies.into_iter().for_each(|(call, reply)| task::deliver(call, reply));
+            (0..replies).map(|_| told.reply()).for_each(|(call, reply)| task::deliver(call, reply));
         }
     }
     if !task::advance() {
@@ -75,6 +76,8 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     // What is left in memory now is stored, hashed and copied until the task resumes.
     crank::end();
     drop(ManuallyDrop::into_inner(entry));
+    #[cfg(target_arch = "wasm32")]
+    crate::allocator::tidy();
     WAITING
 }
 

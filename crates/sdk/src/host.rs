@@ -3,18 +3,18 @@
 use std::mem::MaybeUninit;
 
 use crank_abi::{Ask, Failure, FailureKind};
-use postcard::ser_flavors::Flavor;
 use serde::Deserialize;
 
-/// Holds most asks whole, on the stack, which need not be zeroed afterwards.
-const USUAL_ASK_BYTES: usize = 384;
+use crate::question;
 
 /// Has the host do something that needs no answer.
+#[inline(always)]
 pub fn tell(ask: &Ask<'_>) {
     put(ask);
 }
 
 /// Puts a question to the host, and returns its answer, still encoded.
+#[inline(always)]
 pub fn ask(ask: &Ask<'_>) -> Vec<u8> {
     take(put(ask))
 }
@@ -37,70 +37,18 @@ pub fn take(length: usize) -> Vec<u8> {
 }
 
 /// Returns the length of the answer.
+#[inline(always)]
 fn put(ask: &Ask<'_>) -> usize {
-    let mut room = [MaybeUninit::uninit(); USUAL_ASK_BYTES];
-    match postcard::serialize_with_flavor(ask, Question { room: &mut room, length: 0 }) {
-        Ok(question) => imports::put_question(question),
-        Err(_) => put_long(ask),
+    match question::encode(ask, &mut [MaybeUninit::uninit(); _]) {
+        Some(question) => imports::put_question(question),
+        None => put_rare(ask),
     }
 }
 
 #[cold]
-fn put_long(ask: &Ask<'_>) -> usize {
-    imports::put_question(&postcard::to_allocvec(ask).expect("every ask can be encoded"))
-}
-
-/// An ask being encoded.
-///
-/// Invariant: the first `length` bytes of `room` are written.
-struct Question<'a> {
-    room: &'a mut [MaybeUninit<u8>; USUAL_ASK_BYTES],
-    length: usize,
-}
-
-impl<'a> Flavor for Question<'a> {
-    type Output = &'a [u8];
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.room.get_mut(self.length).ok_or(postcard::Error::SerializeBufferFull)?.write(byte);
-        self.length += 1;
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if let [byte] = bytes {
-            return self.try_push(*byte);
-        }
-        let target = self.room.get_mut(self.length..self.length + bytes.len());
-        copy(target.ok_or(postcard::Error::SerializeBufferFull)?, bytes);
-        self.length += bytes.len();
-        Ok(())
-    }
-
-    #[allow(unsafe_code, reason = "to zero the room first would be a call out of the guest")]
-    fn finalize(self) -> postcard::Result<&'a [u8]> {
-        // SAFETY: by the invariant.
-        Ok(unsafe { self.room[..self.length].assume_init_ref() })
-    }
-}
-
-/// A copy of unknown length is a call out of the guest. Names are short, so they are copied as two
-/// pieces of a known length, which may overlap.
-#[inline(always)]
-fn copy(target: &mut [MaybeUninit<u8>], bytes: &[u8]) {
-    let mut both_ends = |piece: usize| {
-        let tail = bytes.len() - piece;
-        target[..piece].write_copy_of_slice(&bytes[..piece]);
-        target[tail..][..piece].write_copy_of_slice(&bytes[tail..][..piece]);
-    };
-    match bytes.len() {
-        4..8 => both_ends(4),
-        8..16 => both_ends(8),
-        16..=32 => both_ends(16),
-        _ => _ = target.write_copy_of_slice(bytes),
-    }
+fn put_rare(ask: &Ask<'_>) -> usize {
+    let question = postcard::to_extend(ask, Vec::with_capacity(256));
+    imports::put_question(&question.expect("every ask can be encoded"))
 }
 
 #[cfg(target_arch = "wasm32")]

@@ -9,6 +9,8 @@
 //! | signed integers | big-endian, with the sign bit flipped |
 //! | strings, byte vectors | the bytes, with `00` written as `00 01`, and then `00 00` |
 
+use crate::bytes::{append, has_zero};
+
 /// Something that a [`Map`](crate::Map) can be searched by: a [`Key`], or a borrowed form of one.
 pub trait WriteKey {
     /// Appends the key's bytes, which must sort as the keys do and never be a prefix of another's.
@@ -26,7 +28,7 @@ pub trait Key: WriteKey + Sized {
 }
 
 /// Holds most keys whole, so that encoding one allocates once.
-const USUAL_KEY_BYTES: usize = 32;
+const USUAL_KEY_BYTES: usize = 64;
 
 pub(crate) fn encode(key: &(impl WriteKey + ?Sized)) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(USUAL_KEY_BYTES);
@@ -82,13 +84,14 @@ impl Key for bool {
 impl WriteKey for [u8] {
     fn write_key(&self, bytes: &mut Vec<u8>) {
         let mut rest = self;
-        while let Some(zero) = rest.iter().position(|&byte| byte == 0) {
+        while has_zero(rest)
+            && let Some(zero) = rest.iter().position(|&byte| byte == 0)
+        {
             bytes.extend_from_slice(&rest[..=zero]);
             bytes.push(1);
             rest = &rest[zero + 1..];
         }
-        bytes.extend_from_slice(rest);
-        bytes.extend_from_slice(&[0, 0]);
+        append(bytes, rest, &[0, 0]);
     }
 }
 

@@ -36,6 +36,7 @@ mod actor;
 #[cfg(any(target_arch = "wasm32", test))]
 mod allocator;
 mod app;
+mod bytes;
 mod call;
 mod cbor;
 mod context;
@@ -47,9 +48,11 @@ mod join;
 mod key;
 mod map;
 mod migration;
+mod question;
 mod root;
 mod scan;
 mod task;
+mod told;
 
 pub use actor::{Actor, Answer};
 pub use call::{Call, Calling};

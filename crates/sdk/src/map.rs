@@ -9,6 +9,7 @@ use schemars::JsonSchema;
 
 use crate::actor::schema;
 use crate::encoding::{decode_stored, encode};
+use crate::told::Told;
 use crate::{Data, Key, Scan, WriteKey, host, key};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
@@ -35,7 +36,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         K: Borrow<Q>,
     {
         let answer = host::ask(&Ask::Get { map: N::NAME, key: &key::encode(key) });
-        host::parse::<Option<&[u8]>>(&answer).map(|value| decode_stored(value, N::NAME))
+        Told(&answer).optional().map(|value| decode_stored(value, N::NAME))
     }
 
     /// Writes a row, over any that has the same key.

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::encoding::{decode_stored, encode};
-use crate::{Actor, Error, Result, crank, ensure, host};
+use crate::{Actor, Error, Result, bytes, crank, ensure, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Loan {
@@ -36,7 +36,8 @@ pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
     let (result, alive) = lend(|| change(&mut state));
     if alive {
         let root = encode(&state);
-        if crank::with(|crank| crank.root.as_deref().or(initial.as_deref()) != Some(&root)) {
+        let is_same = |before: &[u8]| bytes::equal(before, &root);
+        if !crank::with(|crank| crank.root.as_deref().or(initial.as_deref()).is_some_and(is_same)) {
             store(root);
         }
     }

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, Waker};
 
 use crank_abi::{Ask, CallId, Failure};
 
+use crate::told::Told;
 use crate::{Error, Result, host};
 
 type Handler = Pin<Box<dyn Future<Output = ()>>>;
@@ -67,8 +68,12 @@ pub struct Reply(CallId);
 
 impl Reply {
     /// Asks for a call or a sleep.
+    #[inline(always)]
     pub fn to(ask: &Ask<'_>) -> Self {
-        let call = host::parse(&host::ask(ask));
+        Self::expect(Told(&host::ask(ask)).call())
+    }
+
+    fn expect(call: CallId) -> Self {
         SLOTS.with_borrow_mut(|slots| {
             let index = find(slots, call).expect_err("the host never repeats a live call's id");
             slots.insert(index, (call, Slot::Waiting(None)));

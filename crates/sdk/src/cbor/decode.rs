@@ -6,6 +6,7 @@
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Unexpected, Visitor};
 
 use super::{Error, MAX_DEPTH, Result, major, marker};
+use crate::bytes::is_ascii;
 
 /// Decodes exactly one value.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
@@ -89,7 +90,7 @@ impl<'de> Decoder<'de> {
     #[inline(always)]
     fn text(&mut self) -> Result<&'de str> {
         let bytes = self.bytes()?;
-        if bytes.iter().fold(0, |bits, byte| bits | byte) < 0x80 {
+        if is_ascii(bytes) {
             #[allow(unsafe_code, reason = "the full check is slow for short names")]
             // SAFETY: ASCII is UTF-8.
             return Ok(unsafe { str::from_utf8_unchecked(bytes) });

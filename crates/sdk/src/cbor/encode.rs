@@ -3,6 +3,7 @@
 use serde::ser::{self, Serialize};
 
 use super::{Error, MAX_DEPTH, Result, major, marker};
+use crate::bytes::append;
 
 /// Holds most values whole, so that encoding one allocates once.
 const USUAL_VALUE_BYTES: usize = 128;
@@ -28,24 +29,23 @@ impl Encoder {
         }
     }
 
-    /// Writes all eight bytes and takes back the spare ones: a copy of fixed length is one store.
     fn long_head(&mut self, major: u8, number: u64) {
-        let (code, width) = match number {
-            ..=0xff => (24, 1),
-            0x100..=0xffff => (25, 2),
-            0x1_0000..=0xffff_ffff => (26, 4),
-            _ => (27, 8),
-        };
-        let end = self.bytes.len() + 1 + width;
-        self.bytes.push(major | code);
-        self.bytes.extend_from_slice(&(number << (64 - 8 * width)).to_be_bytes());
-        self.bytes.truncate(end);
+        let bytes = &mut self.bytes;
+        match number {
+            ..=0xff => append(bytes, &[major | 24], &[number as u8]),
+            0x100..=0xffff => append(bytes, &[major | 25], &(number as u16).to_be_bytes()),
+            0x1_0000..=0xffff_ffff => append(bytes, &[major | 26], &(number as u32).to_be_bytes()),
+            _ => append(bytes, &[major | 27], &number.to_be_bytes()),
+        }
     }
 
     /// Inlined, so that a member's name becomes a few stores of constants.
     #[inline(always)]
     fn string(&mut self, major: u8, bytes: &[u8]) {
-        self.head(major, bytes.len() as u64);
+        if bytes.len() < 24 {
+            return append(&mut self.bytes, &[major | bytes.len() as u8], bytes);
+        }
+        self.long_head(major, bytes.len() as u64);
         self.bytes.extend_from_slice(bytes);
     }
 

@@ -1,0 +1,96 @@
+//! Copying, comparing and searching short bytes, a word at a time.
+//!
+//! In WebAssembly the standard library does these a byte at a time, or with a call out of the guest.
+
+use std::mem::MaybeUninit;
+
+const LOW_BITS: u64 = u64::from_le_bytes([0x01; 8]);
+const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
+
+/// Names are short, so they are copied as two pieces of a known length, which may overlap.
+#[inline(always)]
+pub fn copy(target: &mut [MaybeUninit<u8>], bytes: &[u8]) {
+    let mut both_ends = |piece: usize| {
+        let tail = bytes.len() - piece;
+        target[..piece].write_copy_of_slice(&bytes[..piece]);
+        target[tail..][..piece].write_copy_of_slice(&bytes[tail..][..piece]);
+    };
+    match bytes.len() {
+        33.. | ..4 => _ = target.write_copy_of_slice(bytes),
+        16.. => both_ends(16),
+        8.. => both_ends(8),
+        4.. => both_ends(4),
+    }
+}
+
+/// Appends two slices, with one check for room and one change of length.
+#[inline(always)]
+#[allow(unsafe_code, reason = "a vector has no safe way to do this")]
+pub fn append(target: &mut Vec<u8>, first: &[u8], second: &[u8]) {
+    // No slice has more than half of all addresses, so neither sum wraps.
+    let added = first.len().wrapping_add(second.len());
+    target.reserve(added);
+    // SAFETY: there is room for both, which cannot lie in `target`, and both are written.
+    unsafe {
+        let end = target.as_mut_ptr().add(target.len());
+        end.copy_from_nonoverlapping(first.as_ptr(), first.len());
+        end.add(first.len()).copy_from_nonoverlapping(second.as_ptr(), second.len());
+        target.set_len(target.len().wrapping_add(added));
+    }
+}
+
+#[inline(always)]
+pub fn is_ascii(bytes: &[u8]) -> bool {
+    fold(bytes, |word| word) & HIGH_BITS == 0
+}
+
+#[inline(always)]
+pub fn has_zero(bytes: &[u8]) -> bool {
+    fold(bytes, |word| word.wrapping_sub(LOW_BITS) & !word) & HIGH_BITS != 0
+}
+
+pub fn equal(left: &[u8], right: &[u8]) -> bool {
+    let ((words, rest), (other_words, other_rest)) = (left.as_chunks(), right.as_chunks());
+    let same = |(left, right): (&[u8; 8], &[u8; 8])| word(left) == word(right);
+    left.len() == right.len() && words.iter().zip(other_words).all(same) && rest == other_rest
+}
+
+/// The union of `look` over words that hold every byte at least once, and otherwise only ones.
+#[inline(always)]
+fn fold(bytes: &[u8], look: impl Fn(u64) -> u64) -> u64 {
+    if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        let middle = bytes[8..].as_chunks().0.iter();
+        middle.fold(look(word(first)) | look(word(last)), |all, next| all | look(word(next)))
+    } else if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+        look(u64::from(u32::from_le_bytes(*first)) << 32 | u64::from(u32::from_le_bytes(*last)))
+    } else if let (Some(&first), Some(&last)) = (bytes.first(), bytes.last()) {
+        look(word(&[first, bytes[bytes.len() / 2], last, 1, 1, 1, 1, 1]))
+    } else {
+        0
+    }
+}
+
+#[inline(always)]
+fn word(bytes: &[u8; 8]) -> u64 {
+    u64::from_le_bytes(*bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_odd_byte_is_seen_wherever_it_lies() {
+        for length in 0..40 {
+            let plain = vec![0x7f; length];
+            assert!(is_ascii(&plain) && !has_zero(&plain) && equal(&plain, &plain));
+            assert!(!equal(&plain, &vec![0x7f; length + 8]));
+            for (at, byte) in (0..length).flat_map(|at| [0, 1, 0x80, 0xff].map(|byte| (at, byte))) {
+                let mut odd = plain.clone();
+                odd[at] = byte;
+                assert_eq!((is_ascii(&odd), has_zero(&odd)), (byte < 0x80, byte == 0));
+                assert!(!equal(&odd, &plain));
+            }
+        }
+    }
+}
