@@ -194,6 +194,7 @@ impl Exchange {
     /// Runs one batch on each kernel that has work, and counts the requests that gave this result.
     pub fn step(&mut self, result: &Value) -> Result<usize> {
         let (outcome, mut answered) = (Outcome::Returned(cbor(result)?), 0);
+        self.now.0 += 1;
         for kernel in 0..self.kernels.len() {
             if !self.has_work(kernel) {
                 continue;
@@ -214,7 +215,6 @@ impl Exchange {
     }
 
     fn run_batch(&mut self, kernel: usize) -> Result<Vec<Notice>> {
-        self.now.0 += 1;
         let inputs = std::mem::take(&mut self.inboxes[kernel]);
         let batch = Batch { time: self.now, fuel: BATCH_FUEL, seed: 1, inputs, ..Batch::default() };
         if let Some(logs) = &mut self.logs {

@@ -18,7 +18,7 @@ const GRAIN: usize = 16;
 const LARGEST_BYTES: usize = 64 << 10;
 const CLASSES: usize = class_of(LARGEST_BYTES) + 1;
 /// A thread keeps no more blocks of one size than this...
-const DEPTH: usize = 64;
+const DEPTH: usize = 256;
 /// ...nor, unless that is less than two, more than make this. Under 2 MiB in all, and mostly far less.
 const KEPT_BYTES: usize = 32 << 10;
 

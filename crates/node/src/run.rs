@@ -34,6 +34,8 @@ pub(crate) struct Produce {
 pub(crate) struct RanBatch {
     pub outputs: Outputs,
     pub bytes: u64,
+    /// What the next checkpoint would have to copy.
+    pub changed_bytes: u64,
     /// If the batch asked for a checkpoint.
     pub delta: Option<Delta>,
 }
@@ -66,7 +68,8 @@ impl Run {
             let batch = Batch::decode(bytes)?;
             let outputs = kernel.run(&batch)?;
             let delta = batch.checkpoint.then(|| kernel.checkpoint());
-            batches.push(RanBatch { outputs, bytes: bytes.len() as u64, delta });
+            let (bytes, changed_bytes) = (bytes.len() as u64, kernel.changed_bytes());
+            batches.push(RanBatch { outputs, bytes, changed_bytes, delta });
         }
         let answers = self.queries.iter().map(|query| kernel.query(query));
         let answers = answers.collect::<Result<_, _>>()?;

@@ -2,10 +2,11 @@
 //!
 //! The work is the archive's. This only knows what was ordered and what has been reported.
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, KernelId};
 
 use crate::Limits;
 use crate::archive::Checkpoint;
+use crate::run::RanBatch;
 
 /// The most checkpoints that may wait for the archive before the kernel is made to wait too.
 const SEALS_IN_FLIGHT: usize = 2;
@@ -15,6 +16,10 @@ const SEALS_ON_OFFER: usize = 8;
 
 /// What each batch counts for beyond its bytes, so that small ones bring on a checkpoint too.
 const BATCH_OVERHEAD_BYTES: u64 = 128;
+
+/// A kernel stops to copy the pages that changed, for about a millisecond in every 4 MiB. Few cranks can
+/// change many, so this brings on a checkpoint too.
+const CHANGED_BYTES_MAX: u64 = 32 << 20;
 
 /// Invariant: `previous <= kept <= keeping`, and every one of `sealed` is after `kept` and no later
 /// than `handed`.
@@ -37,6 +42,7 @@ pub struct Keeper {
     /// The work done since the kernel last took one.
     bytes: u64,
     fuel: u64,
+    changed_bytes: u64,
     /// Our history is whole up to here.
     pub history: BatchIndex,
     /// Where it has a gap that is still to be filled in from a peer.
@@ -85,19 +91,28 @@ impl Keeper {
     }
 
     /// Notes a batch that was run.
-    pub fn ran(&mut self, bytes: u64, fuel: u64, checkpoint: bool) {
-        self.bytes += bytes + BATCH_OVERHEAD_BYTES;
-        self.fuel = self.fuel.saturating_add(fuel);
-        if checkpoint {
+    pub fn ran(&mut self, batch: &RanBatch) {
+        self.bytes += batch.bytes + BATCH_OVERHEAD_BYTES;
+        self.fuel = self.fuel.saturating_add(batch.outputs.fuel_used);
+        self.changed_bytes = batch.changed_bytes;
+        if batch.delta.is_some() {
             (self.bytes, self.fuel) = (0, 0);
             self.unsealed += 1;
         }
     }
 
     /// Whether the next batch should ask for a checkpoint.
-    pub fn is_due(&self, limits: &Limits) -> bool {
+    ///
+    /// Kernels share a load evenly, so they would all reach the limit in the same second, time after time.
+    /// Each therefore takes its first checkpoint early, by a share of its own, and they stay out of step.
+    pub fn is_due(&self, kernel: KernelId, limits: &Limits) -> bool {
+        // Multiples of the golden ratio lie evenly, however many there are.
+        let early = if self.handed.0 == 0 { kernel.0.wrapping_mul(0x9e37_79b9) >> 24 } else { 0 };
+        let reached = |work: u64, limit: u64| work >= limit - limit / 256 * u64::from(early);
         self.unsealed == 0
-            && (self.bytes >= limits.checkpoint_bytes || self.fuel >= limits.checkpoint_fuel)
+            && (reached(self.bytes, limits.checkpoint_bytes)
+                || reached(self.fuel, limits.checkpoint_fuel)
+                || self.changed_bytes >= CHANGED_BYTES_MAX)
     }
 
     /// Whether the kernel must wait for the archive. It never waits for checkpoints that are held at

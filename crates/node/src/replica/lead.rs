@@ -255,8 +255,8 @@ impl Replica {
                 return;
             }
             lead.take_idle_acks();
-            let checkpoint =
-                self.keeper.is_due(&limits) && self.gate.ran() >= lead.checkpoint.max(lead.first);
+            let checkpoint = self.keeper.is_due(self.id, &limits)
+                && self.gate.ran() >= lead.checkpoint.max(lead.first);
             if checkpoint {
                 lead.checkpoint = last.next();
             }

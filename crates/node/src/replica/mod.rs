@@ -214,7 +214,7 @@ impl Replica {
             Ok(Some(results)) => {
                 self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
                 for batch in results.batches {
-                    self.keeper.ran(batch.bytes, batch.outputs.fuel_used, batch.delta.is_some());
+                    self.keeper.ran(&batch);
                     if let Some(lead) = &mut self.lead {
                         lead.pace.ran(&batch.outputs, cx.now.steady);
                     }
