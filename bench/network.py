@@ -35,7 +35,7 @@ def wire(cluster, victim):
         node.kill()
         far = [peer for peer in cluster.nodes if peer is not node and victim in (node, peer)]
         node.command += ["--via", ",".join(f"{peer.peer}={WIRE}:{port(peer)}" for peer in far)]
-        node.command += ["--peer-listen", f"0.0.0.0:{port(node)}"]
+        node.command += ["--peer-listen", f"0.0.0.0:{port(node)}", "--insecure"]
     for node in cluster.nodes:
         node.start()
     for node in cluster.nodes:

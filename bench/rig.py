@@ -49,17 +49,30 @@ class Rig:
         with tempfile.TemporaryDirectory(prefix="bench-", dir=self.folder) as folder:
             shape = flags(settings, "nodes", "kernels", "replicas")
             shape += flags(settings, "key_window_ms") if settings.get("key_window_ms") else []
+            shape += ["--secure"] if settings.get("secure") else []
             place = ["--dir", folder, "--port", "0", "--app", self.build.app]
             command = [self.build.crank, "dev", *shape, *place, *self.dev_flags]
             with running(command, stdout=subprocess.DEVNULL) as dev, contextlib.ExitStack() as cleanup:
-                yield Cluster(self.generator, wait_until_serving(dev, Path(folder)), cleanup)
+                listing = wait_until_serving(dev, Path(folder))
+                cluster = Cluster(self.generator, listing["nodes"], cleanup)
+                if listing["token"]:
+                    cluster.credentials = self._exchange_credentials(listing)
+                yield cluster
+
+    def _exchange_credentials(self, listing):
+        """A client's token, since an admin's would skip the limits. Its rate is never reached."""
+        authority = ["--ca-cert", listing["ca_cert"]]
+        admin = ["--url", listing["nodes"][0]["url"], "--token", listing["token"], *authority]
+        terms = ["--principal", "exchange", "--scope", "*/*/*", "--rate", "10000000"]
+        made = subprocess.check_output([self.build.crank, "token", "new", *terms, *admin, "--json"])
+        return ["--token", json.loads(made)["token"], *authority]
 
 
 class Cluster:
     """A cluster that serves. Whatever is started through it ends with it."""
 
     def __init__(self, generator, nodes, cleanup):
-        self.generator, self.cleanup = generator, cleanup
+        self.generator, self.cleanup, self.credentials = generator, cleanup, []
         self.nodes = [Node(listing, cleanup) for listing in nodes]
         self.urls = ",".join(node.url for node in self.nodes)
 
@@ -74,7 +87,8 @@ class Cluster:
 
     def begin(self, *arguments):
         """Starts the generator, and lets it run."""
-        return Job([self.generator, *map(str, arguments), "--url", self.urls, "--json"], self.cleanup)
+        target = ["--url", self.urls, *self.credentials]
+        return Job([self.generator, *map(str, arguments), *target, "--json"], self.cleanup)
 
     def kernels(self):
         """Each kernel's leader and replicas."""
@@ -252,6 +266,6 @@ def wait_until_serving(dev, folder):
     deadline = time.monotonic() + START_LIMIT_S
     while dev.poll() is None and time.monotonic() < deadline:
         with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
-            return json.loads((folder / "cluster.json").read_text())["nodes"]
+            return json.loads((folder / "cluster.json").read_text())
         time.sleep(0.05)
     raise RigError("the cluster did not start")

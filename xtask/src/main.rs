@@ -2,6 +2,7 @@
 
 mod build;
 mod demo;
+mod dependencies;
 mod fuzz;
 mod planted;
 mod shell;
@@ -22,6 +23,8 @@ enum Task {
     Chaos(tools::Options),
     /// Start a real cluster, settle trades, kill a leader, and audit the history
     Demo(demo::Options),
+    /// Check every dependency's licence, source and advisories
+    Dependencies(dependencies::Options),
     /// Fuzz the peer protocol, the files on disk, the kernel's inputs and the sandbox
     Fuzz(fuzz::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
@@ -37,6 +40,7 @@ fn main() -> ExitCode {
         Task::Build(options) => options.run(),
         Task::Chaos(options) => options.chaos(),
         Task::Demo(options) => options.run(),
+        Task::Dependencies(options) => options.run(),
         Task::Fuzz(options) => options.run(),
         Task::Planted(options) => options.run(),
         Task::Sim(options) => options.simulate(),

@@ -31,6 +31,8 @@ impl Options {
         if self.lints_only {
             return Ok(());
         }
+        // Advisories come and go with no change here, and CI may have no way to their database.
+        crate::dependencies::Options { offline: true }.run()?;
         build_apps()?;
         run_tests()?;
         check_promises()

@@ -2,6 +2,7 @@
 
 mod actors;
 mod audit;
+mod authority;
 mod config_file;
 mod deploy;
 mod dev;
@@ -13,7 +14,9 @@ mod progress;
 mod project;
 mod remote;
 mod report;
+mod security;
 mod status;
+mod token;
 mod tuning;
 mod vouch;
 
@@ -54,6 +57,12 @@ enum Command {
     Dev(dev::Options),
     /// Run one node
     Node(node::Options),
+    /// Make the keys of a secure cluster
+    #[command(subcommand)]
+    Authority(authority::Command),
+    /// Make, show and revoke tokens
+    #[command(subcommand)]
+    Token(token::Command),
     /// Install or upgrade an app
     Deploy(deploy::Options),
     /// Call an actor's method
@@ -116,6 +125,8 @@ impl Command {
             Self::Build(build) => build.run(report),
             Self::Dev(options) => block_on(options.run(report)),
             Self::Node(options) => options.run(),
+            Self::Authority(command) => command.run(report),
+            Self::Token(command) => block_on(command.run(report)),
             Self::Deploy(options) => block_on(options.run(report)),
             Self::Call(call) => block_on(call.run(report)),
             Self::Read(read) => block_on(read.run(report)),

@@ -10,6 +10,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::report::Usage;
+use crate::security::{SecurityFlags, SecurityLimits};
 use crate::tuning::Tuning;
 
 /// Set by `crank dev` for its children, so that they stop even if it is killed outright.
@@ -69,6 +70,10 @@ pub struct Options {
     #[arg(long, env = "CRANK_LOG", value_name = "FILTER", default_value = "warn,crank=info")]
     log: Targets,
     #[command(flatten)]
+    security: SecurityFlags,
+    #[command(flatten)]
+    limits: SecurityLimits,
+    #[command(flatten)]
     tuning: Tuning,
 }
 
@@ -114,6 +119,7 @@ impl Options {
             threads: self.tuning.threads(),
             archiving: self.tuning.archiving(self.signing_key),
             allow_faults: self.allow_faults,
+            security: self.security.with(&self.limits),
         };
         settings.shape().check().map_err(Usage)?;
         Ok(settings)

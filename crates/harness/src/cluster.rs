@@ -215,6 +215,7 @@ impl Cluster {
         self.pen.signal(self.dev, Signal::TERM)?;
         poll("crank dev to end", || Ok((!self.pen.holds(self.dev)).then_some(())))?;
         (self.dev, self.nodes, self.flags) = run_dev(&mut self.pen, &self.setup, &[])?;
+        self.credentials = self.flags.load()?;
         Ok(())
     }
 

@@ -12,6 +12,7 @@
 //! ```
 //!
 //! Before any of that, `join` gets the node its number and the cluster map, and `control` keeps the map.
+//! In a secure cluster, `trust` stands before both ports.
 //!
 //! Sockets are read on a Tokio runtime. Nothing on the driver's thread ever blocks but its sleep.
 //!
@@ -34,11 +35,13 @@ mod log_writer;
 mod metrics;
 mod peer;
 mod pool;
+mod porch;
 mod runs;
 mod server;
 mod settings;
 mod survey;
 mod trial;
+mod trust;
 
 pub use custody::Archiving;
 #[doc(hidden)]
@@ -46,3 +49,4 @@ pub use peer::reframe;
 pub use server::{StartError, serve};
 pub use settings::{Settings, Shape, Threads};
 pub use trial::Trial;
+pub use trust::Security;

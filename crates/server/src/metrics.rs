@@ -64,7 +64,12 @@ impl Metrics {
     }
 
     /// The body of `/metrics`.
-    pub fn render(&self, me: NodeId, replicas: &[ReplicaStatus]) -> String {
+    pub fn render(
+        &self,
+        me: NodeId,
+        replicas: &[ReplicaStatus],
+        certificate_expires_s: Option<u64>,
+    ) -> String {
         let mut page = Page(String::new());
         for (name, help, counter) in [
             ("rounds_total", "Rounds of the node's loop.", &self.rounds),
@@ -85,6 +90,11 @@ impl Metrics {
         }
         let seconds = self.log_microseconds.get() as f64 / 1e6;
         page.family("log_sync_seconds_total", "Time spent in syncs.", [(String::new(), seconds)]);
+        if let Some(expires_s) = certificate_expires_s {
+            let left_s = expires_s.saturating_sub(crank_trust::now_ms() / 1000);
+            let help = "Until this node's certificate expires.";
+            page.family("certificate_expires_seconds", help, [(String::new(), left_s)]);
+        }
 
         let mut answers = self.answers.lock().clone();
         answers.insert(200, self.answers_ok.get());

@@ -28,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::runs::Runs;
 use crate::survey::Surveyor;
+use crate::trust::Trust;
 use crate::{Settings, listen};
 
 /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
@@ -55,6 +56,9 @@ pub enum StartError {
     /// The data folder is held by another process, belongs to another node, or cannot be read.
     #[error(transparent)]
     Storage(Box<dyn std::error::Error + Send + Sync>),
+    /// The join secret or the authority's key cannot be used.
+    #[error(transparent)]
+    Trust(#[from] crank_trust::TrustError),
     /// Every seed has turned this node away.
     #[error("cannot join the cluster:{0}")]
     Refused(String),
@@ -101,13 +105,28 @@ async fn live(settings: Settings) -> Result<(), StartError> {
     let http_socket = listen::bind(&http_at).await.map_err(cannot_listen("clients", &http_at))?;
     let profile =
         profile(&settings, peer_listener.local_addr()?, http_socket.local_addr()?).await?;
+    let seeds = settings.seeds.iter().map(|seed| settings.dial(seed).to_owned()).collect();
+    let trust = Trust::load(&settings.security, &profile.url, seeds)?;
+    if trust.as_ref().is_some_and(|it| !it.is_issuer()) && settings.seeds[0] == profile.peer {
+        tracing::warn!(
+            "the first seed can found no cluster: no authority.key is beside its join secret"
+        );
+    }
+    let enrol = async {
+        let port = (&peer_listener, trust.as_ref());
+        let (membership, folder) = Membership::establish(&settings, profile, claim, port).await?;
+        if let Some(trust) = &trust {
+            trust.identify(membership.me, &settings.data_dir).await;
+        }
+        Ok::<_, StartError>((membership, folder))
+    };
     let (membership, folder) = tokio::select! {
-        enrolled = Membership::establish(&settings, profile, claim, &peer_listener) => enrolled?,
+        enrolled = enrol => enrolled?,
         () = &mut stop => return Ok(()),
     };
     let http_listener = listen::open(http_socket).map_err(cannot_listen("clients", &http_at))?;
 
-    let (door, log, rounds) = start(settings, membership, &folder, peer_listener)?;
+    let (door, log, rounds) = start(settings, membership, &folder, peer_listener, trust)?;
     let charter = door.control.map().charter().clone();
     tracing::info!("node {} of {charter} serves clients at {}", door.me, rounds.profile.url);
     let clients = tokio::spawn(http::serve(http_listener, Arc::clone(&door)));
@@ -134,6 +153,7 @@ fn start(
     Membership { me, profile, map, memo }: Membership,
     folder: &Folder,
     peer_listener: TcpListener,
+    trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<Door>, LogWriter, Rounds), StartError> {
     let (boot, placement) = (rand::random(), control::placement(&map));
     let hosted: Vec<KernelId> = map.held_by(me).collect();
@@ -168,7 +188,15 @@ fn start(
         surveyor: Arc::clone(&surveyor),
     };
     let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
-    let peers = Peers::start(&settings, (address, boot), peer_listener, desk, counters);
+    let guard = match &trust {
+        Some(trust) => {
+            trust.follow(control.watch());
+            Guard::closed(trust.secret.tokens(), control.watch(), &settings.security)
+        }
+        None => Guard::Open(settings.security.hosts_with(&profile.url)),
+    };
+    let port = (peer_listener, trust.clone());
+    let peers = Peers::start(&settings, (address, boot), port, desk, counters);
 
     let hands = Arc::new(Hands {
         log: log.clone(),
@@ -194,7 +222,8 @@ fn start(
         peers: Arc::clone(&peers),
     };
     let door = Door {
-        guard: Guard::default(),
+        guard,
+        trust,
         catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
         phase: watch::Sender::new(Phase::Open),
         deploying: tokio::sync::Mutex::default(),

@@ -49,6 +49,8 @@ pub struct Settings {
     pub archiving: crate::Archiving,
     /// Whether operators may inject faults.
     pub allow_faults: bool,
+    /// Whom it lets in.
+    pub security: crate::Security,
 }
 
 /// The sizes of the pools. The log has one thread besides.

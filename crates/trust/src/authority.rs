@@ -16,7 +16,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use time::OffsetDateTime;
 
 use crate::files::{Blocks, PRIVATE_KEY};
-use crate::identity::{DOMAIN, parse};
+use crate::identity::{ANY_NODE, DOMAIN, parse};
 use crate::{
     Application, Grant, Holder, Identity, JoinSecret, NewKey, Terms, TokenChecker, TrustError,
     now_ms,
@@ -162,7 +162,15 @@ impl Authority {
         if let Some(host) = hosts.iter().find(is_unfit).or(hosts.get(HOSTS_MAX)) {
             return Err(TrustError::unfit(format!("a certificate cannot name the host {host:?}")));
         }
-        let names: Vec<_> = holders.iter().map(|it| it.name()).chain(hosts.to_vec()).collect();
+        let mut names: Vec<_> = holders.iter().map(|holder| holder.name()).collect();
+        match holders[0] {
+            Holder::Node(_) => names.push(ANY_NODE.to_owned()),
+            // A seed whose disk was lost is dialled by an id that it no longer knows. It must hear
+            // those calls, or it would take the cluster for gone and found another.
+            Holder::Issuer => names.push(format!("*{DOMAIN}")),
+            Holder::Applicant => {}
+        }
+        names.extend_from_slice(hosts);
         let mut leaf = draft(&names[0], &names, lifetime)?;
         leaf.is_ca = IsCa::ExplicitNoCa;
         leaf.use_authority_key_identifier_extension = true;

@@ -48,6 +48,9 @@ pub struct Application {
     pub(crate) public_key: Vec<u8>,
 }
 
+/// In every node's certificate, for a caller that knows no ids.
+pub(crate) const ANY_NODE: &str = "node.crank.invalid";
+
 impl Holder {
     pub(crate) fn name(self) -> String {
         match self {

@@ -31,7 +31,7 @@ pub use join_secret::JoinSecret;
 pub use role::{Need, Role};
 pub use scope::{Scope, ScopeError};
 pub use tls::Tls;
-pub use token::{Grant, Terms, TokenChecker, TokenId};
+pub use token::{Grant, Terms, TokenChecker, TokenId, check_principal};
 
 /// This machine's clock, in milliseconds since 1970.
 pub fn now_ms() -> u64 {

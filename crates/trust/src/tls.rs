@@ -31,6 +31,9 @@ pub struct Tls {
 struct Current(RwLock<Option<Arc<CertifiedKey>>>);
 
 impl Tls {
+    /// The protocol that a caller names when it wants something of the issuer, and not of the node.
+    pub const PETITION: &[u8] = b"crank-petition";
+
     /// Until it is given an identity, it can only dial as an applicant.
     pub fn new(secret: &JoinSecret) -> Result<Self, TrustError> {
         // Where the authority is an intermediate, its siblings under the same root are strangers.
@@ -49,6 +52,7 @@ impl Tls {
         let members = members.build().map_err(TrustError::unfit)?;
         let mut for_peers =
             server.with_client_cert_verifier(members).with_cert_resolver(current.clone());
+        for_peers.alpn_protocols = vec![Self::PETITION.into()];
         // A session that is resumed shows no certificate, and would outlive the one that began it.
         for_peers.send_tls13_tickets = 0;
 
@@ -73,6 +77,11 @@ impl Tls {
     pub fn show(&self, identity: &Identity) {
         let key = identity.for_tls().expect("it was tried when it was made");
         *self.current.0.write() = Some(Arc::new(key));
+    }
+
+    /// The name to require where any node or issuer will do.
+    pub fn name_of_any() -> ServerName<'static> {
+        crate::identity::ANY_NODE.try_into().expect("it is a DNS name")
     }
 
     /// The name to require of whoever answers.

@@ -71,16 +71,34 @@ pub struct TokenId(u64);
 #[derive(Clone)]
 pub struct TokenChecker(pub(crate) Vec<u8>);
 
+/// Whether a token could have this principal. It is printable ASCII, so that no two look alike in a log.
+pub fn check_principal(principal: &str) -> Result<(), TrustError> {
+    let is_plain = principal.bytes().all(|byte| byte.is_ascii_graphic());
+    if is_plain && (1..=PRINCIPAL_BYTES_MAX).contains(&principal.len()) {
+        return Ok(());
+    }
+    Err(TrustError::unfit(format!(
+        "a principal is 1 to {PRINCIPAL_BYTES_MAX} printable ASCII characters, none a space"
+    )))
+}
+
 impl Grant {
+    /// As commands and routes report it, with whole words for the names that a token abbreviates.
+    pub fn describe(&self) -> serde_json::Value {
+        let Self { id, principal, role, scopes, rate, expires_s, .. } = self;
+        serde_json::json!({
+            "id": id,
+            "principal": principal,
+            "role": role,
+            "scopes": scopes,
+            "rate": rate,
+            "expires_s": expires_s,
+        })
+    }
+
     pub(crate) fn new(terms: Terms, now_ms: u64) -> Result<Self, TrustError> {
         let Terms { principal, role, mut scopes, lifetime_s, rate } = terms;
-        // Printable ASCII, so that no two principals look alike in a log.
-        let is_plain = principal.bytes().all(|byte| byte.is_ascii_graphic());
-        if !is_plain || !(1..=PRINCIPAL_BYTES_MAX).contains(&principal.len()) {
-            return Err(TrustError::unfit(format!(
-                "a principal is 1 to {PRINCIPAL_BYTES_MAX} printable ASCII characters, none a space"
-            )));
-        }
+        check_principal(&principal)?;
         if !(1..=LIFETIME_S_MAX).contains(&lifetime_s) {
             return Err(TrustError::unfit("a token lasts from a second to ten years"));
         }

@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/plan.json      the cluster's shape and ports, so that the same DIR resumes
 //! DIR/cluster.json   for scripts; there only while the cluster serves
+//! DIR/authority/     with `--secure`: the cluster's keys
 //! DIR/node-1/        a node's data
 //! DIR/node-1.log     and its log
 //! ```
@@ -10,6 +11,7 @@
 //! It is no supervisor: a node that dies stays down, since killing nodes is what it is for.
 
 mod children;
+mod keys;
 mod plan;
 mod reload;
 
@@ -19,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use crank_client::api::{Cluster, Kernel, ReplicaState};
-use crank_client::{Client, Config, Endpoint};
+use crank_client::{Client, Config, CredentialFlags, Endpoint};
 use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -29,7 +31,8 @@ use self::children::Children;
 use self::plan::{Launch, Plan};
 use self::reload::Reload;
 use crate::deploy::read_module;
-use crate::report::{Report, Usage};
+use crate::report::Report;
+use crate::security::SecurityLimits;
 use crate::status::trouble;
 use crate::tuning::Tuning;
 
@@ -59,23 +62,20 @@ pub struct Options {
     /// An app to deploy once the cluster serves [default: the project in this folder, if any]
     #[arg(long, value_name = "FILE")]
     app: Option<PathBuf>,
-    /// TLS and tokens. Not available yet
+    /// TLS and tokens. cluster.json has an admin's. A folder that has been secure stays so
     #[arg(long)]
     secure: bool,
     /// Let `crank fault` inject faults
     #[arg(long)]
     allow_faults: bool,
     #[command(flatten)]
+    limits: SecurityLimits,
+    #[command(flatten)]
     tuning: Tuning,
 }
 
 impl Options {
     pub async fn run(self, report: Report) -> Result<()> {
-        if self.secure {
-            bail!(Usage(
-                "--secure is not available yet: this build has no TLS or tokens".to_owned()
-            ));
-        }
         self.tuning.timing()?;
         let reload = if self.app.is_none() { Reload::here()? } else { None };
         let module = self.app.as_deref().map(read_module).transpose()?;
@@ -84,12 +84,13 @@ impl Options {
         let _ = fs::remove_file(&description);
         let plan = Plan::for_run(&dir, &self)?;
         let launches = plan.launches(&dir, &self)?;
+        let admin = if plan.secure { keys::prepare(&dir)? } else { CredentialFlags::default() };
 
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut children = Children::default();
         let ended = tokio::select! {
-            failed = live(&mut children, launches, module, reload, &description, report) => failed,
+            failed = live(&mut children, (launches, admin), module, reload, &description, report) => failed,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         };
@@ -102,7 +103,7 @@ impl Options {
 /// Starts the cluster and watches it. Returns only if it cannot be started.
 async fn live(
     children: &mut Children,
-    mut launches: Vec<Launch>,
+    (mut launches, admin): (Vec<Launch>, CredentialFlags),
     module: Option<Vec<u8>>,
     mut reload: Option<Reload>,
     description: &Path,
@@ -113,15 +114,20 @@ async fn live(
     }
     let url = &launches[0].url;
     let client = tokio::select! {
-        ready = prepare(url, module, reload.as_mut()) => ready?,
+        ready = prepare(admin.config(url)?, module, reload.as_mut()) => ready?,
         exit = children.next_exit() => bail!("{exit}"),
     };
-    let cluster = json!({"token": null, "ca_cert": null, "nodes": launches});
+    let cluster = json!({"token": admin.token, "ca_cert": admin.ca_cert, "nodes": launches});
     write_json(description, &cluster)?;
 
     let mut words = format!("The cluster serves. {} describes it.\n\n", description.display());
     for Launch { id, pid, url, log, .. } in &launches {
         words += &format!("  node {id}  {url}  pid {pid}  {}\n", log.display());
+    }
+    if let Some(ca_cert) = &admin.ca_cert {
+        let (ca_cert, description) = (ca_cert.display(), description.display());
+        words += &format!("\n  export CRANK_CA_CERT={ca_cert}\n");
+        words += &format!("  export CRANK_TOKEN=$(jq -r .token {description})\n");
     }
     report.result(&cluster, format!("{words}\nTry `crank status --url {url}`. Ctrl-C stops it."));
     if let Some(reload) = reload {
@@ -135,20 +141,19 @@ async fn live(
 
 /// Waits until the cluster serves, and deploys the app.
 async fn prepare(
-    url: &str,
+    config: Config,
     module: Option<Vec<u8>>,
     reload: Option<&mut Reload>,
 ) -> Result<Client> {
-    let node: Endpoint = url.parse()?;
     let mut said = Instant::now();
-    while let Some(obstacle) = obstacle(&node).await {
+    while let Some(obstacle) = obstacle(&config.nodes[0]).await {
         if said.elapsed() >= PROGRESS_PAUSE {
             eprintln!("waiting: {obstacle}");
             said = Instant::now();
         }
         sleep(POLL_PAUSE).await;
     }
-    let client = Client::connect(Config::new(url)?.timeout(DEPLOY_LIMIT)).await?;
+    let client = Client::connect(config.timeout(DEPLOY_LIMIT)).await?;
     if let Some(module) = module {
         client.deploy(module).await.context("cannot deploy the app")?;
     }
@@ -188,13 +193,9 @@ fn claim(dir: &Path) -> Result<(PathBuf, File)> {
     Ok((dir, lock))
 }
 
-/// Whoever sees the file sees all of it.
+/// Whoever sees the file sees all of it. Only we do, since it may hold a token.
 fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let (draft, text) = (path.with_extension("draft"), serde_json::to_string_pretty(value)? + "\n");
-    let write = || {
-        fs::write(&draft, text)?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    crank_trust::write_secret(path, text.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -17,6 +17,8 @@ use crate::report::Usage;
 
 const DEFAULT_PORT: u16 = 7401;
 const SEEDS: u16 = 5;
+/// Fewer, so that even a small cluster has a node that must ask for its certificate.
+const ISSUERS: u16 = 3;
 /// Below the ports that systems give to outgoing connections, one of which could otherwise take the
 /// port of a node that is down.
 const FREE_PORTS: Range<u16> = 10_000..30_000;
@@ -33,6 +35,8 @@ pub struct Plan {
     kernels: u32,
     replicas: usize,
     key_window_ms: Option<NonZeroU64>,
+    #[serde(default)]
+    pub secure: bool,
     /// The first node's HTTP port.
     port: u16,
     /// Whether `port` was picked for it, and not given.
@@ -65,6 +69,7 @@ impl Plan {
         }
         .with_context(|| format!("cannot read {}", path.display()))?;
         plan.check(dir, options)?;
+        plan.secure |= options.secure;
         if let Some(port @ 1..) = options.port {
             (plan.port, plan.picked) = (port, false);
         }
@@ -83,7 +88,7 @@ impl Plan {
         let program = env::current_exe().context("cannot find this program's own path")?;
         let http = |id: u16| format!("127.0.0.1:{}", self.port + (id - 1));
         let peer = |id: u16| format!("127.0.0.1:{}", self.port + self.peer_offset() + (id - 1));
-        let url = |id| format!("http://{}", http(id));
+        let url = |id| format!("{}://{}", if self.secure { "https" } else { "http" }, http(id));
         // Founders are numbered by their addresses, and so as they are here.
         let seeds: Vec<_> = (1..=self.nodes.min(SEEDS)).map(peer).collect();
         let mut tuning = options.tuning.clone();
@@ -105,7 +110,11 @@ impl Plan {
                 command.extend([flag.to_owned(), value]);
             }
             command.extend(options.allow_faults.then(|| "--allow-faults".to_owned()));
-            command.extend(tuning.flags());
+            if self.secure {
+                let secret = super::keys::join_secret(dir, id <= ISSUERS);
+                command.extend(["--join-secret".to_owned(), secret.display().to_string()]);
+            }
+            command.extend(options.limits.flags().chain(tuning.flags()));
             let log = data_dir.with_extension("log");
             Launch { id, pid: 0, url: url(id), peer: peer(id), data_dir, log, command }
         };
@@ -122,6 +131,7 @@ impl Plan {
             replicas: options.replicas.unwrap_or(default_replicas(nodes.into())),
             key_window_ms: options.tuning.key_window_ms,
             port: options.port.unwrap_or(DEFAULT_PORT),
+            secure: false,
             picked: false,
             mark: None,
         }
@@ -197,9 +207,18 @@ fn unchanged<T: PartialEq + Display>(
 fn picked_ports_are_distinct_before_any_node_listens_on_them() {
     let pick = |_| {
         let (cluster, key_window_ms) = (String::new(), None);
-        let (nodes, port, picked, mark) = (40, 0, false, None);
-        let mut plan =
-            Plan { cluster, nodes, kernels: 1, replicas: 1, key_window_ms, port, picked, mark };
+        let (nodes, secure, port, picked, mark) = (40, false, 0, false, None);
+        let mut plan = Plan {
+            cluster,
+            nodes,
+            kernels: 1,
+            replicas: 1,
+            key_window_ms,
+            secure,
+            port,
+            picked,
+            mark,
+        };
         plan.pick_ports().unwrap();
         plan
     };

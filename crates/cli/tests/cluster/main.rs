@@ -21,6 +21,7 @@ mod lost_disks;
 mod lost_majority;
 mod mishaps;
 mod operations;
+mod security;
 mod stage;
 mod streams;
 mod tutorial;

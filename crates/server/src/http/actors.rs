@@ -21,6 +21,8 @@ use super::{Door, Pass, Shared};
 use crank_json::Argument;
 
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
+/// The statuses of `failed` and `stalled`.
+const FAILURES: [u16; 2] = [422, 500];
 const KEY_BYTES_MAX: usize = 255;
 
 /// `{type}/{id}/{method or view}`.
@@ -49,15 +51,15 @@ pub fn routes() -> Vec<Route> {
     let runs = "The request is saved, and runs.";
     let key = json!({"type": "string", "maxLength": KEY_BYTES_MAX});
     vec![
-Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method")
+Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method").fails_with(&FAILURES)
  .parameter(json!({"name": "Idempotency-Key", "in": "header", "schema": key}))
  .parameter(json!({"name": "Prefer", "in": "header", "schema": {"enum": ["respond-async"]}}))
  .takes_as("application/json", json!({}))
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
-Route::get(ANY_ACTOR, Need::Read, read).named("read", "Read a view")
+Route::get(ANY_ACTOR, Need::Read, read).named("read", "Read a view").fails_with(&FAILURES)
  .parameter(json!({"name": "args", "in": "query", "content": {"application/json": {"schema": {}}}}))
  .query("min_batch", number()).answers("The view's result.", shared("Answer")),
-Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask what became of a request of one's own")
+Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask what became of a request of one's own").fails_with(&FAILURES)
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
 ]
 }

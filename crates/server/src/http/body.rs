@@ -1,13 +1,19 @@
-//! Reading a whole request body, within limits of size and time.
+//! Bodies, within limits of size and time.
 
-use axum::body::Body;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::error::ApiError;
+use super::guard::Places;
 
 /// The most JSON in one call, or in one line of a stream.
 pub const JSON_BYTES_MAX: usize = 1 << 20;
+const DISCARD_LIMIT: Duration = Duration::from_secs(2);
 
 /// The body, if it has at most `limit` bytes and all of them come before the deadline.
 pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec<u8>, ApiError> {
@@ -30,4 +36,29 @@ pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec
         Ok(Err(error)) => Err(ApiError::bad_request(format!("the body broke off: {error}"))),
         Err(_) => Err(ApiError::bad_request("the body did not arrive in time")),
     }
+}
+
+/// Reads and drops the body of a request that was refused, for long enough that its sender sees why.
+pub fn discard(body: Body) {
+    if !body.is_end_stream() {
+        tokio::spawn(read(body, 0, Instant::now() + DISCARD_LIMIT));
+    }
+}
+
+/// The same response, which holds places until the last of its bytes has left or been given up.
+pub fn holding(body: Body, places: Places) -> Body {
+    struct Chunk {
+        bytes: Bytes,
+        _places: Arc<Places>,
+    }
+
+    impl AsRef<[u8]> for Chunk {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+
+    let places = Arc::new(places);
+    let hold = move |bytes| Bytes::from_owner(Chunk { bytes, _places: Arc::clone(&places) });
+    Body::new(body.map_frame(move |frame| frame.map_data(&hold)))
 }

@@ -114,6 +114,11 @@ impl IntoResponse for ApiError {
         body.extend_from_slice(b"}\n");
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
         let mut response = (self.status(), content_type, body).into_response();
+        if self.status() == StatusCode::UNAUTHORIZED {
+            response
+                .headers_mut()
+                .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
         if self.will_pass() {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(RETRY_AFTER_S));
         }

@@ -1,10 +1,11 @@
-//! The HTTP API, over HTTP/1.1 and cleartext HTTP/2. `docs/http.md` describes it for its users.
+//! The HTTP API, over HTTP/1.1 and HTTP/2. `docs/http.md` describes it for its users.
 
 mod actors;
 mod answer;
 mod apps;
 mod body;
 mod cluster;
+mod connections;
 mod directives;
 mod error;
 mod guard;
@@ -18,6 +19,7 @@ mod probes;
 mod receipt;
 mod route;
 mod stream;
+mod tokens;
 mod traffic;
 
 use std::sync::Arc;
@@ -28,13 +30,9 @@ use axum::response::Response;
 use crank_abi::Vats;
 use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
-use hyper_util::server::graceful::GracefulShutdown;
-use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+pub use self::connections::serve;
 use self::error::ApiError;
 pub use self::guard::Guard;
 use self::guard::Pass;
@@ -44,18 +42,17 @@ use crate::archives::Histories;
 use crate::catalog::Catalog;
 use crate::control::Control;
 use crate::inbox::Inbox;
-use crate::listen::accept;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::survey::Surveyor;
-
-/// Requests in progress on one HTTP/2 connection.
-const STREAMS_MAX: u32 = 4096;
+use crate::trust::Trust;
 
 /// All that a request may touch.
 pub struct Door {
     pub settings: Settings,
     pub guard: Guard,
+    /// Absent where the cluster has no TLS or tokens.
+    pub trust: Option<Arc<Trust>>,
     pub me: NodeId,
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
@@ -82,27 +79,6 @@ pub enum Phase {
 
 type Shared = axum::extract::State<Arc<Door>>;
 
-/// Serves clients until the door closes and the last of them has been answered.
-pub async fn serve(listener: TcpListener, door: Arc<Door>) {
-    let service = TowerToHyperService::new(router(Arc::clone(&door)));
-    let mut protocols = auto::Builder::new(TokioExecutor::new());
-    // A client that has shut its side after sending still wants its answers.
-    protocols.http1().half_close(true);
-    protocols.http2().max_concurrent_streams(STREAMS_MAX);
-    let connections = GracefulShutdown::new();
-    loop {
-        let (socket, _) = tokio::select! {
-            accepted = accept(&listener) => accepted,
-            () = door.closing() => break,
-        };
-        let _ = socket.set_nodelay(true);
-        let connection = protocols.serve_connection(TokioIo::new(socket), service.clone());
-        tokio::spawn(connections.watch(connection.into_owned()));
-    }
-    drop(listener);
-    connections.shutdown().await;
-}
-
 /// Every route that there is.
 fn routes() -> impl Iterator<Item = Route> {
     let parts = [
@@ -116,6 +92,7 @@ fn routes() -> impl Iterator<Item = Route> {
         openapi::routes,
         probes::routes,
         stream::routes,
+        tokens::routes,
         traffic::routes,
     ];
     parts.into_iter().flat_map(|routes| routes())

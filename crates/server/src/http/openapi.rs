@@ -106,7 +106,8 @@ mod tests {
         for Route { path, description, .. } in crate::http::routes() {
             let name = description["operationId"].as_str().map(str::to_owned);
             assert!(name.is_some_and(|name| names.insert(name)), "{path}");
-            assert!(description["responses"].as_object().unwrap().len() > 1, "{path}");
+            let mut statuses = description["responses"].as_object().unwrap().keys();
+            assert!(statuses.any(|status| status.starts_with('2')), "{path}");
         }
     }
 

@@ -1,15 +1,21 @@
 //! For monitors, load balancers and passers-by.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use crank_control::Group;
 use crank_node::{ReplicaState, ReplicaStatus};
 use crank_trust::Need;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::error::ApiError;
 use super::route::{Route, text};
-use super::{Phase, Shared};
+use super::{Door, Phase, Shared};
+
+const LOOK_SPACING: Duration = Duration::from_millis(2);
 
 pub fn routes() -> Vec<Route> {
     vec![
@@ -39,6 +45,21 @@ async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
     if *door.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
     }
+    // Anyone may ask, so all who wait share one look: the node's thread is not a stranger's to keep busy.
+    static LAST: Mutex<Option<(Instant, Option<String>)>> = Mutex::const_new(None);
+    let (came, mut last) = (Instant::now(), LAST.lock().await);
+    if last.as_ref().is_none_or(|(began, _)| *began < came) {
+        sleep(LOOK_SPACING).await;
+        *last = Some((Instant::now(), obstacle(&door).await));
+    }
+    match last.as_ref().and_then(|(_, obstacle)| obstacle.as_ref()) {
+        None => Ok("ready\n"),
+        Some(_) if door.trust.is_some() => Err(ApiError::unavailable("`crank status` says why")),
+        Some(obstacle) => Err(ApiError::unavailable(obstacle)),
+    }
+}
+
+async fn obstacle(door: &Door) -> Option<String> {
     let map = door.control.map();
     let is_needed = |replica: &ReplicaStatus| {
         let stays =
@@ -51,18 +72,16 @@ async fn readiness(State(door): Shared) -> Result<&'static str, ApiError> {
             (ReplicaState::Serving, None) => "it has no leader",
             _ => replica.reason.as_deref().unwrap_or("it is catching up"),
         };
-        return Err(ApiError::unavailable(format!(
-            "kernel {} is not ready: {why}",
-            replica.kernel
-        )));
+        return Some(format!("kernel {} is not ready: {why}", replica.kernel));
     }
-    Ok("ready\n")
+    None
 }
 
 async fn metrics(State(door): Shared) -> impl IntoResponse {
     let replicas = door.inbox.status().await;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
-    (content_type, door.metrics.render(door.me, &replicas))
+    let certificate_expires_s = door.trust.as_ref().map(|trust| trust.expires_s());
+    (content_type, door.metrics.render(door.me, &replicas, certificate_expires_s))
 }
 
 async fn front_page() -> &'static str {

@@ -6,18 +6,23 @@
 
 use std::sync::Arc;
 
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::handler::Handler;
-use axum::http::Method;
-use axum::response::IntoResponse;
+use axum::http::{HeaderValue, Method, Version, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
 use crank_trust::Need;
 use serde_json::{Value, json};
 
-use super::Door;
+use super::guard::Places;
+use super::{Door, body};
 
 /// Parameters of these names are numbers, in whichever path they stand.
 const NUMBERED: [&str; 3] = ["kernel", "node", "batch"];
+
+/// What any route may answer: it was refused, or its outcome is unknown.
+const PROBLEMS: [u16; 9] = [400, 401, 403, 404, 409, 413, 429, 503, 504];
 
 /// One method on one path.
 pub struct Route {
@@ -48,15 +53,8 @@ impl Route {
         need: Need,
         handler: impl Handler<T, Arc<Door>>,
     ) -> Self {
-        let guarded = move |State(door): State<Arc<Door>>, mut request: Request| async move {
-            match door.guard.admit(&request, need) {
-                Ok(pass) => {
-                    request.extensions_mut().insert(pass);
-                    handler.call(request, door).await
-                }
-                Err(refusal) => refusal.into_response(),
-            }
-        };
+        let guarded =
+            move |State(door): State<Arc<Door>>, request| guard(door, request, need, handler);
         let filter = MethodFilter::try_from(method.clone()).expect("a common method");
         let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
         let parameter = |name: &str| {
@@ -65,11 +63,19 @@ impl Route {
         };
         let description = json!({
             "parameters": names.map(parameter).collect::<Value>(),
-            "responses": {"default": {"$ref": "#/components/responses/Problem"}},
             "security": if need == Need::Nothing { json!([]) } else { json!([{"token": []}]) },
             "x-roles": need.roles(),
         });
-        Self { method, path, handler: on(filter, guarded), description }
+        Self { method, path, handler: on(filter, guarded), description }.fails_with(&PROBLEMS)
+    }
+
+    /// Adds the statuses of problems that only this route has.
+    pub fn fails_with(mut self, statuses: &[u16]) -> Self {
+        for status in statuses {
+            let problem = json!({"$ref": "#/components/responses/Problem"});
+            self.description["responses"][status.to_string()] = problem;
+        }
+        self
     }
 
     /// What generated clients call it, and what it does in a few words.
@@ -110,7 +116,7 @@ impl Route {
         self.answers_as(200, "application/json", meaning, schema)
     }
 
-    /// Any other success. Problems need no mention.
+    /// Any other success.
     pub fn answers_as(
         mut self,
         status: u16,
@@ -122,6 +128,44 @@ impl Route {
             json!({"description": meaning, "content": {media_type: {"schema": schema}}});
         self
     }
+}
+
+/// Runs a handler, if the guard admits its request.
+async fn guard<T: 'static>(
+    door: Arc<Door>,
+    mut request: Request,
+    need: Need,
+    handler: impl Handler<T, Arc<Door>>,
+) -> Response {
+    let is_multiplexed = request.version() >= Version::HTTP_2;
+    let places = match door.guard.admit(&request, need) {
+        Ok(admitted) => admitted.map_or_else(Places::default, |(pass, places)| {
+            request.extensions_mut().insert(pass);
+            places
+        }),
+        Err(refusal) => {
+            if !is_multiplexed {
+                body::discard(request.into_body());
+            }
+            return refusal.into_response();
+        }
+    };
+    let (answer, is_counted) = (handler.call(request, door), places.are_counted());
+    let answer = async { (answer.await, places) };
+    // As a task, since hanging up must not free the places of a request that is still in the node's queues.
+    let (mut response, places) = match is_counted {
+        true => tokio::spawn(answer).await.expect("a panic ends the process"),
+        false => answer.await,
+    };
+    if need == Need::Nothing {
+        // Or another site could put the console in a frame, and steer the user's clicks.
+        response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
+    }
+    // HTTP/1.1 has one whole answer waiting on a connection at most, and connections are counted.
+    if is_counted && (is_multiplexed || response.size_hint().exact().is_none()) {
+        return response.map(|body| body::holding(body, places));
+    }
+    response
 }
 
 /// The schema of a count, or of an id that is one.

@@ -4,10 +4,15 @@
 //! one piece of mail, and all the answers that are ready go out as one chunk, so under load a line costs
 //! little more than its parsing. The task stops reading when too many lines are unanswered or too many
 //! answers unread, and TCP passes that on to the client.
+//!
+//! The guard sees a stream only as it opens. So the stream itself looks again at its pass before each run
+//! of lines, and charges each line to its principal's allowance.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -20,12 +25,13 @@ use http_body_util::BodyExt;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::actors::{Action, Wish, key_of};
 use super::answer::{Success, interpret, write_line};
 use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
+use super::guard::{Places, weight};
 use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
 use super::{Door, Pass, Shared};
@@ -39,6 +45,12 @@ const UNANSWERED_MAX: usize = 32 << 10;
 /// Answers that the client may leave unread. This is also how much a client that reads nothing until
 /// it has sent everything can get back.
 const UNREAD_BYTES_MAX: usize = 32 << 20;
+/// The same for a principal with an allowance, which holds places for that much.
+const LIMITED_UNREAD_BYTES_MAX: usize = JSON_BYTES_MAX;
+/// After lines that were over the allowance or came too late, so that being refused is not free.
+const PENALTY: Duration = Duration::from_millis(10);
+/// How long lines are still told that their token has lapsed, before the stream is ended.
+const LAPSE_NOTICE: Duration = Duration::from_secs(2);
 /// Lines or replies handled at a go, so that the first of a large chunk do not wait for the last.
 const STRIDE: usize = 512;
 
@@ -73,6 +85,10 @@ struct Stream {
     came: Instant,
     next_index: u64,
     unanswered: usize,
+    /// What the stream and its unanswered lines hold.
+    places: Places,
+    /// The places of those lines that hold more than one, by index.
+    heavy: BTreeMap<u64, u32>,
     reply_to: mpsc::UnboundedSender<LineReply>,
     unread: Vec<u8>,
 }
@@ -90,23 +106,26 @@ pub fn routes() -> Vec<Route> {
 }
 
 /// Starts a stream.
-async fn open(State(door): Shared, pass: Pass, body: Body) -> Response {
+async fn open(State(door): Shared, pass: Pass, body: Body) -> Result<Response, ApiError> {
+    let mut places = Places::default();
+    pass.allowance().charge(0, weight(LIMITED_UNREAD_BYTES_MAX), &mut places)?;
     let (reply_to, replies) = mpsc::unbounded_channel();
     let (chunks, mut written) = mpsc::channel(1);
-    let (lines, came) = (Lines::new(JSON_BYTES_MAX), Instant::now());
     let stream = Stream {
         door,
         pass,
-        lines,
-        came,
+        lines: Lines::new(JSON_BYTES_MAX),
+        came: Instant::now(),
         next_index: 0,
         unanswered: 0,
+        places,
+        heavy: BTreeMap::new(),
         reply_to,
         unread: Vec::new(),
     };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
-    ([(header::CONTENT_TYPE, NDJSON)], Body::from_stream(written)).into_response()
+    Ok(([(header::CONTENT_TYPE, NDJSON)], Body::from_stream(written)).into_response())
 }
 
 impl Stream {
@@ -116,11 +135,18 @@ impl Stream {
         mut replies: mpsc::UnboundedReceiver<LineReply>,
         chunks: mpsc::Sender<Result<Bytes, Infallible>>,
     ) {
-        let door = Arc::clone(&self.door);
-        let mut closing = std::pin::pin!(door.closing());
+        let (door, pass) = (Arc::clone(&self.door), self.pass.clone());
+        let mut closing = std::pin::pin!(async {
+            tokio::select! {
+                () = door.closing() => {}
+                _ = pass.lapsed() => sleep(LAPSE_NOTICE).await,
+            }
+        });
+        let is_limited = pass.allowance().is_limited();
+        let unread_max = if is_limited { LIMITED_UNREAD_BYTES_MAX } else { UNREAD_BYTES_MAX };
         let (mut reading, mut ready) = (true, Vec::new());
         while reading || !self.lines.is_hungry() || self.unanswered > 0 || !self.unread.is_empty() {
-            let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < UNREAD_BYTES_MAX;
+            let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < unread_max;
             tokio::select! {
                 // Finishing work comes before taking on more.
                 biased;
@@ -128,13 +154,13 @@ impl Stream {
                     slot.send(Ok(std::mem::take(&mut self.unread).into()));
                 }
                 _ = replies.recv_many(&mut ready, STRIDE) => {
-                    self.unanswered -= ready.len();
+                    self.settle(&ready);
                     self.unread.reserve(ready.len() * 256);
                     for LineReply { index, kernel, reply } in ready.drain(..) {
                         self.answer(index, &interpret(kernel, reply));
                     }
                 }
-                () = chunks.closed() => return,
+                () = chunks.closed() => break,
                 () = tokio::task::consume_budget(), if has_room && !self.lines.is_hungry() => {
                     self.submit().await;
                 }
@@ -151,13 +177,37 @@ impl Stream {
                 }
             }
         }
+        // Hanging up must not free the places of lines that are still in the node's queues.
+        while is_limited && self.unanswered > 0 {
+            replies.recv_many(&mut ready, STRIDE).await;
+            self.settle(&std::mem::take(&mut ready));
+        }
+    }
+
+    /// Takes note that lines have their replies.
+    fn settle(&mut self, replies: &[LineReply]) {
+        self.unanswered -= replies.len();
+        let weights = replies.iter().map(|reply| self.heavy.remove(&reply.index).unwrap_or(1));
+        self.places.give_back(weights.sum());
     }
 
     /// Starts the next lines.
     async fn submit(&mut self) {
         let (known, mut errands) = (self.door.catalog.known(), Vec::new());
+        let (has_lapsed, mut is_penalised) = (self.pass.check().is_err(), false);
         for _ in 0..STRIDE {
-            let Some(wish) = self.lines.next(parse) else { break };
+            let mut held = 0;
+            let admit = |line: Result<&[u8], TooLong>| {
+                let cost = weight(line.as_ref().map_or(JSON_BYTES_MAX, |line| line.len()));
+                if has_lapsed {
+                    self.pass.check()?;
+                }
+                self.pass.allowance().charge(cost, cost, &mut self.places)?;
+                held = cost;
+                parse(line)
+            };
+            let Some(wish) = self.lines.next(admit) else { break };
+            is_penalised |= held == 0;
             let index = self.next_index;
             self.next_index += 1;
             let routed = async {
@@ -169,7 +219,13 @@ impl Stream {
                 };
                 Ok((self.door.kernel_of(&wish.actor, vats), wish))
             };
-            match routed.await {
+            let routed = routed.await;
+            match &routed {
+                Ok(_) if held > 1 => drop(self.heavy.insert(index, held)),
+                Ok(_) => {}
+                Err(_) => self.places.give_back(held),
+            }
+            match routed {
                 Ok((kernel, wish)) => errands.push(Errand {
                     kernel,
                     operation: wish.into_operation(&self.pass),
@@ -182,6 +238,9 @@ impl Stream {
         if !errands.is_empty() {
             self.unanswered += errands.len();
             self.door.inbox.submit(errands).await;
+        }
+        if is_penalised {
+            sleep(PENALTY).await;
         }
     }
 

@@ -20,7 +20,8 @@ use super::CALLERS_MAX;
 use super::knock::{self, Knock, Reception};
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
-use crate::peer::{HANDSHAKE_LIMIT, within};
+use crate::peer::{HANDSHAKE_LIMIT, Socket, within};
+use crate::trust::Trust;
 
 /// A guest whose machine has died is counted for no longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(10);
@@ -29,6 +30,7 @@ const GUESTS_MAX: usize = 8192;
 
 pub struct Lobby {
     ours: Knock,
+    trust: Option<Arc<Trust>>,
     guests: watch::Sender<Guests>,
 }
 
@@ -47,8 +49,8 @@ pub enum News {
 }
 
 impl Lobby {
-    pub fn new(ours: Knock) -> Self {
-        Self { ours, guests: watch::Sender::default() }
+    pub fn new(ours: Knock, trust: Option<Arc<Trust>>) -> Self {
+        Self { ours, trust, guests: watch::Sender::default() }
     }
 
     /// Takes connections until it is dropped. Those that wait are then hung up on, and knock again.
@@ -90,24 +92,26 @@ impl Lobby {
         format!("{here} nodes are ready to found {shape}; it takes {needed}, every seed among them")
     }
 
-    async fn visit(self: Arc<Self>, mut stream: TcpStream, number: u64) {
-        match within(HANDSHAKE_LIMIT, handshake::greeting(&mut stream)).await {
-            Ok(Greeting::Peer(hello)) if hello.charter.name == self.ours.shape.name => {
+    async fn visit(self: Arc<Self>, tcp: TcpStream, number: u64) {
+        let opening = within(HANDSHAKE_LIMIT, handshake::open(self.trust.as_deref(), tcp));
+        let Ok(Some((mut stream, greeting))) = opening.await else { return };
+        match greeting {
+            Greeting::Peer(hello) if hello.charter.name == self.ours.shape.name => {
                 self.guests.send_if_modified(|Guests { callers, .. }| {
                     let is_new = callers.len() < CALLERS_MAX && !callers.contains(&hello.address);
                     callers.extend(is_new.then_some(hello.address));
                     is_new
                 });
             }
-            Ok(Greeting::Knock(knock)) => {
+            Greeting::Knock(knock) => {
                 let reception = self.seat(&mut stream, number, knock).await;
                 knock::answer(&mut stream, &reception).await;
             }
-            Ok(Greeting::Peer(_)) | Err(_) => {}
+            Greeting::Peer(_) => {}
         }
     }
 
-    async fn seat(&self, stream: &mut TcpStream, number: u64, knock: Knock) -> Reception {
+    async fn seat(&self, stream: &mut Socket, number: u64, knock: Knock) -> Reception {
         if knock.shape != self.ours.shape {
             let (ours, theirs) = (&self.ours.shape, &knock.shape);
             return Reception::Later(format!("it would found {ours:?}, and this node {theirs:?}"));

@@ -1,6 +1,7 @@
 //! Who a node is: what its folder remembers, or else what a cluster tells it.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use crank_control::{Charter, Map, Profile};
 use crank_node::NodeId;
@@ -9,6 +10,7 @@ use tokio::net::TcpListener;
 
 use super::address::own_address;
 use super::knock::Knock;
+use crate::trust::Trust;
 use crate::{Settings, StartError};
 
 /// A node's place in its cluster.
@@ -26,6 +28,10 @@ pub async fn profile(
     for_peers: SocketAddr,
     for_clients: SocketAddr,
 ) -> Result<Profile, StartError> {
+    for address in [for_peers, for_clients] {
+        settings.security.check_exposure(address).map_err(StartError::Settings)?;
+    }
+    let scheme = settings.security.scheme();
     let peer = match &settings.advertise {
         Some(given) => given.clone(),
         None => own_address(&settings.seeds, for_peers).await?,
@@ -33,9 +39,9 @@ pub async fn profile(
     // A node that listens on every address is taken to be known to clients as it is to its peers.
     let url = settings.url.clone().unwrap_or_else(|| match peer.rsplit_once(':') {
         Some((host, _)) if for_clients.ip().is_unspecified() => {
-            format!("http://{host}:{}", for_clients.port())
+            format!("{scheme}://{host}:{}", for_clients.port())
         }
-        _ => format!("http://{for_clients}"),
+        _ => format!("{scheme}://{for_clients}"),
     });
     let (zone, release) = (settings.zone.clone(), env!("CARGO_PKG_VERSION").to_owned());
     Ok(Profile { peer, url, zone, release, rules: crank_kernel::RULES })
@@ -47,7 +53,7 @@ impl Membership {
         settings: &Settings,
         profile: Profile,
         claim: Claim,
-        listener: &TcpListener,
+        port: (&TcpListener, Option<&Arc<Trust>>),
     ) -> Result<(Self, Folder), StartError> {
         let (path, memo, is_blank) = (&settings.data_dir, claim.memo(), claim.is_blank());
         let failed = |error| StartError::storage(FolderError::Io(path.clone(), error));
@@ -55,7 +61,7 @@ impl Membership {
             Some(remembered) => remembered,
             None => {
                 let knock = Knock { shape: settings.shape(), profile: profile.clone(), is_blank };
-                super::join(settings, knock, listener).await?
+                super::join(settings, knock, port).await?
             }
         };
         let foreign = |why| FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));

@@ -24,7 +24,8 @@ use tokio::time::{Instant, interval_at, sleep};
 use self::knock::{Knock, Reception};
 use self::lobby::{Lobby, News};
 pub use self::membership::{Membership, profile};
-use crate::peer::{PeerError, connect};
+use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, within};
+use crate::trust::{self, Trust};
 use crate::{Settings, StartError};
 
 /// One seed usually answers at once, and spares the others sending a map too.
@@ -33,6 +34,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Between log lines about what the node waits for.
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+/// A caller's certificate may be that of a node that was removed, which only a map could tell.
+const SEEDS_HEAD_START: Duration = Duration::from_secs(5);
 /// Members that are knocked at besides the seeds.
 const CALLERS_MAX: usize = 8;
 
@@ -40,13 +43,17 @@ const CALLERS_MAX: usize = 8;
 async fn join(
     settings: &Settings,
     ours: Knock,
-    listener: &TcpListener,
+    (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
 ) -> Result<(NodeId, Map), StartError> {
     let others = settings.seeds.iter().filter(|seed| **seed != ours.profile.peer);
     let seeds: Vec<_> = others.cloned().collect();
     let knock_after = async |pause, address: String| {
         sleep(pause).await;
-        let knocked = async { knock::ask(connect(settings.dial(&address)).await?, &ours).await };
+        let knocked = async {
+            let secured =
+                trust::apply(trust.map(Arc::as_ref), connect(settings.dial(&address)).await?);
+            knock::ask(within(HANDSHAKE_LIMIT, secured).await?, &ours).await
+        };
         (knocked.await, pause, address)
     };
     let turns = (0..).map(|turn| STAGGER * turn).zip(seeds.iter().cloned());
@@ -56,7 +63,7 @@ async fn join(
     let mut heard: BTreeMap<String, (String, bool)> = BTreeMap::new();
     let mut callers = Vec::new();
 
-    let lobby = Arc::new(Lobby::new(ours.clone()));
+    let lobby = Arc::new(Lobby::new(ours.clone(), trust.cloned()));
     let mut hosting = std::pin::pin!(Arc::clone(&lobby).host(listener));
     let mut progress = interval_at(Instant::now() + PROGRESS_PAUSE, PROGRESS_PAUSE);
     loop {
@@ -66,7 +73,8 @@ async fn join(
                 News::Founded(map) => return Ok((NodeId(1), *map)),
                 News::Caller(address) => {
                     if callers.len() < CALLERS_MAX && !seeds.contains(&address) {
-                        knocks.push(knock_after(Duration::ZERO, address.clone()));
+                        let pause = trust.map_or(Duration::ZERO, |_| SEEDS_HEAD_START);
+                        knocks.push(knock_after(pause, address.clone()));
                     }
                     callers.push(address);
                 }

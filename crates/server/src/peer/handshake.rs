@@ -11,7 +11,8 @@
 //!
 //! A node that has yet to join begins with a [`Knock`] instead.
 //!
-//! This guards against mistakes, not against attackers: nothing in it is secret.
+//! Nothing in this is secret. In a secure cluster TLS comes first, and a caller can only claim to be what
+//! its certificate says.
 
 use std::io;
 
@@ -21,10 +22,12 @@ use crank_node::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::frame::{self, FrameError};
-use super::{Channel, PeerError};
-use crate::join::knock::Knock;
+use super::{Channel, PeerError, Socket};
+use crate::join::knock::{Knock, Reception};
+use crate::trust::{self, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
 /// Of everything that passes between nodes.
@@ -72,6 +75,24 @@ pub async fn call(
     stream.write_u8(CONFIRM).await?;
     stream.flush().await?;
     Ok(theirs)
+}
+
+/// Takes a call, as far as a greeting that its caller has the right to. Nothing if it was for the issuer.
+pub async fn open(
+    trust: Option<&Trust>,
+    tcp: TcpStream,
+) -> Result<Option<(Socket, Greeting)>, PeerError> {
+    let Some((mut stream, caller)) = trust::answer(trust, tcp).await? else { return Ok(None) };
+    match (greeting(&mut stream).await?, caller.bar_to_joining()) {
+        (Greeting::Peer(Hello { node, .. }), _) if !caller.may_be(node) => {
+            Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
+        }
+        (Greeting::Knock(_), Some(why)) => {
+            say(&mut stream, &Reception::Refused(why.to_owned())).await?;
+            Err(PeerError::Stranger(why.to_owned()))
+        }
+        (greeting, _) => Ok(Some((stream, greeting))),
+    }
 }
 
 /// Hears whoever has connected. One of another version is told ours, so that it too can say what is wrong.

@@ -30,12 +30,15 @@ use tokio::time::{sleep, timeout};
 
 use self::handshake::{Greeting, Hello};
 use self::link::{Link, Origin, Pushed};
+pub use self::socket::Socket;
 use self::table::Table;
 use crate::Settings;
 use crate::desk::{Desk, Question, Response};
 use crate::join::knock;
 use crate::listen::accept;
 use crate::metrics::Metrics;
+use crate::porch::Porch;
+use crate::trust::{self, Trust};
 
 /// TCP sends a lost SYN again after a second, and then after longer and longer. Starting afresh
 /// finds a healed network sooner.
@@ -43,8 +46,8 @@ const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 /// Between dials to a peer that does not answer. One that comes back usually dials us first.
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-/// Callers that have yet to say who they are, or to be told. One more is hung up on.
-const HANDSHAKES_MAX: usize = 1024;
+/// Callers that have yet to say who they are, or to be told.
+const HANDSHAKES_MAX: usize = 4096;
 /// Peers' questions that are being answered. One more is dropped.
 const QUESTIONS_MAX: usize = 256;
 /// Between log lines about callers that were turned away.
@@ -78,7 +81,7 @@ pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
 #[derive(Debug, thiserror::Error)]
 pub enum PeerError {
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
     #[error(transparent)]
     Frame(#[from] frame::FrameError),
     #[error("{0}")]
@@ -93,11 +96,25 @@ pub enum PeerError {
     Dismissed,
 }
 
+impl From<io::Error> for PeerError {
+    /// A port scan or a broken network is nobody's mistake. A handshake that TLS refuses is.
+    fn from(error: io::Error) -> Self {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            // A node that waits to join has no certificate to show.
+            None | Some(rustls::Error::AlertReceived(_) | rustls::Error::General(_)) => {
+                Self::Io(error)
+            }
+            Some(refusal) => Self::Stranger(format!("it fails the TLS handshake ({refusal})")),
+        }
+    }
+}
+
 /// Every other node.
 pub struct Peers {
     hello: Hello,
     links: Table,
     settings: Settings,
+    trust: Option<Arc<Trust>>,
     desk: Desk,
     /// Rung when a peer says that this node has been removed.
     dismissed: Notify,
@@ -118,7 +135,7 @@ impl Peers {
     pub fn start(
         settings: &Settings,
         (address, boot): (String, u64),
-        listener: TcpListener,
+        (listener, trust): (TcpListener, Option<Arc<Trust>>),
         desk: Desk,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
@@ -128,6 +145,7 @@ impl Peers {
             hello: Hello { charter, node, address, boot, channel, dismisses: false },
             links: Table::new(),
             settings: settings.clone(),
+            trust,
             desk,
             dismissed: Notify::new(),
             metrics,
@@ -207,7 +225,8 @@ impl Peers {
         };
         drop(map);
         let call = async {
-            let mut stream = connect(&address).await?;
+            let secured = trust::call(self.trust.as_deref(), connect(&address).await?, peer);
+            let mut stream = within(HANDSHAKE_LIMIT, secured).await?;
             let ours = Hello { channel, ..self.hello.clone() };
             let theirs = within(HANDSHAKE_LIMIT, handshake::call(&mut stream, &ours, peer)).await?;
             Ok::<_, PeerError>((stream, theirs.boot))
@@ -232,16 +251,17 @@ impl Peers {
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        let porch = Porch::new(HANDSHAKES_MAX);
         loop {
-            let (mut stream, caller) = accept(&listener).await;
-            let Ok(handshaking) = Arc::clone(&handshakes).try_acquire_owned() else { continue };
-            let peers = Arc::clone(&self);
+            let (tcp, caller) = accept(&listener).await;
+            let (peers, seat) = (Arc::clone(&self), porch.enter());
             tokio::spawn(async move {
-                let greeted = peers.greet(&mut stream).await;
-                drop(handshaking);
+                let greeted = tokio::select! {
+                    greeted = peers.greet(tcp) => greeted,
+                    () = seat.lost() => Err(PeerError::Silent),
+                };
                 match greeted {
-                    Ok(Some(Hello { node, boot, channel, .. })) => {
+                    Ok(Some((stream, Hello { node, boot, channel, .. }))) => {
                         let origin = Origin { boot, dialled_by_lower_id: node < peers.hello.node };
                         peers.serve(stream, node, channel, origin).await;
                     }
@@ -252,12 +272,15 @@ impl Peers {
         }
     }
 
-    /// Nothing if the caller only wanted to join.
-    async fn greet(&self, stream: &mut TcpStream) -> Result<Option<Hello>, PeerError> {
-        stream.set_nodelay(true)?;
-        match within(HANDSHAKE_LIMIT, handshake::greeting(stream)).await? {
+    /// Nothing if the caller only wanted to join, or something of the issuer.
+    async fn greet(&self, tcp: TcpStream) -> Result<Option<(Socket, Hello)>, PeerError> {
+        let opening = handshake::open(self.trust.as_deref(), tcp);
+        let Some((mut stream, greeting)) = within(HANDSHAKE_LIMIT, opening).await? else {
+            return Ok(None);
+        };
+        match greeting {
             Greeting::Knock(knock) => {
-                knock::answer(stream, &knock::receive(&self.desk.control, &knock).await).await;
+                knock::answer(&mut stream, &knock::receive(&self.desk.control, &knock).await).await;
                 Ok(None)
             }
             Greeting::Peer(theirs) if self.links.link(theirs.node, theirs.channel).is_none() => {
@@ -266,8 +289,8 @@ impl Peers {
             Greeting::Peer(theirs) => {
                 let dismisses = is_removed(&self.desk.control.map(), theirs.node);
                 let ours = Hello { dismisses, ..self.hello.clone() };
-                within(HANDSHAKE_LIMIT, handshake::answer(stream, &ours, &theirs)).await?;
-                Ok(Some(theirs))
+                within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &ours, &theirs)).await?;
+                Ok(Some((stream, theirs)))
             }
         }
     }
@@ -287,13 +310,13 @@ impl Peers {
 
     async fn serve(
         self: &Arc<Self>,
-        stream: TcpStream,
+        stream: Socket,
         peer: NodeId,
         channel: Channel,
         origin: Origin,
     ) {
         let link = self.link(peer, channel);
-        let (reading, writing) = socket::Socket::Plain(stream).into_split();
+        let (reading, writing) = stream.into_split();
         let connection = link.adopt(writing, origin);
         tracing::info!("connected to node {peer} ({channel:?})");
         let receive = |frames, bytes| self.receive(peer, frames, bytes);

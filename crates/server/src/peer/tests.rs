@@ -74,6 +74,7 @@ impl Member {
             trial: Default::default(),
             archiving: Default::default(),
             allow_faults: false,
+            security: Default::default(),
         };
         let (boot, placement) = (rand::random(), crate::control::placement(&map));
         let shard = crank_node::Shard::whole();
@@ -107,7 +108,7 @@ impl Member {
             let control = Arc::new(Control::new(map, inbox.clone(), PATIENCE));
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
             let desk = Desk { me, allow_faults: false, inbox, control, surveyor };
-            Peers::start(&settings, (String::new(), boot), listener, desk, Arc::default())
+            Peers::start(&settings, (String::new(), boot), (listener, None), desk, Arc::default())
         });
         Self { peers, lost, runtime }
     }

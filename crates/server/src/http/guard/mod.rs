@@ -1,22 +1,130 @@
-//! Decides who is let in.
+//! Decides who is let in. Every route has the guard before it.
+//!
+//! With tokens, a request must show one that the authority signed, that has neither expired nor been
+//! revoked, whose role meets the route's need, and whose principal is within its allowance. Without,
+//! everyone is an admin, except a web page from elsewhere.
+//!
+//! A signature takes longer to check than a settlement takes to run, so it is checked once for each
+//! token and remembered. Expiry and revocation are looked at every time: they cost a glance at the clock
+//! and at the node's own copy of the cluster map, and so need nothing of any other machine.
 
+mod allowance;
+mod browser;
 mod pass;
+mod visit;
+
+use std::collections::HashMap;
+use std::num::NonZeroU32;
+use std::sync::{Arc, Weak};
 
 use axum::extract::Request;
-use crank_trust::Need;
+use axum::http::{HeaderMap, StatusCode, header};
+use crank_control::Map;
+use crank_trust::{Need, Role, TokenChecker};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 
+use self::allowance::{Account, Allowance};
+pub use self::allowance::{Places, weight};
 pub use self::pass::Pass;
+pub use self::visit::Visit;
 use super::error::ApiError;
+use crate::Security;
+
+/// Tokens whose signatures are remembered: several for each of Tidewater's firms.
+const REMEMBERED_MAX: usize = 1 << 17;
 
 /// Stands before every route.
-#[derive(Default)]
-pub struct Guard {}
+pub enum Guard {
+    /// The cluster has no tokens. These are the names by which the node may be addressed.
+    Open(Vec<String>),
+    Closed(Tokens),
+}
+
+/// What is needed to judge tokens.
+pub struct Tokens {
+    checker: TokenChecker,
+    maps: watch::Receiver<Arc<Map>>,
+    rate: NonZeroU32,
+    remembered: RwLock<HashMap<Box<str>, Pass>>,
+    /// So that more tokens do not buy a principal more.
+    accounts: Mutex<HashMap<String, Weak<Account>>>,
+}
 
 impl Guard {
-    /// The sender's pass, if it meets a route's need.
-    pub fn admit(&self, _request: &Request, need: Need) -> Result<Pass, ApiError> {
-        let pass = Pass::open();
+    pub fn closed(
+        checker: TokenChecker,
+        maps: watch::Receiver<Arc<Map>>,
+        security: &Security,
+    ) -> Self {
+        let (remembered, accounts) = Default::default();
+        Self::Closed(Tokens { checker, maps, rate: security.principal_rate, remembered, accounts })
+    }
+
+    /// The sender's pass, if it meets a route's need, and the places that the request takes. Where
+    /// nothing is needed, no token is looked at and there is no pass.
+    pub fn admit(&self, request: &Request, need: Need) -> Result<Option<(Pass, Places)>, ApiError> {
+        let visit: &Arc<Visit> = request.extensions().get().expect("every connection has one");
+        let pass = match self {
+            Self::Open(hosts) => browser::check(request, hosts, need).map(|()| Pass::open())?,
+            Self::Closed(_) if need == Need::Nothing => return Ok(None),
+            Self::Closed(tokens) => tokens.pass(request.headers(), visit)?,
+        };
+        pass.check()?;
+        visit.introduce(&pass)?;
         pass.meets(need)?;
+        let places = pass.allowance().admit(request, need)?;
+        Ok(Some((pass, places)))
+    }
+}
+
+impl Tokens {
+    fn pass(&self, headers: &HeaderMap, visit: &Visit) -> Result<Pass, ApiError> {
+        let absent = || unauthorized("no_token", "send `Authorization: Bearer TOKEN`");
+        let token = bearer(headers).ok_or_else(absent)?;
+        if let Some(pass) = self.remembered.read().get(token) {
+            return Ok(pass.clone());
+        }
+        visit.spare_a_check(|| self.learn(token))
+    }
+
+    fn learn(&self, token: &str) -> Result<Pass, ApiError> {
+        let forged = || unauthorized("bad_token", "this cluster's authority did not sign that");
+        let grant = self.checker.check(token).ok_or_else(forged)?;
+        let rate = grant.rate.or((grant.role != Role::Admin).then_some(self.rate));
+        let allowance = Allowance::new(rate.map(|rate| (rate, self.account(&grant.principal))));
+        let pass = Pass::new(grant, allowance, self.maps.clone());
+
+        let mut remembered = self.remembered.write();
+        if remembered.len() >= REMEMBERED_MAX {
+            // Those that are still in use are soon learned again.
+            remembered.retain(|_, _| rand::random());
+            self.accounts.lock().retain(|_, account| account.strong_count() > 0);
+        }
+        remembered.insert(token.into(), pass.clone());
         Ok(pass)
     }
+
+    fn account(&self, principal: &str) -> Arc<Account> {
+        let mut accounts = self.accounts.lock();
+        accounts.get(principal).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let account = Arc::default();
+            accounts.insert(principal.to_owned(), Arc::downgrade(&account));
+            account
+        })
+    }
+}
+
+/// The token in a request.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+fn unauthorized(code: &'static str, detail: &str) -> ApiError {
+    ApiError::refused(StatusCode::UNAUTHORIZED, code, detail)
+}
+
+fn too_many(code: &'static str, detail: impl Into<String>) -> ApiError {
+    ApiError::refused(StatusCode::TOO_MANY_REQUESTS, code, detail)
 }

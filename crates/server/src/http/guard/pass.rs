@@ -1,50 +1,128 @@
 //! Who has sent a request, and what they may do.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use crank_control::Map;
 use crank_kernel::{ActorId, Code, Problem};
-use crank_trust::{Need, Role, Scope};
+use crank_trust::{Grant, Need, Role, Scope, now_ms};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
+use super::allowance::Allowance;
+use super::unauthorized;
 use crate::http::error::ApiError;
+use crate::trust::Triggers;
+
+/// How long a pass that waits for its end goes without looking at the clock, which may be set forward.
+const GLANCE: Duration = Duration::from_secs(10);
 
 /// What the guard has made of a request's token. A handler gets it by naming it as an argument.
+///
+/// It was good when the request came. A response that goes on must [`check`](Self::check) it before each
+/// piece of work, and end when it has [`lapsed`](Self::lapsed).
 #[derive(Clone)]
-pub struct Pass {
-    principal: String,
-    role: Role,
-    scopes: Vec<Scope>,
+pub struct Pass(Option<Arc<Holder>>);
+
+struct Holder {
+    grant: Grant,
+    allowance: Allowance,
+    triggers: Triggers,
+    maps: watch::Receiver<Arc<Map>>,
 }
 
 impl Pass {
     /// For everyone, where the cluster has no tokens.
     pub(super) fn open() -> Self {
-        Self { principal: String::new(), role: Role::Admin, scopes: vec![Scope::everything()] }
+        Self(None)
+    }
+
+    pub(super) fn new(grant: Grant, allowance: Allowance, maps: watch::Receiver<Arc<Map>>) -> Self {
+        Self(Some(Arc::new(Holder { triggers: Triggers::of(&grant), grant, allowance, maps })))
+    }
+
+    /// What its token says, where the cluster has tokens.
+    pub fn grant(&self) -> Option<&Grant> {
+        self.0.as_ref().map(|holder| &holder.grant)
     }
 
     /// The name that goes into the log. It is empty where the cluster has no tokens.
     pub fn principal(&self) -> &str {
-        &self.principal
+        self.grant().map_or("", |grant| &grant.principal)
+    }
+
+    /// How much its principal may ask of this node.
+    pub fn allowance(&self) -> &Allowance {
+        static UNLIMITED: Allowance = Allowance::new(None);
+        self.0.as_ref().map_or(&UNLIMITED, |holder| &holder.allowance)
+    }
+
+    /// Whether it is still good.
+    pub fn check(&self) -> Result<(), ApiError> {
+        match &self.0 {
+            Some(holder) if holder.time_left().is_zero() => {
+                Err(unauthorized("token_expired", "this token has expired; get a new one"))
+            }
+            Some(holder) if holder.triggers.are_in(&holder.maps.borrow()) => {
+                Err(unauthorized("token_revoked", "this token was revoked"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns once it has expired or been revoked.
+    pub async fn lapsed(&self) -> ApiError {
+        let Some(holder) = &self.0 else { return std::future::pending().await };
+        let mut maps = holder.maps.clone();
+        loop {
+            maps.mark_unchanged();
+            if let Err(refusal) = self.check() {
+                return refusal;
+            }
+            if let Ok(Err(_)) = timeout(GLANCE.min(holder.time_left()), maps.changed()).await {
+                return ApiError::unavailable("this node is stopping; use another");
+            }
+        }
     }
 
     /// Whether the role is good for something more than the route itself asks.
     pub fn meets(&self, need: Need) -> Result<(), ApiError> {
-        if need.roles().contains(&self.role) {
-            return Ok(());
+        match self.grant() {
+            Some(Grant { role, .. }) if !need.roles().contains(role) => {
+                let roles: Vec<String> = need.roles().iter().map(Role::to_string).collect();
+                let detail = format!("this needs the role {}, not {role}", roles.join(" or "));
+                Err(Problem::new(Code::Forbidden, detail).into())
+            }
+            _ => Ok(()),
         }
-        let roles: Vec<String> = need.roles().iter().map(Role::to_string).collect();
-        let detail = format!("this needs the role {}, not {}", roles.join(" or "), self.role);
-        Err(Problem::new(Code::Forbidden, detail).into())
     }
 
     /// Whether a scope takes in a method or view of an actor.
     pub fn reaches(&self, actor: &ActorId, name: &str) -> Result<(), ApiError> {
-        if self.scopes.iter().any(|scope| scope.covers(&actor.actor_type, &actor.id, name)) {
+        if self.has_scope(|scope| scope.covers(&actor.actor_type, &actor.id, name)) {
             return Ok(());
         }
         let detail = "no scope of this token takes in that method of that actor";
         Err(Problem::new(Code::Forbidden, detail).into())
+    }
+
+    /// Whether a scope takes in an actor's events on a topic.
+    #[allow(dead_code, reason = "no route serves events yet")]
+    pub fn hears(&self, actor: &ActorId, topic: &str) -> bool {
+        self.has_scope(|scope| scope.covers_topic(&actor.actor_type, &actor.id, topic))
+    }
+
+    fn has_scope(&self, wanted: impl Fn(&Scope) -> bool) -> bool {
+        self.grant().is_none_or(|grant| grant.scopes.iter().any(wanted))
+    }
+}
+
+impl Holder {
+    fn time_left(&self) -> Duration {
+        Duration::from_secs(self.grant.expires_s).saturating_sub(Duration::from_millis(now_ms()))
     }
 }
 
@@ -52,6 +130,6 @@ impl<State: Sync> FromRequestParts<State> for Pass {
     type Rejection = Infallible;
 
     async fn from_request_parts(request: &mut Parts, _: &State) -> Result<Self, Infallible> {
-        Ok(request.extensions.get::<Self>().expect("every route is guarded").clone())
+        Ok(request.extensions.get::<Self>().expect("its route needs a token").clone())
     }
 }

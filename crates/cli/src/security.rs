@@ -1,0 +1,71 @@
+//! The flags of `crank node` that say whom it lets in.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crank_server::Security;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct SecurityFlags {
+    /// Turns on TLS and tokens. `crank authority new` makes the file. A seed also needs the
+    /// authority.key beside it
+    #[arg(long, env = "CRANK_JOIN_SECRET", value_name = "FILE")]
+    join_secret: Option<PathBuf>,
+    /// Listen beyond loopback with no TLS and no tokens, so that anyone there can do anything
+    #[arg(long, env = "CRANK_INSECURE", conflicts_with = "join_secret")]
+    insecure: bool,
+    /// Other names by which clients know this node, such as a load balancer's
+    #[arg(long, env = "CRANK_HOSTS", value_name = "NAME,..", value_delimiter = ',')]
+    hosts: Vec<String>,
+}
+
+/// Those that `crank dev` has too.
+#[derive(Clone, Default, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct SecurityLimits {
+    /// Requests a second from each principal but an admin, unless its token says otherwise [default: 10000]
+    #[arg(long, env = "CRANK_PRINCIPAL_RATE", value_name = "N")]
+    principal_rate: Option<NonZeroU32>,
+    /// Connections from all clients together [default: 65536, or half the limit on open files]
+    #[arg(long, env = "CRANK_CONNECTIONS", value_name = "N")]
+    connections: Option<NonZeroU32>,
+    /// How long the certificates that a seed issues last, such as 12h [default: 30d]
+    #[arg(long, env = "CRANK_CERTIFICATE_LIFETIME", value_name = "TIME", value_parser = span)]
+    certificate_lifetime: Option<Duration>,
+}
+
+impl SecurityFlags {
+    pub fn with(self, limits: &SecurityLimits) -> Security {
+        let (Self { join_secret, insecure, hosts }, usual) = (self, Security::default());
+        Security {
+            join_secret,
+            insecure,
+            hosts,
+            certificate_lifetime: limits.certificate_lifetime.unwrap_or(usual.certificate_lifetime),
+            principal_rate: limits.principal_rate.unwrap_or(usual.principal_rate),
+            connections: limits.connections.unwrap_or(usual.connections),
+        }
+    }
+}
+
+impl SecurityLimits {
+    /// The same, as a node's flags.
+    pub fn flags(&self) -> impl Iterator<Item = String> {
+        let lifetime = self.certificate_lifetime.map(|lifetime| format!("{}s", lifetime.as_secs()));
+        let flags = [
+            ("--principal-rate", self.principal_rate.map(|rate| rate.to_string())),
+            ("--connections", self.connections.map(|count| count.to_string())),
+            ("--certificate-lifetime", lifetime),
+        ];
+        flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten()
+    }
+}
+
+/// A length of time, from a second to a hundred years.
+pub fn span(text: &str) -> Result<Duration, String> {
+    let span = humantime::parse_duration(text).ok();
+    let span = span.filter(|span| (1..=36_500 * 86_400).contains(&span.as_secs()));
+    span.ok_or_else(|| "write it as 90s, 15m, 12h or 30d".to_owned())
+}

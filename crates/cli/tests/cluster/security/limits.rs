@@ -1,0 +1,69 @@
+//! Those who want more than their share, and those who only take up room.
+
+use std::io::{Read, Write};
+
+use super::{Stream, Token, balance_of, connect, dial, open_market, start};
+
+#[test]
+fn a_principal_is_held_to_its_rate_whatever_tokens_it_uses_and_no_one_else_is() {
+    let cluster = start(3, &["--principal-rate", "20"]);
+    open_market(&cluster);
+    let served = |token: &Token, firm, lines| {
+        let mut stream =
+            std::iter::repeat_with(|| Stream::open(&cluster, 1, token)).flatten().next();
+        let stream = stream.as_mut().unwrap();
+        stream.send(&balance_of(firm), lines);
+        let answers = (0..lines).map(|_| stream.next().unwrap());
+        answers.filter(|answer| answer["code"] != "rate_limited").count()
+    };
+    let tokens = [(); 3].map(|()| Token::of_firm(&cluster, "a", ""));
+    let (other, fast) =
+        (Token::of_firm(&cluster, "b", ""), Token::of_firm(&cluster, "c", "--rate 100000"));
+
+    let began = std::time::Instant::now();
+    let passed: usize = tokens.iter().map(|token| served(token, "a", 1000)).sum();
+    let earned = 20.0 * (1.0 + began.elapsed().as_secs_f64());
+    assert!(passed > 0 && passed as f64 <= earned + 1.0, "{passed} passed, of {earned} earned");
+    assert_eq!((served(&other, "b", 10), served(&fast, "c", 1000)), (10, 1000));
+}
+
+#[test]
+fn a_principal_has_only_so_many_requests_unanswered_and_so_many_streams() {
+    let cluster = start(3, &["--request-timeout-ms", "600000"]);
+    open_market(&cluster);
+    let token = Token::new(&cluster, "--principal exchange --scope */*/* --rate 8000");
+    let streams: Vec<_> = (0..100).map_while(|_| Stream::open(&cluster, 1, &token).ok()).collect();
+    assert!((10..100).contains(&streams.len()), "{} streams", streams.len());
+    drop(streams);
+
+    let mut stream = std::iter::repeat_with(|| Stream::open(&cluster, 2, &token)).flatten().next();
+    let stream = stream.as_mut().unwrap();
+    let nap =
+        serde_json::json!({"type": "drill", "id": "d", "method": "nap", "args": {"ms": 900_000}});
+    stream.send(&nap, 5000);
+    assert!(stream.next().unwrap()["detail"].as_str().unwrap().contains("too much unanswered"));
+    let other = Token::of_firm(&cluster, "a", "");
+    assert_eq!(other.get(&cluster, 2, "/v1/actors/firm/a/balance").status, 200);
+    // What a stream held is given back when it ends.
+    let reopened = std::iter::repeat_with(|| Stream::open(&cluster, 1, &token)).flatten().next();
+    assert_eq!(reopened.unwrap().ask(&balance_of("a")).unwrap()["status"], 200);
+}
+
+#[test]
+fn strangers_who_say_nothing_or_dawdle_keep_nobody_out_and_are_shown_the_door() {
+    let cluster = start(3, &["--connections", "100"]);
+    open_market(&cluster);
+    let token = Token::of_firm(&cluster, "a", "");
+    let mut known = Stream::open(&cluster, 1, &token).unwrap();
+    let silent: Vec<_> = (0..300).map(|_| dial(&cluster.node(1).url)).collect();
+    assert_eq!(token.get(&cluster, 1, "/v1/actors/firm/a/balance").status, 200);
+
+    let mut dawdler = connect(&cluster, 1);
+    dawdler.write_all(b"GET /healthz HTTP/1.1\r\nhost: node\r\n\r\nGET /hea").unwrap();
+    let is_closed = |socket: &mut dyn Read| {
+        let ended = socket.read_to_end(&mut Vec::new());
+        !ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    assert!(is_closed(&mut dawdler) && silent.into_iter().all(|mut it| is_closed(&mut it)));
+    assert_eq!(known.ask(&balance_of("a")).unwrap()["status"], 200);
+}

@@ -1,0 +1,169 @@
+//! Who can join and who can speak on the peer port, and how members keep their identities.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::path::Path;
+use std::process::Command;
+
+use crank_harness::Cluster;
+use rustls::ClientConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use super::{dial, dial_with, start, trusting};
+use crate::stage::Trading;
+
+/// Whether a node says anything in its own protocol. It tells any caller of another version its own.
+fn gets_a_word(mut socket: impl Read + Write) -> bool {
+    let mut answer = [0; 6];
+    let _ = socket.write_all(b"crank\0\xff\xff");
+    socket.read_exact(&mut answer).is_ok() && answer == *b"crank\0"
+}
+
+fn showing(cluster: &Cluster, file: &Path) -> ClientConfig {
+    let chain = CertificateDer::pem_file_iter(file).unwrap().map(Result::unwrap).collect();
+    let key = PrivateKeyDer::from_pem_file(file).unwrap();
+    trusting(cluster).with_client_auth_cert(chain, key).unwrap()
+}
+
+/// The command of a node that has never joined, on a port of its own.
+fn newcomer(cluster: &Cluster, secret: Option<&Path>) -> Command {
+    let seeds: Vec<_> = (1..=3).map(|seed| cluster.node(seed).peer.clone()).collect();
+    let name = cluster.node(1).command.iter().skip_while(|word| *word != "--cluster").nth(1);
+    let mut command = cluster.crank();
+    command.args([
+        "node",
+        "--kernels",
+        "2",
+        "--seeds",
+        &seeds.join(","),
+        "--cluster",
+        name.unwrap(),
+    ]);
+    command.args(["--http", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--data-dir"]);
+    command.arg(cluster.folder().join("newcomer"));
+    command.args(secret.into_iter().flat_map(|file| ["--join-secret".as_ref(), file]));
+    command
+}
+
+fn refusal_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn authority(cluster: &Cluster, order: &str, folder: &Path) {
+    assert!(cluster.crank().args(["authority", order]).arg(folder).status().unwrap().success());
+}
+
+#[test]
+fn a_stranger_can_neither_speak_on_the_peer_port_nor_join() {
+    let mut cluster = start(4, &[]);
+    let (ours, theirs) = (cluster.folder().join("authority"), cluster.folder().join("theirs"));
+    authority(&cluster, "new", &theirs);
+    fs::remove_file(theirs.join("authority.key")).unwrap();
+    let foreign = theirs.join("join.secret");
+    for node in [1, 4] {
+        let port = &cluster.node(node).peer;
+        assert!(!gets_a_word(dial(port)));
+        assert!(!gets_a_word(dial_with(port, trusting(&cluster).with_no_client_auth())));
+        assert!(!gets_a_word(dial_with(port, showing(&cluster, &foreign))));
+        let member = showing(&cluster, &cluster.node(4).data_dir.join("identity.pem"));
+        let port = port.clone();
+        let speaks = |_: &Cluster| gets_a_word(dial_with(&port, member.clone())).then_some(());
+        cluster.wait_for("a member to be answered", speaks).unwrap();
+    }
+
+    assert!(refusal_of(&mut newcomer(&cluster, None)).contains("cannot join"));
+    assert!(refusal_of(&mut newcomer(&cluster, Some(&foreign))).contains("UnknownIssuer"));
+    let copy = cluster.folder().join("join.secret");
+    authority(&cluster, "rotate-secret", &ours);
+    assert!(refusal_of(&mut newcomer(&cluster, Some(&copy))).contains("has been replaced"));
+    assert_eq!(cluster.describe().unwrap().nodes.len(), 4);
+
+    fs::copy(ours.join("join.secret"), &copy).unwrap();
+    let mut welcome = newcomer(&cluster, Some(&copy)).spawn().unwrap();
+    let joined = |cluster: &Cluster| cluster.describe().ok()?.nodes.get(4)?.up.then_some(());
+    cluster.wait_for("the newcomer", joined).unwrap();
+    welcome.kill().and_then(|()| welcome.wait()).unwrap();
+}
+
+#[test]
+fn a_node_will_not_be_open_beyond_loopback_unless_it_is_told_to() {
+    let cluster = start(3, &[]);
+    for port in ["--http", "--peer-listen"] {
+        let mut command = cluster.crank();
+        command.args(["node", "--kernels", "1", "--seeds", "127.0.0.1:1", port, "0.0.0.0:0"]);
+        command.env("CRANK_HTTP", "127.0.0.1:0").env("CRANK_PEER_LISTEN", "127.0.0.1:0");
+        command.arg("--data-dir").arg(cluster.folder().join("exposed"));
+        assert!(refusal_of(&mut command).contains("--insecure"));
+    }
+}
+
+#[test]
+fn certificates_are_renewed_under_load_and_one_that_has_expired_is_replaced() {
+    let mut cluster = start(5, &["--certificate-lifetime", "9s"]);
+    let trading = Trading::begin(&mut cluster);
+    let file = cluster.node(5).data_dir.join("identity.pem");
+    let kept = cluster.folder().join("kept.pem");
+    fs::copy(&file, &kept).unwrap();
+    let (port, first) = (cluster.node(1).peer.clone(), showing(&cluster, &kept));
+    let is_refused = |_: &Cluster| (!gets_a_word(dial_with(&port, first.clone()))).then_some(());
+    cluster.wait_for("the first certificate to expire", is_refused).unwrap();
+    trading.goes_on(&mut cluster);
+    assert_ne!(fs::read(&file).unwrap(), fs::read(&kept).unwrap());
+
+    // Every connection to it is new, and it starts from the certificate that no longer counts.
+    cluster.terminate(&[5]).unwrap();
+    fs::copy(&kept, &file).unwrap();
+    cluster.restart(&[5]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    trading.goes_on(&mut cluster);
+    trading.finish();
+}
+
+#[test]
+fn seeds_that_have_all_lost_their_disks_find_the_cluster_again() {
+    let mut cluster = start(6, &[]);
+    let founded = |cluster: &Cluster| cluster.log(1).unwrap().matches("founding").count();
+    let seeds = [1, 2, 3, 4, 5];
+    cluster.kill(&seeds).unwrap();
+    seeds.into_iter().for_each(|seed| cluster.wipe(seed).unwrap());
+    // Only the survivor can tell the first who it is, and it holds no key of the authority's.
+    cluster.restart(&[1]).unwrap();
+    let dialled =
+        |cluster: &Cluster| cluster.get(6, "/v1/cluster").and(cluster.get(1, "/healthz")).ok();
+    cluster.wait_for("the first seed", dialled).unwrap();
+    cluster.restart(&seeds[1..]).unwrap();
+    let is_back =
+        |cluster: &Cluster| cluster.describe().ok()?.nodes.iter().all(|it| it.up).then_some(());
+    cluster.wait_for("the seeds", is_back).unwrap();
+    assert_eq!(founded(&cluster), 1);
+}
+
+/// As a company would have it: an RSA root, and an intermediate that is made for the cluster.
+#[test]
+fn an_existing_authority_can_be_used() {
+    let mut cluster = start(4, &[]);
+    let script = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=root -keyout root.key -out root.pem &&
+        openssl req -x509 -newkey rsa:2048 -nodes -subj /O=firm/CN=crank -keyout own.key -out own.pem \
+            -CA root.pem -CAkey root.key -addext basicConstraints=critical,CA:true";
+    let folder = cluster.folder().to_owned();
+    assert!(
+        Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success()
+    );
+    cluster.terminate(&cluster.all()).unwrap();
+    fs::remove_dir_all(folder.join("authority")).unwrap();
+    let adopt = ["authority", "new", "authority", "--cert", "own.pem", "--key", "own.key"];
+    assert!(cluster.crank().args(adopt).current_dir(&folder).status().unwrap().success());
+    let old_token = cluster.credentials().token.clone().unwrap();
+    cluster.reopen().unwrap();
+
+    let status = |token: &str| {
+        let mut command = cluster.crank();
+        command.args(["status", "--token", token, "--ca-cert", "root.pem"]).current_dir(&folder);
+        command.output().unwrap()
+    };
+    assert!(status(cluster.credentials().token.as_ref().unwrap()).status.success());
+    assert!(String::from_utf8_lossy(&status(&old_token).stderr).contains("bad_token"));
+}

@@ -1,0 +1,147 @@
+//! What a good token can and cannot do, and how it ends.
+
+use std::fs;
+use std::path::Path;
+
+use crank_client::{Client, Config, Credentials, Method, Request};
+use serde_json::json;
+
+use super::{Stream, Token, balance_of, open_market, refusal, start};
+use crate::stage::{body, crank};
+
+const SETTLE: (Method, &str) = (Method::POST, "/v1/actors/contract/ab/settle");
+const TRADE: &str = r#"{"qty": 1, "price": 10}"#;
+
+#[test]
+fn one_principal_cannot_read_replay_or_block_the_requests_of_another() {
+    let mut cluster = start(3, &[]);
+    open_market(&cluster);
+    let [a, b, c] = ["a", "b", "c"].map(|firm| Token::of_firm(&cluster, firm, ""));
+
+    // All three use the same key, and `b` gets in first with another argument.
+    let first = body(&b.send(&cluster, 1, SETTLE, r#"{"qty": 5, "price": 1}"#), 200);
+    let own = body(&a.send(&cluster, 2, SETTLE, TRADE), 200);
+    assert_ne!(first["request"], own["request"]);
+    assert_eq!(refusal(&c.send(&cluster, 3, SETTLE, TRADE), 403), "forbidden");
+    let renewed = Token::of_firm(&cluster, "a", "");
+    assert_eq!(body(&renewed.send(&cluster, 3, SETTLE, TRADE), 200), own);
+    assert_eq!(body(&a.get(&cluster, 1, "/v1/actors/firm/a/balance"), 200)["result"]["cash"], 985);
+
+    let path = format!("/v1/requests/{}", own["request"].as_str().unwrap());
+    assert_eq!(body(&a.get(&cluster, 1, &path), 200), own);
+    for other in [&b, &c] {
+        assert_eq!(refusal(&other.get(&cluster, 1, &path), 404), "unknown_request");
+    }
+
+    let auditor = Token::new(&cluster, "--principal exchange --role auditor");
+    let call =
+        json!({"type": "contract", "id": "ab", "method": "settle", "args": {"qty": 1, "price": 1}});
+    for (token, line, status) in [
+        (&a, balance_of("a"), 200),
+        (&a, balance_of("b"), 403),
+        (&c, call.clone(), 403),
+        (&auditor, balance_of("b"), 200),
+        (&auditor, call, 403),
+    ] {
+        let answer = Stream::open(&cluster, 1, token).unwrap().ask(&line).unwrap();
+        assert_eq!(answer["status"], status, "{line}: {answer}");
+    }
+
+    // The principal is in the log. No token is anywhere but in the file that is meant to hold one.
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+    cluster.terminate(&cluster.all()).unwrap();
+    assert!(holds(&cluster.node(1).data_dir, "firm/a"));
+    let admin = cluster.credentials().token.clone().unwrap();
+    fs::remove_file(cluster.folder().join("cluster.json")).unwrap();
+    for token in [&a.text, &b.text, &auditor.text, &admin] {
+        assert!(!holds(cluster.folder(), token.rsplit('.').next().unwrap()));
+    }
+}
+
+fn holds(path: &Path, text: &str) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| holds(&entry.unwrap().path(), text)),
+        Err(_) => memchr::memmem::find(&fs::read(path).unwrap(), text.as_bytes()).is_some(),
+    }
+}
+
+#[test]
+fn expiry_and_revocation_end_a_stream_that_is_already_open() {
+    let mut cluster = start(3, &[]);
+    open_market(&cluster);
+    let open = |cluster: &_, token: &Token, firm| {
+        let mut stream = Stream::open(cluster, 2, token).ok()?;
+        (stream.ask(&balance_of(firm))?["status"] == 200).then_some(stream)
+    };
+    // On a slow machine a token may expire before it is first used.
+    let brief = (1..).find_map(|doublings| {
+        let token = Token::of_firm(&cluster, "a", &format!("--lifetime {}s", 1 << doublings));
+        Some((open(&cluster, &token, "a")?, token))
+    });
+    let mut ends = vec![(brief.unwrap(), "a", "token_expired")];
+    for firm in ["b", "c"] {
+        let token = Token::of_firm(&cluster, firm, "");
+        ends.push(((open(&cluster, &token, firm).unwrap(), token), firm, "token_revoked"));
+    }
+    let spared = Token::of_firm(&cluster, "b", "");
+    let mut untouched = open(&cluster, &spared, "b").unwrap();
+    crank(&cluster, &["token", "revoke", &ends[1].0.1.id]);
+    crank(&cluster, &["token", "revoke", "--principal", "firm/c"]);
+
+    for ((mut stream, token), firm, code) in ends {
+        token.wait_until(&mut cluster, 2, code);
+        stream.send(&balance_of(firm), 3);
+        while let Some(answer) = stream.next() {
+            assert_eq!((&answer["status"], &answer["code"]), (&json!(401), &json!(code)));
+        }
+    }
+    assert_eq!(untouched.ask(&balance_of("b")).unwrap()["status"], 200);
+    assert!(open(&cluster, &Token::of_firm(&cluster, "c", ""), "c").is_some());
+}
+
+#[test]
+fn tokens_are_judged_by_a_node_that_restarts_all_alone() {
+    let mut cluster = start(4, &[]);
+    let [good, revoked] = ["a", "b"].map(|firm| Token::of_firm(&cluster, firm, ""));
+    crank(&cluster, &["token", "revoke", &revoked.id]);
+    revoked.wait_until(&mut cluster, 4, "token_revoked");
+    cluster.kill(&cluster.all()).unwrap();
+    cluster.restart(&[4]).unwrap();
+    cluster.wait_for("node 4", |cluster| cluster.get(4, "/healthz").ok()).unwrap();
+    assert_eq!(body(&good.get(&cluster, 4, "/v1/token"), 200)["principal"], "firm/a");
+    assert_eq!(refusal(&revoked.get(&cluster, 4, "/v1/token"), 401), "token_revoked");
+
+    // Node 4 cannot sign. With one seed back it has tokens made, though the control plane is still down.
+    let terms = r#"{"principal": "night-shift", "role": "operator", "lifetime_s": 1000}"#;
+    let make = |cluster: &crank_harness::Cluster| {
+        cluster.http(4, (Method::POST, "/v1/tokens"), &[], terms).unwrap()
+    };
+    assert_eq!(refusal(&make(&cluster), 503), "unavailable");
+    cluster.restart(&[1]).unwrap();
+    let made = cluster.wait_for("a token", |cluster| make(cluster).json().ok()).unwrap();
+    assert_eq!(Token::from(made).get(&cluster, 4, "/metrics").status, 200);
+}
+
+#[test]
+fn the_client_says_why_it_is_shut_out_and_goes_on_with_a_new_token() {
+    let mut cluster = start(3, &[]);
+    open_market(&cluster);
+    let [old, new] = [(); 2].map(|()| Token::of_firm(&cluster, "a", ""));
+    let ca_cert = cluster.credentials().ca_cert.clone();
+    let credentials = Credentials::new(Some(&old.text), ca_cert.as_deref()).unwrap();
+    let config = Config::new(&cluster.urls()).unwrap().timeout(crank_harness::PATIENCE);
+    let connect = Client::connect(config.credentials(&credentials));
+    let client = cluster.with_client(async |_| connect.await).unwrap();
+    let read = |cluster: &crank_harness::Cluster| {
+        cluster.with_client(async |_| client.send(&Request::view("firm", "a", "balance")).await)
+    };
+    read(&cluster).unwrap();
+    crank(&cluster, &["token", "revoke", &old.id]);
+    let error = cluster.wait_for("a refusal", |cluster| read(cluster).err()).unwrap();
+    assert_eq!(error.problem.code, "token_revoked");
+    credentials.set_token(&new.text).unwrap();
+    cluster.wait_for("an answer", |cluster| read(cluster).ok()).unwrap();
+
+    let unverified = cluster.crank().arg("status").env_remove("CRANK_CA_CERT").output().unwrap();
+    assert!(String::from_utf8_lossy(&unverified.stderr).contains("unknown authority"));
+}

@@ -1,0 +1,134 @@
+//! Clients' connections: how many there may be, and how long one may dawdle.
+//!
+//! A connection is a stranger's until the guard has accepted a request on it. Until then it has a seat
+//! on the [`Porch`], and ten seconds in all.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
+
+use super::Door;
+use super::guard::Visit;
+use crate::listen::accept;
+use crate::porch::{Porch, Seat};
+
+/// Requests in progress on one HTTP/2 connection.
+const STREAMS_MAX: u32 = 4096;
+/// A request's line and headers. A token takes up to 8,000, and a view's argument goes here too.
+const HEAD_BYTES_MAX: u32 = 64 << 10;
+/// Twice the listener's backlog, so that clients who all come back at once do not push each other out.
+const STRANGERS_MAX: usize = 8192;
+const STRANGER_LIMIT: Duration = Duration::from_secs(10);
+/// For the head of a connection's next request over HTTP/1.1.
+const IDLE_LIMIT: Duration = Duration::from_secs(300);
+/// A client that takes no byte of what waits for it, for this long, is cut off.
+const DEAF_LIMIT: Duration = Duration::from_secs(60);
+
+/// What all connections share.
+struct Host {
+    door: Arc<Door>,
+    tls: Option<TlsAcceptor>,
+    protocols: auto::Builder<TokioExecutor>,
+    service: TowerToHyperService<Router>,
+}
+
+/// Serves clients until the door closes and the last of them has been answered.
+pub async fn serve(listener: TcpListener, door: Arc<Door>) {
+    // Half the descriptors are kept for disks and peers: a node that cannot open a file stops.
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let room = u64::from(door.settings.security.connections.get()).min(descriptors / 2) as u32;
+    let places = Arc::new(Semaphore::new(room as usize));
+    let porch = Porch::new(STRANGERS_MAX.min(room.div_ceil(2) as usize));
+    let host = Arc::new(Host::new(door));
+    loop {
+        let (socket, _) = tokio::select! {
+            accepted = accept(&listener) => accepted,
+            () = host.door.closing() => break,
+        };
+        if let Ok(place) = Arc::clone(&places).try_acquire_owned() {
+            let (host, seat) = (Arc::clone(&host), porch.enter());
+            tokio::spawn(async move { (host.attend(socket, seat).await, place).0 });
+            // Whoever has lost a seat must get to give up its place.
+            tokio::task::yield_now().await;
+        }
+    }
+    drop(listener);
+    let _ = places.acquire_many(room).await;
+}
+
+impl Host {
+    fn new(door: Arc<Door>) -> Self {
+        let mut protocols = auto::Builder::new(TokioExecutor::new());
+        // A client that has shut its side after sending still wants its answers.
+        protocols.http1().half_close(true).timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
+        protocols.http1().max_buf_size(2 * HEAD_BYTES_MAX as usize);
+        protocols.http2().max_concurrent_streams(STREAMS_MAX).max_header_list_size(HEAD_BYTES_MAX);
+        let tls = door.trust.as_ref().map(|trust| Arc::clone(&trust.tls.for_clients).into());
+        let service = TowerToHyperService::new(super::router(Arc::clone(&door)));
+        Self { door, tls, protocols, service }
+    }
+
+    async fn attend(&self, socket: TcpStream, seat: Seat) {
+        let visit = Arc::new(Visit::default());
+        let talk = async {
+            tune(&socket)?;
+            match &self.tls {
+                Some(tls) => self.talk(tls.accept(socket).await?, &visit).await,
+                None => self.talk(socket, &visit).await,
+            }
+            io::Result::Ok(())
+        };
+        let mut talk = std::pin::pin!(talk);
+        let stays = tokio::select! {
+            biased;
+            () = visit.known() => true,
+            _ = &mut talk => return,
+            () = seat.lost() => false,
+            () = sleep(STRANGER_LIMIT) => false,
+        };
+        if stays {
+            let _ = talk.await;
+        }
+    }
+
+    async fn talk(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        visit: &Arc<Visit>,
+    ) {
+        let service = service_fn(|mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(Arc::clone(visit));
+            self.service.call(request)
+        });
+        let connection = self.protocols.serve_connection(TokioIo::new(stream), service);
+        let mut connection = std::pin::pin!(connection);
+        tokio::select! {
+            biased;
+            _ = &mut connection => return,
+            () = self.door.closing() => connection.as_mut().graceful_shutdown(),
+        }
+        let _ = connection.await;
+    }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(DEAF_LIMIT))?;
+    // A stream may be silent for ever, but not on behalf of a machine that has gone.
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAF_LIMIT))
+}

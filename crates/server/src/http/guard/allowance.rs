@@ -1,0 +1,184 @@
+//! How much one principal may ask of one node, so that it cannot use up what all share.
+//!
+//! There is a rate, and there are places. A request spends its weight from the rate, and holds as many
+//! places until it is answered. The rate bounds the work that a principal causes. The places bound the
+//! memory and the queues that it can fill, which a rate does not when answers are slow or go unread.
+//! Nodes keep these accounts apart, and tell each other nothing.
+
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
+
+use axum::body::HttpBody;
+use axum::extract::Request;
+use crank_trust::Need;
+
+use super::too_many;
+use crate::http::body::JSON_BYTES_MAX;
+use crate::http::error::ApiError;
+
+/// A request weighs 1, and 1 more for each so many bytes.
+const BYTES_PER_WEIGHT: usize = 16 << 10;
+/// A principal that has been quiet may spend this much of its rate at once.
+const BURST_NS: u64 = 1_000_000_000;
+/// A principal has as many places as half a second of its rate, and at least these.
+const PLACES_MIN: u32 = 4096;
+/// Of requests that are not for actors, a principal may make about this many a second. Some ask every
+/// node, and some have large answers.
+const SURVEYS_PER_SECOND: u32 = 100;
+const CONNECTIONS_MAX: u32 = 256;
+
+/// What one token may spend, and from whose account. An admin's has no limit unless it names a rate.
+pub struct Allowance(Option<(NonZeroU32, Arc<Account>)>);
+
+/// What one principal has spent, with all of its tokens.
+#[derive(Default)]
+pub struct Account {
+    /// When all that was spent will have been earned, in nanoseconds since the first request.
+    even_at_ns: AtomicU64,
+    places: AtomicU32,
+    connections: AtomicU32,
+}
+
+/// Places that are held, and given back when this is dropped.
+#[derive(Default)]
+pub struct Places {
+    account: Option<(Arc<Account>, Counter)>,
+    held: u32,
+}
+
+type Counter = fn(&Account) -> &AtomicU32;
+
+/// What a request of so many bytes weighs.
+pub fn weight(bytes: usize) -> u32 {
+    1 + (bytes.min(JSON_BYTES_MAX) / BYTES_PER_WEIGHT) as u32
+}
+
+impl Allowance {
+    pub(super) const fn new(limit: Option<(NonZeroU32, Arc<Account>)>) -> Self {
+        Self(limit)
+    }
+
+    /// Whether there is any limit.
+    pub fn is_limited(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Charges a whole request.
+    pub(super) fn admit(&self, request: &Request, need: Need) -> Result<Places, ApiError> {
+        let mut places = Places::default();
+        let Some((rate, _)) = &self.0 else { return Ok(places) };
+        let body = request.body().size_hint().exact().map(|bytes| bytes as usize);
+        let mut spent = weight(body.unwrap_or(0).max(request.uri().query().map_or(0, str::len)));
+        // A body that does not say how long it is may be as long as any.
+        let mut held = if body.is_some() { spent } else { weight(JSON_BYTES_MAX) };
+        if !matches!(need, Need::Call | Need::Read) {
+            spent = spent.max(rate.get() / SURVEYS_PER_SECOND);
+            held = held.max(self.places_max() / SURVEYS_PER_SECOND);
+        }
+        self.charge(spent, held, &mut places).map(|()| places)
+    }
+
+    /// Spends from the rate and adds to what is held, or does neither.
+    pub fn charge(&self, spent: u32, held: u32, places: &mut Places) -> Result<(), ApiError> {
+        let Some((rate, account)) = &self.0 else { return Ok(()) };
+        if !places.take(account, |account| &account.places, held, self.places_max()) {
+            let detail = "this principal has too much unanswered on this node; wait for answers";
+            return Err(too_many("rate_limited", detail));
+        }
+        static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+        if !account.spend(spent, *rate, EPOCH.elapsed().as_nanos() as u64) {
+            places.give_back(held);
+            let detail = format!("this principal may send {rate} requests a second to each node");
+            return Err(too_many("rate_limited", detail));
+        }
+        Ok(())
+    }
+
+    /// A place for one more connection.
+    pub(super) fn connect(&self) -> Result<Places, ApiError> {
+        let mut place = Places::default();
+        match &self.0 {
+            Some((_, it)) if !place.take(it, |it| &it.connections, 1, CONNECTIONS_MAX) => {
+                let detail =
+                    format!("a principal may have {CONNECTIONS_MAX} connections to a node");
+                Err(too_many("too_many_connections", detail))
+            }
+            _ => Ok(place),
+        }
+    }
+
+    fn places_max(&self) -> u32 {
+        self.0.as_ref().map_or(0, |(rate, _)| rate.get() / 2).max(PLACES_MIN)
+    }
+}
+
+impl Account {
+    /// A token bucket in one word. It may go into debt by one request, so that none is too heavy ever to pass.
+    fn spend(&self, weight: u32, rate: NonZeroU32, now_ns: u64) -> bool {
+        let cost_ns = u64::from(weight) * 1_000_000_000 / u64::from(rate.get());
+        let spend = |even_at_ns: u64| {
+            (even_at_ns < now_ns + BURST_NS).then(|| even_at_ns.max(now_ns) + cost_ns)
+        };
+        self.even_at_ns.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+}
+
+impl Places {
+    fn take(&mut self, account: &Arc<Account>, counter: Counter, more: u32, limit: u32) -> bool {
+        let add = |taken: u32| taken.checked_add(more).filter(|&taken| taken <= limit);
+        let is_taken = counter(account).fetch_update(Relaxed, Relaxed, add).is_ok();
+        if is_taken {
+            self.account.get_or_insert_with(|| (Arc::clone(account), counter));
+            self.held += more;
+        }
+        is_taken
+    }
+
+    /// Gives back some of what is held.
+    pub fn give_back(&mut self, places: u32) {
+        if let Some((account, counter)) = &self.account {
+            self.held = self.held.checked_sub(places).expect("only what was taken is given back");
+            counter(account).fetch_sub(places, Relaxed);
+        }
+    }
+
+    /// Whether they count against a limit.
+    pub fn are_counted(&self) -> bool {
+        self.account.is_some()
+    }
+}
+
+impl Drop for Places {
+    fn drop(&mut self) {
+        self.give_back(self.held);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_principal_gets_a_second_at_once_and_then_its_rate() {
+        let (account, rate) = (Account::default(), NonZeroU32::new(100).unwrap());
+        let passed =
+            |at_ms: u64| (0..1000).filter(|_| account.spend(1, rate, at_ms * 1_000_000)).count();
+        assert_eq!([0, 0, 500, 510, 60_000].map(passed), [100, 0, 50, 1, 100]);
+    }
+
+    #[test]
+    fn tokens_of_one_principal_share_its_places_and_give_them_back() {
+        let (account, rate) = (Arc::<Account>::default(), NonZeroU32::MIN);
+        let [one, two] = [(); 2].map(|()| Allowance::new(Some((rate, Arc::clone(&account)))));
+        let (mut first, mut second) = (Places::default(), Places::default());
+        assert!(one.charge(0, PLACES_MIN, &mut first).is_ok());
+        assert!(two.charge(0, 1, &mut second).is_err());
+        first.give_back(2);
+        assert!(two.charge(1000, 1, &mut second).is_ok());
+        assert!(two.charge(1, 1, &mut second).is_err(), "it is in debt");
+        drop((first, second));
+        assert_eq!(account.places.load(Relaxed), 0);
+    }
+}

@@ -1,0 +1,94 @@
+//! Making tokens, and taking them back.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use crank_trust::{Grant, Need, now_ms};
+use serde_json::{Value, json};
+
+use super::error::ApiError;
+use super::guard::bearer;
+use super::route::{Route, list_of, number, object, text};
+use super::{Door, Pass, Shared};
+use crate::trust::{Revoked, Trust};
+
+pub fn routes() -> Vec<Route> {
+    let role = json!({"enum": Need::Token.roles()});
+    let principal = json!({"type": "string", "pattern": "^[!-~]{1,200}$"});
+    let mut terms = object(json!({"principal": principal, "role": role, "lifetime_s": number()}));
+    terms["properties"]["scopes"] = list_of(text());
+    terms["properties"]["rate"] = json!({"type": "integer", "minimum": 1});
+    let bearer = object(json!({"principal": text(), "role": role, "scopes": list_of(text())}));
+    let token = object(json!({"token": text(), "id": text(), "expires_s": number()}));
+    let id = json!({"type": "string", "pattern": "^[0-9a-f]{16}$"});
+    let revoked =
+        json!({"oneOf": [object(json!({"id": id})), object(json!({"principal": principal}))]});
+    let revocation = json!({"allOf": [revoked, object(json!({"at_ms": number()}))]});
+    vec![
+        Route::get("/v1/token", Need::Token, describe_own)
+            .named("token", "What the token that is shown says")
+            .answers(
+                "Where the cluster has no tokens, everyone is a nameless admin.",
+                bearer.clone(),
+            ),
+        Route::post("/v1/tokens", Need::Administer, grant)
+            .named("grant", "Make a token")
+            .takes(terms)
+            .answers("The token, which cannot be had again.", json!({"allOf": [token, bearer]})),
+        Route::get("/v1/revocations", Need::Watch, list)
+            .named("revocations", "What has been revoked, as far as this node has heard")
+            .answers("All of it.", object(json!({"revocations": list_of(revocation.clone())}))),
+        Route::post("/v1/revocations", Need::Administer, revoke)
+            .named("revoke", "Revoke one token, or all that a principal has now")
+            .takes(revoked)
+            .answers("It is saved, and on its way to every node.", revocation),
+    ]
+}
+
+async fn describe_own(pass: Pass) -> Json<Value> {
+    let nameless = || json!({"principal": "", "role": "admin", "scopes": ["*/*/*"]});
+    Json(pass.grant().map_or_else(nameless, Grant::describe))
+}
+
+async fn grant(State(door): Shared, head: HeaderMap, body: Body) -> Result<Json<Value>, ApiError> {
+    let terms = door.read_json(body).await?;
+    let trust = trust_of(&door)?;
+    let token = trust.grant(bearer(&head).unwrap_or_default(), terms).await?;
+    let foreign = || ApiError::unavailable("a seed has the key of another authority");
+    let mut answer = trust.secret.tokens().check(&token).ok_or_else(foreign)?.describe();
+    answer["token"] = token.into();
+    Ok(Json(answer))
+}
+
+async fn list(State(door): Shared) -> Json<Value> {
+    let map = door.control.map();
+    let all = Revoked::all(&map).map(|(revoked, at_ms)| describe_revocation(&revoked, at_ms));
+    Json(json!({"revocations": all.collect::<Value>()}))
+}
+
+async fn revoke(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Value>, ApiError> {
+    let revoked: Revoked = door.read_json(body).await?;
+    trust_of(&door)?;
+    if let Revoked::Principal(principal) = &revoked {
+        crank_trust::check_principal(principal)
+            .map_err(|why| ApiError::bad_request(why.to_string()))?;
+    }
+    let at_ms = now_ms();
+    door.control.amend(|map| Ok(vec![revoked.fact(map, at_ms)])).await?;
+    tracing::info!("{} revoked {revoked:?}", pass.principal());
+    Ok(Json(describe_revocation(&revoked, at_ms)))
+}
+
+fn trust_of(door: &Door) -> Result<&Trust, ApiError> {
+    let detail = "this cluster lets everyone in; start its nodes with --join-secret";
+    door.trust
+        .as_deref()
+        .ok_or_else(|| ApiError::refused(StatusCode::CONFLICT, "no_tokens", detail))
+}
+
+fn describe_revocation(revoked: &Revoked, at_ms: u64) -> Value {
+    let mut described = json!(revoked);
+    described["at_ms"] = at_ms.into();
+    described
+}

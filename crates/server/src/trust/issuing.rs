@@ -1,0 +1,163 @@
+//! What only an issuer can do, and how other nodes ask for it: one petition on a connection of its own.
+//!
+//! None of it needs the control plane. An issuer judges by its own copy of the map, and records nothing.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::Map;
+use crank_kernel::{Code, Problem};
+use crank_node::NodeId;
+use crank_trust::{Application, Authority, Holder, Role, Terms, Tls, now_ms};
+use rand::seq::SliceRandom;
+use rustls::ClientConfig;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{Caller, Triggers, Trust, secure};
+use crate::peer::Socket;
+
+/// For one seed to answer. Several must fit in the time that a client's request may take.
+const PETITION_LIMIT: Duration = Duration::from_secs(3);
+const MESSAGE_BYTES_MAX: u32 = 2 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Petition {
+    Certificate(Application),
+    /// The admin's own token comes along, so that being a node is not enough to have tokens made.
+    Token {
+        admin: String,
+        terms: Terms,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Issued {
+    Certificate(Vec<Vec<u8>>),
+    Token(String),
+}
+
+impl Trust {
+    /// Has a token made, here or by a seed.
+    pub async fn grant(&self, admin: &str, terms: Terms) -> Result<String, Problem> {
+        if let Some(authority) = &self.authority {
+            return self.grant_here(authority, admin, terms);
+        }
+        let petition = Petition::Token { admin: admin.to_owned(), terms };
+        match self.petition(&self.tls.as_node, &petition).await? {
+            Issued::Token(token) => Ok(token),
+            Issued::Certificate(_) => Err(unavailable("a seed misunderstood")),
+        }
+    }
+
+    /// Tries the seeds in any order, until one gives an answer that another would not better.
+    pub(super) async fn petition(
+        &self,
+        shown: &ClientConfig,
+        petition: &Petition,
+    ) -> Result<Issued, Problem> {
+        let mut config = shown.clone();
+        config.alpn_protocols = vec![Tls::PETITION.into()];
+        let (config, mut seeds, mut whys) = (Arc::new(config), self.seeds.clone(), Vec::new());
+        seeds.shuffle(&mut rand::rng());
+        for seed in seeds {
+            let ask = async {
+                let tcp = TcpStream::connect(&seed).await?;
+                let mut socket = secure(&config, tcp, Tls::name_of(Holder::Issuer)).await?;
+                write(&mut socket, petition).await?;
+                read::<Result<Issued, Problem>>(&mut socket).await
+            };
+            let why = match timeout(PETITION_LIMIT, ask).await {
+                Ok(Ok(Err(problem))) if problem.code == Code::Unavailable => problem.detail,
+                Ok(Ok(verdict)) => return verdict,
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "it does not answer".to_owned(),
+            };
+            whys.push(format!("{seed}: {why}"));
+        }
+        whys.sort();
+        Err(unavailable(&format!("no seed with the authority's key will do ({})", whys.join("; "))))
+    }
+
+    /// Answers one petition.
+    pub(super) async fn hear(&self, socket: &mut Socket, caller: Caller) -> io::Result<()> {
+        let verdict = self.judge(read(socket).await?, caller);
+        write(socket, &verdict).await
+    }
+
+    fn judge(&self, petition: Petition, caller: Caller) -> Result<Issued, Problem> {
+        let authority = self.authority.as_ref().ok_or_else(|| unavailable("it has no key"))?;
+        let map = self.map()?;
+        let must_belong = |node| match map.nodes().any(|(member, _)| member == node) {
+            true => Ok(()),
+            // Another seed may have heard of it sooner.
+            false => Err(unavailable(&format!("the cluster has no node {node}"))),
+        };
+        match (petition, caller) {
+            (_, Caller::Unwelcome(why)) => Err(Problem::new(Code::Forbidden, why)),
+            (Petition::Certificate(application), _) => {
+                let node = NodeId(application.node);
+                if caller != Caller::Applicant && caller != Caller::Node(node) {
+                    return Err(Problem::new(Code::Forbidden, "a node renews only itself"));
+                }
+                must_belong(node)?;
+                let chain = authority.certify(&application, self.lifetime).map_err(unfit)?;
+                tracing::info!("certified node {node}, as {:?}", application.hosts);
+                Ok(Issued::Certificate(chain))
+            }
+            (Petition::Token { admin, terms }, Caller::Node(node)) => {
+                must_belong(node)?;
+                self.grant_here(authority, &admin, terms).map(Issued::Token)
+            }
+            (Petition::Token { .. }, _) => Err(Problem::new(Code::Forbidden, "join first")),
+        }
+    }
+
+    fn grant_here(
+        &self,
+        authority: &Authority,
+        admin: &str,
+        terms: Terms,
+    ) -> Result<String, Problem> {
+        let map = self.map()?;
+        let admin = self.secret.tokens().check(admin).filter(|grant| {
+            let is_good = now_ms() / 1000 < grant.expires_s && !Triggers::of(grant).are_in(&map);
+            is_good && grant.role == Role::Admin
+        });
+        let admin = admin.ok_or_else(|| Problem::new(Code::Forbidden, "this needs an admin"))?;
+        let (token, grant) = authority.grant(terms).map_err(unfit)?;
+        let (id, role, principal) = (grant.id, grant.role, &grant.principal);
+        tracing::info!("{} made token {id} for {principal}, as {role}", admin.principal);
+        Ok(token)
+    }
+
+    fn map(&self) -> Result<Arc<Map>, Problem> {
+        let maps = self.maps.get().ok_or_else(|| unavailable("it has yet to join"))?;
+        Ok(Arc::clone(&maps.borrow()))
+    }
+}
+
+fn unavailable(detail: &str) -> Problem {
+    Problem::new(Code::Unavailable, detail)
+}
+
+fn unfit(error: crank_trust::TrustError) -> Problem {
+    Problem::new(Code::BadArgument, error.to_string())
+}
+
+/// As JSON, after its length: nodes of different releases must be able to renew.
+async fn write(socket: &mut Socket, message: &impl Serialize) -> io::Result<()> {
+    let json = serde_json::to_vec(message)?;
+    socket.write_all(&[&(json.len() as u32).to_be_bytes(), &json[..]].concat()).await?;
+    socket.flush().await
+}
+
+async fn read<T: DeserializeOwned>(socket: &mut Socket) -> io::Result<T> {
+    let mut json = vec![0; socket.read_u32().await?.min(MESSAGE_BYTES_MAX) as usize];
+    socket.read_exact(&mut json).await?;
+    Ok(serde_json::from_slice(&json)?)
+}

@@ -1,0 +1,67 @@
+//! Revocations, which are notes in the cluster map. Every node has all of them on its own disk.
+
+use crank_control::{Fact, Map};
+use crank_trust::{Grant, TokenId};
+use serde::{Deserialize, Serialize};
+
+/// What is taken back.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Revoked {
+    /// One token.
+    Id(TokenId),
+    /// All that were made for a principal until now.
+    Principal(String),
+}
+
+/// The names of the notes that would revoke one token, made once so that a look allocates nothing.
+pub struct Triggers {
+    by_id: String,
+    by_principal: String,
+    issued_ms: u64,
+}
+
+const PREFIX: &str = "revoked/";
+
+impl Revoked {
+    /// What revokes it as of now. A clock that is behind cannot shorten an earlier revocation.
+    pub fn fact(&self, map: &Map, now_ms: u64) -> Fact {
+        let at_ms = now_ms.max(map.note(&self.note()).map_or(0, |note| time_in(note)));
+        Fact::Note(self.note(), Some(at_ms.to_le_bytes().to_vec().into()))
+    }
+
+    /// All that a map has, each with its time.
+    pub fn all(map: &Map) -> impl Iterator<Item = (Self, u64)> {
+        map.notes(PREFIX).filter_map(|(name, note)| {
+            let revoked = match name.split_once('/')? {
+                ("id", id) => Self::Id(id.parse().ok()?),
+                (_, principal) => Self::Principal(principal.to_owned()),
+            };
+            Some((revoked, time_in(note)))
+        })
+    }
+
+    fn note(&self) -> String {
+        match self {
+            Self::Id(id) => format!("{PREFIX}id/{id}"),
+            Self::Principal(principal) => format!("{PREFIX}principal/{principal}"),
+        }
+    }
+}
+
+impl Triggers {
+    pub fn of(grant: &Grant) -> Self {
+        let by_principal = Revoked::Principal(grant.principal.clone()).note();
+        Self { by_id: Revoked::Id(grant.id).note(), by_principal, issued_ms: grant.issued_ms }
+    }
+
+    pub fn are_in(&self, map: &Map) -> bool {
+        map.note(&self.by_id).is_some()
+            || map.note(&self.by_principal).is_some_and(|note| self.issued_ms <= time_in(note))
+    }
+}
+
+/// A note that cannot be read revokes for good.
+fn time_in(note: &[u8]) -> u64 {
+    note.try_into().map_or(u64::MAX, u64::from_le_bytes)
+}

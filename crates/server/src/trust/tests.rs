@@ -1,0 +1,157 @@
+//! What the holder of a good certificate still cannot do.
+
+use bytes::BytesMut;
+use crank_control::{Charter, Fact, Member, Profile, Standing};
+use crank_kernel::Code;
+use crank_trust::{JOIN_SECRET_FILE, NewKey, Role, Terms};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use super::issuing::Petition;
+use super::*;
+use crate::Shape;
+use crate::join::knock::Knock;
+use crate::peer::Channel;
+use crate::peer::handshake::{self, Greeting, Hello};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Node 1, which is an issuer, of a cluster that has removed node 3.
+struct Seed {
+    trust: Arc<Trust>,
+    listener: TcpListener,
+    map: Map,
+    _folder: TempDir,
+}
+
+fn profile(node: u64) -> Profile {
+    let (url, zone, release) = Default::default();
+    Profile { peer: format!("node:{node}"), url, zone, release, rules: 1 }
+}
+
+impl Seed {
+    async fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        Authority::create(folder.path()).unwrap();
+        let join_secret = Some(folder.path().join(JOIN_SECRET_FILE));
+        let security = Security { join_secret, ..Security::default() };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let seeds = vec![listener.local_addr().unwrap().to_string()];
+        let trust = Trust::load(&security, "https://seed", seeds).unwrap().unwrap();
+        trust.identify(NodeId(1), folder.path()).await;
+
+        let charter =
+            Charter { name: String::new(), id: 7, kernel: crank_kernel::Settings::new(1) };
+        let mut map = Map::found(charter, (1..=3).map(profile).collect(), 1);
+        let removed = Member { profile: profile(3), standing: Standing::Removed };
+        map.apply(map.propose(vec![Fact::Node(NodeId(3), removed)]));
+        trust.follow(watch::channel(Arc::new(map.clone())).1);
+        Self { trust, listener, map, _folder: folder }
+    }
+
+    fn as_node(&self, node: u64) -> Arc<ClientConfig> {
+        let (key, tls) = (NewKey::generate().unwrap(), Tls::new(&self.trust.secret).unwrap());
+        let chain = self.authority().certify(&key.apply(node, Vec::new()), DAY).unwrap();
+        tls.show(&key.certified(chain).unwrap());
+        tls.as_node
+    }
+
+    fn authority(&self) -> &Authority {
+        self.trust.authority.as_ref().unwrap()
+    }
+
+    async fn take_call(&self) -> Option<(Socket, Greeting)> {
+        let (tcp, _) = self.listener.accept().await.unwrap();
+        handshake::open(Some(&self.trust), tcp).await.ok()?
+    }
+
+    async fn dial(&self, shown: &Arc<ClientConfig>, greeting: &Greeting) -> Socket {
+        let tcp = TcpStream::connect(&self.trust.seeds[0]).await.unwrap();
+        let mut socket = secure(shown, tcp, Tls::name_of(Holder::Node(1))).await.unwrap();
+        handshake::say(&mut socket, greeting).await.unwrap();
+        socket
+    }
+
+    async fn hears(&self, shown: &Arc<ClientConfig>, greeting: &Greeting) -> bool {
+        tokio::join!(self.dial(shown, greeting), self.take_call()).1.is_some()
+    }
+
+    async fn judges(&self, shown: &ClientConfig, petition: Petition) -> Result<(), Code> {
+        let (verdict, _) = tokio::join!(self.trust.petition(shown, &petition), self.take_call());
+        verdict.map(drop).map_err(|problem| problem.code)
+    }
+
+    fn hello(&self, node: u64) -> Greeting {
+        let (charter, node, address) = (self.map.charter().clone(), NodeId(node), String::new());
+        let channel = Channel::Bulk;
+        Greeting::Peer(Hello { charter, node, address, boot: 0, channel, dismisses: false })
+    }
+}
+
+#[tokio::test]
+async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
+    let seed = Seed::new().await;
+    let (node, applicant) = (seed.as_node(2), &seed.trust.tls.as_applicant);
+    let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
+    let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
+    let knock = Greeting::Knock(Knock { shape, profile: profile(9), is_blank: true });
+    assert!(seed.hears(&node, &seed.hello(2)).await && seed.hears(applicant, &knock).await);
+    assert!(!seed.hears(&node, &seed.hello(3)).await);
+    assert!(!seed.hears(&node, &knock).await);
+    assert!(!seed.hears(applicant, &seed.hello(2)).await);
+}
+
+#[tokio::test]
+async fn a_node_renews_only_itself_and_only_while_it_belongs() {
+    let seed = Seed::new().await;
+    let of = |node| Petition::Certificate(NewKey::generate().unwrap().apply(node, Vec::new()));
+    assert_eq!(seed.judges(&seed.as_node(2), of(2)).await, Ok(()));
+    assert_eq!(seed.judges(&seed.as_node(2), of(1)).await, Err(Code::Forbidden));
+    assert_eq!(seed.judges(&seed.as_node(3), of(3)).await, Err(Code::Unavailable));
+    assert_eq!(seed.judges(&seed.trust.tls.as_applicant, of(3)).await, Err(Code::Unavailable));
+}
+
+#[tokio::test]
+async fn a_node_has_tokens_made_only_for_an_admin() {
+    let seed = Seed::new().await;
+    let terms = |role| Terms {
+        principal: "x".to_owned(),
+        role,
+        scopes: Vec::new(),
+        lifetime_s: 9999,
+        rate: None,
+    };
+    let by = |role| {
+        let (admin, _) = seed.authority().grant(terms(role)).unwrap();
+        Petition::Token { admin, terms: terms(Role::Admin) }
+    };
+    assert_eq!(seed.judges(&seed.as_node(2), by(Role::Admin)).await, Ok(()));
+    assert_eq!(seed.judges(&seed.as_node(2), by(Role::Operator)).await, Err(Code::Forbidden));
+}
+
+/// Far more than the socket holds, in pieces that fit neither TLS's records nor its own stride.
+#[tokio::test]
+async fn what_is_encrypted_arrives_whole_through_a_socket_that_fills() {
+    let seed = Seed::new().await;
+    let (shown, hello) = (seed.as_node(2), seed.hello(2));
+    let (near, far) = tokio::join!(seed.dial(&shown, &hello), seed.take_call());
+    let ((_near, writing), (mut reading, _far)) = (near.into_split(), far.unwrap().0.into_split());
+    let sent: Vec<u8> = (0..30_000_000_u32).map(|place| (place % 251) as u8).collect();
+    let (mut stalls, mut received) = (0, BytesMut::new());
+    let send = async {
+        for piece in sent.chunks(1_000_003) {
+            let mut piece = BytesMut::from(piece);
+            while !writing.try_send(&mut piece).unwrap() {
+                stalls += 1;
+                writing.writable().await.unwrap();
+            }
+        }
+    };
+    let receive = async {
+        while received.len() < sent.len() {
+            assert!(reading.read_buf(&mut received).await.unwrap() > 0);
+        }
+    };
+    tokio::join!(send, receive);
+    assert!(stalls > 0 && received == sent);
+}
