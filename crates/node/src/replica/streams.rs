@@ -93,7 +93,7 @@ impl Streams {
         let bare = packet.count == 0 && !packet.resend;
         if bare && stream.received - stream.told < URGENT_ACK {
             stream.owes_ack = true;
-            self.acks_due.get_or_insert(cx.now.steady + cx.config.timing.heartbeat / 10);
+            self.acks_due.get_or_insert(cx.now.steady + cx.config.timing.heartbeat / 2);
         } else {
             self.transmit(cx, packet);
         }
