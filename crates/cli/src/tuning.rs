@@ -138,6 +138,12 @@ impl Tuning {
         threads
     }
 
+    /// Unless told otherwise, divides the cores among so many nodes on one machine, with some overlap.
+    pub fn share_cores(&mut self, nodes: usize) {
+        let share = (Threads::default().runs * 9).div_ceil(8 * nodes).max(2);
+        self.run_threads = self.run_threads.or(NonZeroUsize::new(share));
+    }
+
     /// The flags that were given, to pass on to another process.
     pub fn flags(&self) -> Vec<String> {
         let serde_json::Value::Object(flags) = serde_json::json!(self) else { unreachable!() };

@@ -1,7 +1,8 @@
 //! Threads that take jobs in turn.
 //!
 //! An idle thread sleeps at once. The usual pools spin first, which is paid for in the CPU time of
-//! every hop, and on a small machine in the time of the very thread that they are waiting for.
+//! every hop, and on a small machine in the time of the very thread that they are waiting for. The
+//! thread that went to sleep last is woken first, for its caches and its guest instances are warmest.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,8 +12,14 @@ use parking_lot::{Condvar, Mutex};
 
 /// Starts jobs in the order that they came. Whoever submits them bounds the queue.
 pub struct Pool<J> {
-    jobs: Mutex<VecDeque<J>>,
-    arrived: Condvar,
+    queue: Mutex<Queue<J>>,
+    /// One for each thread.
+    bells: Vec<Condvar>,
+}
+
+struct Queue<J> {
+    jobs: VecDeque<J>,
+    sleepers: Vec<usize>,
 }
 
 impl<J: Send + 'static> Pool<J> {
@@ -22,13 +29,14 @@ impl<J: Send + 'static> Pool<J> {
         threads: usize,
         work: impl Fn(J, &Self) + Clone + Send + 'static,
     ) -> io::Result<Arc<Self>> {
-        let pool = Arc::new(Self { jobs: Mutex::default(), arrived: Condvar::new() });
+        let queue = Mutex::new(Queue { jobs: VecDeque::new(), sleepers: Vec::new() });
+        let pool = Arc::new(Self { queue, bells: (0..threads).map(|_| Condvar::new()).collect() });
         for number in 0..threads {
             let (pool, work) = (Arc::clone(&pool), work.clone());
             let thread = std::thread::Builder::new().name(format!("{name}-{number}"));
             thread.spawn(move || {
                 loop {
-                    work(pool.next(), &pool);
+                    work(pool.next(number), &pool);
                 }
             })?;
         }
@@ -37,17 +45,24 @@ impl<J: Send + 'static> Pool<J> {
 
     /// Adds a job.
     pub fn submit(&self, job: J) {
-        self.jobs.lock().push_back(job);
-        self.arrived.notify_one();
+        let mut queue = self.queue.lock();
+        queue.jobs.push_back(job);
+        let sleeper = queue.sleepers.pop();
+        drop(queue);
+        if let Some(sleeper) = sleeper {
+            self.bells[sleeper].notify_one();
+        }
     }
 
-    fn next(&self) -> J {
-        let mut jobs = self.jobs.lock();
+    fn next(&self, thread: usize) -> J {
+        let mut queue = self.queue.lock();
         loop {
-            match jobs.pop_front() {
-                Some(job) => return job,
-                None => self.arrived.wait(&mut jobs),
+            if let Some(job) = queue.jobs.pop_front() {
+                return job;
             }
+            // These bells never ring by themselves, so a thread is on the list at most once.
+            queue.sleepers.push(thread);
+            self.bells[thread].wait(&mut queue);
         }
     }
 }

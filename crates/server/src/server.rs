@@ -175,7 +175,7 @@ fn start(
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
-    let runs = Runs::new(placement.kernels().len(), settings.threads.runs, &inbox);
+    let runs = Runs::start(settings.threads.runs, &inbox)?;
     let saved_version = map.version();
     let control = Arc::new(Control::new(map, inbox.clone(), settings.request_timeout));
     tokio::spawn(Arc::clone(&control).keep(memo, me, saved_version));

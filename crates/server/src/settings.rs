@@ -103,11 +103,11 @@ impl Default for Threads {
     /// Follows the cores that this process may use, which a container or `taskset` may have cut.
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        // Even one core gets two threads for archives, so that one kernel's merge does not stop the others.
+        // Even one core gets two threads for kernels and for archives, so that a slow one stops no other.
         Self {
             shards: (cores / 8).clamp(1, 8),
             io: (cores / 4).clamp(1, 4),
-            runs: 128,
+            runs: cores.max(2),
             archives: (cores / 4).clamp(2, 8),
         }
     }

@@ -93,6 +93,7 @@ impl Plan {
         let seeds: Vec<_> = (1..=self.nodes.min(SEEDS)).map(peer).collect();
         let mut tuning = options.tuning.clone();
         tuning.key_window_ms = self.key_window_ms;
+        tuning.share_cores(self.nodes.into());
 
         let launch = |id: u16| {
             let data_dir = dir.join(format!("node-{id}"));
