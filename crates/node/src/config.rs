@@ -42,6 +42,8 @@ pub struct Limits {
     pub batches_in_flight: u64,
     /// The longest that a busy kernel lets inputs gather between two batches.
     pub gather: Duration,
+    /// A leader that sends more packets a second to other kernels has its followers carry them.
+    pub direct_packets: u64,
     /// A batch takes no more inputs once it is this large.
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
@@ -72,6 +74,7 @@ impl Default for Limits {
             queued_requests: 10_000,
             batches_in_flight: 4,
             gather: Duration::from_millis(2),
+            direct_packets: 12_000,
             batch_bytes: 1 << 20,
             batch_fuel: crank_kernel::BATCH_FUEL,
             checkpoint_bytes: 8 << 20,

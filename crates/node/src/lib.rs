@@ -22,6 +22,7 @@ mod remark;
 mod replica;
 mod routes;
 mod run;
+mod satchel;
 mod shard;
 mod status;
 

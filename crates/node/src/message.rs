@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
-use crate::{Members, Operation, Position, Reply, rejoin};
+use crate::routes::Leader;
+use crate::{Members, NodeId, Operation, Position, Reply, rejoin};
 
 /// One message about one kernel. Drivers encode and carry it without looking inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -48,9 +49,29 @@ pub(crate) enum Body {
     /// And back. `leading` is the term in which the replica leads, if it does.
     Return { slip: Slip, response: Response, leading: Option<u64> },
 
-    /// From the leader of another kernel, which leads it in `term`, to the supposed leader of this
-    /// one in `your_term`.
-    Stream { term: u64, your_term: u64, packet: Packet },
+    /// From the leader of another kernel to the supposed leader of this one.
+    Stream(Waybill, Packet),
+}
+
+/// The way that a packet takes: from its sender, through those of the two couriers that there are, to its
+/// receiver.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Waybill {
+    pub sender: Leader,
+    /// It also takes the packets that go the other way.
+    pub senders_courier: Option<NodeId>,
+    pub receivers_courier: Option<NodeId>,
+    pub receiver: Leader,
+}
+
+impl Waybill {
+    /// Where the packet goes from a node on its way. Nowhere, if it has arrived.
+    pub fn after(&self, node: NodeId) -> Option<NodeId> {
+        let (sender, receiver) = (Some(self.sender.node), Some(self.receiver.node));
+        // From the end, so that a node which is named twice sends nothing in a circle.
+        let backwards = [receiver, self.receivers_courier, self.senders_courier, sender];
+        backwards.into_iter().flatten().take_while(|&stop| stop != node).last()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -221,9 +242,7 @@ impl fmt::Display for Message {
             Body::Forward(Forward { slip, term, .. }) => {
                 write!(out, "Forward {}#{} for term {term:?}", slip.operation, slip.number)
             }
-            Body::Stream {
-                packet: Packet { from, ack, first, count, probe, resend, .. }, ..
-            } => {
+            Body::Stream(_, Packet { from, ack, first, count, probe, resend, .. }) => {
                 write!(out, "Stream from k{from}: {count} at {first}, ack {ack}")?;
                 write!(out, "{}", [", probe", ""][usize::from(!probe)])?;
                 write!(out, "{}", [", resend", ""][usize::from(!resend)])

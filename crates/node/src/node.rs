@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_kernel::{BatchIndex, Hash, KernelId, Packet};
 
 use crate::archive::{Order, Recorded};
 use crate::context::Context;
 use crate::door::Door;
-use crate::message::Body;
+use crate::message::{Body, Waybill};
 use crate::replica::Replica;
 use crate::routes::{Ask, Leader};
+use crate::satchel::Satchel;
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
     SavedLog,
@@ -24,6 +25,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     cx: Context,
     door: Door,
+    satchel: Satchel,
     /// None is ever removed: one that has left its group stays, empty, to say so.
     replicas: BTreeMap<KernelId, Replica>,
     /// The replicas that something has happened to. A poll visits only these, so that its cost does not
@@ -51,6 +53,7 @@ impl Node {
         Self {
             cx,
             door: Door::default(),
+            satchel: Satchel::default(),
             replicas,
             stirred: BTreeSet::new(),
             next_wake: now.steady,
@@ -128,13 +131,14 @@ impl Node {
                 break;
             }
         }
+        self.satchel.empty(&mut self.cx);
         effects.append(&mut self.cx.effects);
     }
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
-        let deadline = self.next_tick.min(self.next_wake);
-        self.cx.routes.deadline().map_or(deadline, |ask| ask.min(deadline))
+        let others = [self.cx.routes.deadline(), self.satchel.deadline()];
+        others.into_iter().flatten().fold(self.next_tick.min(self.next_wake), Ord::min)
     }
 
     /// How each replica here is doing. One that its group has dismissed is no longer here.
@@ -263,14 +267,26 @@ impl Node {
                 self.cx.routes.ended(kernel, term);
                 self.cx.routes.want(kernel, self.cx.now.steady);
             }
-            Body::Stream { term, your_term, packet } => {
-                if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
-                    return;
-                }
-                self.heard_leader(packet.from, from, Some(term));
+            Body::Stream(waybill, packet) => self.receive_packet(kernel, waybill, packet),
+        }
+    }
+
+    fn receive_packet(&mut self, kernel: KernelId, waybill: Waybill, packet: Packet) {
+        let (me, Waybill { sender, receiver, .. }) = (self.cx.config.me, waybill);
+        if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
+            return;
+        }
+        match waybill.after(me) {
+            Some(next) if waybill.receivers_courier == Some(me) => {
+                let message = Message { kernel, body: Body::Stream(waybill, packet) };
+                self.satchel.hold(&self.cx, next, message);
+            }
+            Some(next) => self.cx.send(next, kernel, Body::Stream(waybill, packet)),
+            None => {
+                self.cx.routes.heard(packet.from, sender, self.cx.now.steady);
                 self.with(kernel, |replica, cx| match replica.leading() {
-                    Some(_) => replica.take_packet(cx, packet),
-                    None => cx.send(from, kernel, Body::NotLeading { term: your_term }),
+                    Some(_) => replica.take_packet(cx, packet, waybill.senders_courier),
+                    None => cx.send(sender.node, kernel, Body::NotLeading { term: receiver.term }),
                 });
             }
         }

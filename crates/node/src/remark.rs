@@ -32,6 +32,8 @@ pub enum Remark {
     SteppedDown(u64),
     #[error("has not heard from a majority, and resigns")]
     LostMajority,
+    #[error("sends so many packets that its followers now carry them")]
+    CouriersEngaged,
     #[error("learns from node {0} that this machine has lost time, as a suspended one does")]
     Overslept(NodeId),
     #[error("its leader, node {0}, has gone")]
@@ -108,7 +110,8 @@ impl Remark {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
             Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | ArchiveBroken(_) => Level::WARN,
-            Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
+            CouriersEngaged | Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_)
+            | Repairing => Level::INFO,
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {
                 Level::INFO
             }

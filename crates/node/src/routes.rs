@@ -19,7 +19,7 @@ use crate::{Config, Instant, Members, NodeId, Timing};
 const REFRESH_ELECTIONS: u32 = 8;
 
 /// A leader, and the term in which it leads.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Leader {
     pub node: NodeId,
     pub term: u64,

@@ -160,7 +160,8 @@ impl Load {
         if let Err(error) = crate::closing::close(&floor, &crew, self.share(), self.progress()) {
             floor.findings.add(format!("the final books could not be checked: {error:#}"));
         }
-        Ok(Report::new(&tally, &floor.findings, seed, market.prefix.clone(), opening_s))
+        let (prefix, is_shared) = (market.prefix.clone(), !self.share().is_whole());
+        Ok(Report::new(&tally, &floor.findings, seed, prefix, opening_s, is_shared))
     }
 
     /// Finds names that no earlier run on this cluster has used. A lone copy can move on to the

@@ -74,7 +74,7 @@ pub struct Waits {
 }
 
 /// One second of a run.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Second {
     /// Trades answered `settled` during it.
     pub settled: u64,
@@ -83,6 +83,10 @@ pub struct Second {
     pub waits: Waits,
     /// Attempts in vain by the requests that were due in it.
     pub retries: u64,
+    /// Where copies share a run, whose percentiles cannot be added up: how many of the waits were
+    /// at most so many microseconds, and longer than the step before. Each step is 2% longer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub histogram: Vec<(u64, u64)>,
 }
 
 impl Report {
@@ -92,11 +96,13 @@ impl Report {
         seed: u64,
         prefix: String,
         opening_s: f64,
+        is_shared: bool,
     ) -> Self {
         let (mut total, mut seconds) = (Counts::new(), Vec::new());
         for counts in (0..tally.seconds()).map(|second| tally.second(second)) {
             total.add(&counts);
-            seconds.push(Second::of(&counts));
+            let second = Second::of(&counts);
+            seconds.push(if is_shared { second.with_histogram(&counts) } else { second });
         }
         let per_s = |count: u64| (count as f64 * 10.0 / seconds.len() as f64).round() / 10.0;
         let (wrong, findings) = findings.so_far();
@@ -142,7 +148,14 @@ impl Second {
             settled: counts.settled_in_span,
             waits: Waits::of(&counts.settle_waits),
             retries: counts.attempts_refused + counts.attempts_unknown,
+            histogram: Vec::new(),
         }
+    }
+
+    fn with_histogram(self, counts: &Counts) -> Self {
+        let steps = counts.settle_waits.iter_log(1_000, 1.02);
+        let steps = steps.map(|step| (step.value_iterated_to(), step.count_since_last_iteration()));
+        Self { histogram: steps.filter(|&(_, count)| count > 0).collect(), ..self }
     }
 }
 

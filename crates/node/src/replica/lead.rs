@@ -157,7 +157,7 @@ impl Replica {
         }
     }
 
-    pub fn take_packet(&mut self, cx: &mut Context, packet: Packet) {
+    pub fn take_packet(&mut self, cx: &mut Context, packet: Packet, courier: Option<NodeId>) {
         if self.is_reconciling() && !packet.is_tally() {
             return;
         }
@@ -167,7 +167,7 @@ impl Replica {
         if blocked || lead.intake.queued_bytes() >= 2 * cx.config.limits.queued_bytes() {
             return cx.remark(self.id, Remark::PacketDropped(packet.from));
         }
-        if let Some(missed) = lead.streams.hear(cx, &packet) {
+        if let Some(missed) = lead.streams.hear(cx, &packet, courier) {
             self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
         }
         if let Some(packet) = lead.streams.sift(packet) {
@@ -201,6 +201,7 @@ impl Replica {
             return;
         };
         // Packets first: another kernel's work waits on them.
+        lead.streams.couriers.muster(cx, &lead.jury);
         for packet in outputs.packets {
             lead.streams.send(cx, packet);
         }
@@ -315,6 +316,7 @@ impl Replica {
         if calls {
             self.consensus.beat();
         }
+        lead.streams.couriers.muster(cx, &lead.jury);
         lead.streams.tick(cx);
         lead.take_idle_acks();
         lead.intake

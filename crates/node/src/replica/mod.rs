@@ -12,6 +12,7 @@
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
+mod couriers;
 mod executor;
 mod follow;
 mod gate;

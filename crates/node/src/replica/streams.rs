@@ -11,10 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 
+use super::couriers::Couriers;
 use crate::context::Context;
 use crate::id::era_of;
-use crate::message::Body;
-use crate::{Instant, Remark};
+use crate::message::{Body, Waybill};
+use crate::routes::Leader;
+use crate::{Instant, NodeId, Remark};
 
 /// A bare ack for this many messages does not wait, for the sender's window may depend on it.
 const URGENT_ACK: u64 = 256;
@@ -32,6 +34,7 @@ pub struct Streams {
     acks_due: Option<Instant>,
     /// Bare acks from peers, which wait for a batch to ride in.
     idle_acks: BTreeMap<KernelId, Packet>,
+    pub couriers: Couriers,
 }
 
 #[derive(Default)]
@@ -53,12 +56,14 @@ struct Stream {
     /// From where messages were last sent again, and when. Every packet that was under way when one
     /// was lost asks for the same, and is not to be answered.
     resent: Option<(u64, Instant)>,
+    /// The peer's courier, and when it last named it.
+    courier: Option<(NodeId, Instant)>,
 }
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
         let (batch, streams, idle_acks) = Default::default();
-        Self { me, term, batch, streams, acks_due: None, idle_acks }
+        Self { me, term, batch, streams, acks_due: None, idle_acks, couriers: Couriers::default() }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
@@ -100,11 +105,17 @@ impl Streams {
     }
 
     /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.
-    pub fn hear(&mut self, cx: &mut Context, packet: &Packet) -> Option<Query> {
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        packet: &Packet,
+        courier: Option<NodeId>,
+    ) -> Option<Query> {
         let stream = self.streams.entry(packet.from).or_default();
         if packet.era < stream.era {
             return None;
         }
+        stream.courier = courier.map(|node| (node, cx.now.steady));
         // A peer that was reopened may have forgotten what it acknowledged.
         if packet.ack > stream.acked || packet.era > stream.era {
             (stream.era, stream.acked) = (packet.era, packet.ack);
@@ -148,7 +159,7 @@ impl Streams {
     /// A peer has a new leader, which may have missed anything.
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(stream) = self.streams.get_mut(&peer) {
-            (stream.resent, stream.probes) = (None, 0);
+            (stream.resent, stream.probes, stream.courier) = (None, 0, None);
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
@@ -168,6 +179,9 @@ impl Streams {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        if self.couriers.tick(cx) {
+            cx.remark(self.me, Remark::CouriersEngaged);
+        }
         let now = cx.now.steady;
         for peer in self.peers(|stream| stream.acked < stream.sent && stream.probe_at <= now) {
             cx.routes.want(peer, now);
@@ -208,11 +222,24 @@ impl Streams {
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
         let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
         match cx.routes.leader(peer) {
-            Some(leader) => {
+            Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
-                let body = Body::Stream { term: self.term, your_term: leader.term, packet };
-                cx.send(leader.node, peer, body);
+                // A probe follows a silence, for which a courier may be to blame.
+                let is_trusted = |_: &NodeId| !packet.probe;
+                let named =
+                    stream.courier.filter(|(_, at)| cx.since(*at) < cx.config.timing.heartbeat / 2);
+                let waybill = Waybill {
+                    sender: Leader { node: cx.config.me, term: self.term },
+                    senders_courier: self
+                        .couriers
+                        .choose(cx, peer, receiver.node)
+                        .filter(is_trusted),
+                    receivers_courier: named.map(|(node, _)| node).filter(is_trusted),
+                    receiver,
+                };
+                let first_stop = waybill.after(cx.config.me).unwrap_or(receiver.node);
+                cx.send(first_stop, peer, Body::Stream(waybill, packet));
             }
             // The kernel has the messages, and `peer_found` will take it from here.
             None => {
