@@ -46,7 +46,7 @@ impl Progress {
             if second >= tally.seconds() {
                 return eprintln!("waiting for the last answers");
             }
-            let Second { settled, waits, retries } = Second::of(&tally.second(second));
+            let Second { settled, waits, retries, .. } = Second::of(&tally.second(second));
             let (p50, p99) = (waits.p50_ms, waits.p99_ms);
             let mut line = format!("{:>4} s {settled:>8} settled", second + 1);
             line += &match waits.count {
