@@ -32,6 +32,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [A flood's neighbours](floods-and-neighbours.md): why fair turns were not enough.
 - [Failover](failover.md): failed nodes, restarts and idleness, as measured.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
+- [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
 
 ## Disks

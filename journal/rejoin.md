@@ -83,10 +83,6 @@ Reading the node against the protocol found three more, all outside what the mod
 - stateright's `timeout` does not stop a breadth-first search on one thread; one grew to 55 GB. Searches are
   now depth-first where they can be, and all are capped by steps.
 
-## What membership changes will need
+## When members change
 
-Not built. A replica on an old disk has an old member list, so it must learn the newest from its witnesses
-and hear enough of *each* configuration in which it may have been a voter: both halves of a joint one. A
-learner promises nothing and need not abstain, but must have caught up before it is promoted. A member that
-is added starts blank and must not count as a lost disk until then. Rosters need links added and dropped;
-a dropped link must keep its pass's serial, or an old pass would become valid again.
+That came later: see [membership.md](membership.md).

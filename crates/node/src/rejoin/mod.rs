@@ -121,6 +121,8 @@ pub enum Standing {
         /// Those that have not answered.
         unheard: Vec<NodeId>,
     },
+    /// Its disk is blank, and so far so is every other. Either the members have yet to find it, or all is lost.
+    Unclaimed,
     /// Too much is lost. Only [`Rejoin::vouch`], or the return of a lost disk, helps.
     Shut(Loss),
     /// It takes part, but its log may lack entries that it once acknowledged.
@@ -238,6 +240,10 @@ impl Rejoin {
     /// Whether Raft may see a message that came with this stamp. A refusal may leave a [`Hello`] to
     /// send, which puts the sender right.
     pub fn accepts(&mut self, from: NodeId, stamp: Stamp) -> bool {
+        // It may know none of the present members, and they have no other cause to greet it.
+        if !self.has_joined() && !self.roster.is_peer(from) {
+            self.roster.ask(from);
+        }
         self.has_joined() && self.roster.check(from, stamp)
     }
 
@@ -268,6 +274,7 @@ impl Rejoin {
             _ if self.has_reached_floor() => Standing::Saving,
             (Some(loss), _) => Standing::Shut(loss.clone()),
             (None, Some(floor)) => Standing::Behind { floor: floor.last },
+            (None, None) if !self.latest.is_known() => Standing::Unclaimed,
             (None, None) => Standing::Waiting { unheard: self.unheard(&[]) },
         }
     }
@@ -276,11 +283,9 @@ impl Rejoin {
         self.floor.as_ref().is_some_and(|floor| floor.last == Position::default())
     }
 
-    /// The voters that have not answered, and any of `others`. If no voter is known, the wanted.
+    /// The voters that have not answered, and any of `others`.
     fn unheard(&self, others: &[NodeId]) -> Vec<NodeId> {
-        let guessed = self.hints.iter().filter(|_| !self.latest.is_known());
-        let mut nodes: Vec<_> =
-            self.latest.halves().flatten().chain(guessed).chain(others).collect();
+        let mut nodes: Vec<_> = self.latest.halves().flatten().chain(others).collect();
         nodes.sort();
         nodes.dedup();
         nodes.into_iter().copied().filter(|&node| !self.roster.has_heard(node)).collect()
@@ -328,8 +333,6 @@ impl Rejoin {
         let has_heard_all = self.unheard(&self.hints).is_empty();
         let verdict = if !has_heard_all && self.patience_ticks > 0 {
             Verdict::Wait
-        } else if has_heard_all && !self.latest.is_known() && !self.hints.is_empty() {
-            Verdict::Shut(Loss::Everything)
         } else if self.vouched {
             verdict::on_trust(&heard)
         } else {
@@ -399,6 +402,12 @@ impl fmt::Display for Standing {
                 "abstains, as its disk may be old: has not heard from {}",
                 verdict::name_nodes(unheard)
             ),
+            Self::Unclaimed => {
+                write!(
+                    formatter,
+                    "is blank, and has not heard from any replica that knows the group"
+                )
+            }
             Self::Shut(loss) => write!(formatter, "shut: {loss}"),
             Self::Behind { floor } => {
                 write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)

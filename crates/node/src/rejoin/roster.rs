@@ -221,6 +221,10 @@ impl Roster {
             .collect()
     }
 
+    pub fn is_peer(&self, node: NodeId) -> bool {
+        self.peers.contains(&node)
+    }
+
     pub fn has_heard(&self, node: NodeId) -> bool {
         node == self.me || self.links.get(&node).is_some_and(|link| link.testimony.is_some())
     }

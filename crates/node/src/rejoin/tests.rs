@@ -203,7 +203,7 @@ fn a_group_that_has_run_is_never_founded_again() {
         member.rejoin.hint(&[0, 1, 2].map(node));
     }
     group.tick(100);
-    assert!((0..3).all(|place| group.standing(place).starts_with("shut: no replica remembers")));
+    assert!((0..3).all(|place| group.standing(place).starts_with("is blank")));
 }
 
 #[test]

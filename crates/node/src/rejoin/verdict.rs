@@ -90,9 +90,6 @@ pub enum Loss {
         /// The end of the furthest log that is left.
         survives: Position,
     },
-    /// The group has run, but every replica that is wanted has a blank disk.
-    #[error("no replica remembers the group, so all of its batches may be lost")]
-    Everything,
 }
 
 impl Testimony {
@@ -110,10 +107,8 @@ impl Testimony {
 impl Loss {
     /// The end of the furthest log that is left.
     pub fn survives(&self) -> Position {
-        match self {
-            Self::Disks { survives, .. } | Self::Batches { survives, .. } => *survives,
-            Self::Everything => Position::default(),
-        }
+        let (Self::Disks { survives, .. } | Self::Batches { survives, .. }) = self;
+        *survives
     }
 }
 

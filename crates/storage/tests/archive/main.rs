@@ -347,3 +347,30 @@ fn nothing_that_a_peer_sends_does_harm() {
     group.until(|group| is_loaded(2)(group) && group.members[2].history == 20);
     group.keep_until(2, 24);
 }
+
+#[test]
+fn a_transfer_keeps_to_its_ration() {
+    let ticks_to_fetch = |supply_bytes_per_tick| {
+        let mut group = two_ahead(200);
+        for who in 0..2 {
+            group.members[who].config.tuning.supply_bytes_per_tick = supply_bytes_per_tick;
+            group.restart(who, 200);
+        }
+        group.restart(2, 200);
+        let ticks = group.until(|group| group.members[2].history == 200);
+        assert!(!group.remarked(2, "peer_silent"), "a donor that holds back is not taken for dead");
+        (ticks, group.files(2, "history").len())
+    };
+    let ((unhindered, _), (rationed, segments)) = (ticks_to_fetch(usize::MAX), ticks_to_fetch(1));
+    assert!(unhindered < segments && segments <= rationed, "{unhindered} and {rationed} ticks");
+}
+
+#[test]
+fn an_erased_archive_is_empty_and_can_be_filled_again() {
+    let mut group = two_ahead(40);
+    group.order(1, Order::Erase);
+    assert!(group.members[1].disk.memory.files().is_empty());
+
+    group.order(1, Order::Load { at_least: BatchIndex(40) });
+    group.until(|group| is_loaded(1)(group) && group.same_files(0, 1));
+}
