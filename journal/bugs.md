@@ -141,3 +141,7 @@ reopening had changed.
 Its streams had noted the acks in them and so never asked again, and the kernel kept those messages as unacknowledged; with a full
 window it would have sent nothing more until the peer spoke. It took a narrow race, which holding back bare acks made wider. Packets
 now stay queued. Found by the demand that streams end fully acknowledged (seed 1799079443001099, one of 6,000).
+
+**A learner that was wanted alone could wait for ever.** It was blank, the placement named nobody else, and the leader's one
+greeting was lost. It dropped the leader's entries without a word, as any replica does before it has joined. It now asks whoever
+speaks to it and is not among those that it asks anyway. Found by the demand to recover (seed 10126).

@@ -61,7 +61,15 @@ makes no promises for a leader that is no voter, and this way no client waits fo
 
 ## What the instruments found
 
-We expected the simulator to find several bugs in the first version. SIMULATED
+We expected the simulator to find several bugs in the first version. The first 2,200 seeds found none, only a check of the
+judge's own that was too strict: it forbade a removed replica to delete history that it had fetched from the members *after*
+its removal. The next found one, in about one seed of 400: a blank learner that was wanted alone had nobody to ask, and
+the leader greeted it only once (see [bugs.md](bugs.md)). The same hole would have held a restored replica whose every
+remembered peer was gone.
+
+That run also showed a wrong word. A blank replica that had heard only from blank ones called its kernel *shut*, which is
+what every newcomer of a wholly new list sees for a moment. It would have invited an operator to vouch, and so to found a
+second group. It now says only what it knows.
 
 The model's first failures were its own: its healing stopped at the first seat that was no member, and its scripted
 openings lost appends to introductions, so that a broken rule went unnoticed. An opening now asserts that each change is due.

@@ -72,7 +72,7 @@ impl Store for Disk {
 }
 
 pub struct Member {
-    config: ArchiveConfig,
+    pub config: ArchiveConfig,
     /// None while it is down.
     archive: Option<Archive>,
     pub disk: Arc<Disk>,
