@@ -34,6 +34,7 @@ impl Options {
         // Advisories come and go with no change here, and CI may have no way to their database.
         crate::dependencies::Options { offline: true }.run()?;
         build_apps()?;
+        crank_forge::pypi_programs(crank_forge::MOTO)?;
         run_tests()?;
         check_promises()
     }

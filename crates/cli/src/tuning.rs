@@ -57,6 +57,9 @@ pub struct Tuning {
     /// Carry history to this s3://BUCKET/PREFIX, or to a folder that all nodes share
     #[arg(long, env = "CRANK_ARCHIVE", value_name = "URL", value_parser = crate::export::location)]
     archive: Option<String>,
+    /// Found the cluster on this export, instead of empty. A cluster that exists takes no notice
+    #[arg(long, env = "CRANK_RESTORE", value_name = "SOURCE", value_parser = crate::export::location)]
+    pub restore: Option<String>,
     /// With --archive, how many of each kernel's latest batches stay on the node's disk anyway
     #[arg(long, env = "CRANK_LOCAL_BATCHES", value_name = "N")]
     local_batches: Option<NonZeroU64>,
@@ -126,8 +129,8 @@ impl Tuning {
     }
 
     pub fn archiving(&self, signing_key: Option<PathBuf>) -> Archiving {
-        let mut archiving =
-            Archiving { store: self.archive.clone(), signing_key, ..Archiving::default() };
+        let (store, restore) = (self.archive.clone(), self.restore.clone());
+        let mut archiving = Archiving { store, signing_key, restore, ..Archiving::default() };
         set(&mut archiving.tuning.local_batches, self.local_batches);
         set(&mut archiving.tuning.landmark_every, self.landmark_every);
         archiving

@@ -7,6 +7,9 @@ use std::process::Command;
 use crate::error::{At, Error};
 use crate::process::{lock_folder, run};
 
+/// An S3 server for tests. Its `server` extra would bring in all of AWS, so what S3 needs is named.
+pub const MOTO: &str = "moto[s3]==5.2.5 flask flask-cors";
+
 /// The folder of the programs of a package such as `duckdb-cli==2.0.1`. The first call installs it, in
 /// an environment of its own under `target/python`.
 pub fn pypi_programs(requirement: &str) -> Result<PathBuf, Error> {
@@ -16,7 +19,9 @@ pub fn pypi_programs(requirement: &str) -> Result<PathBuf, Error> {
     let (environment, done) = (folder.join("environment"), folder.join("installed"));
     if !done.exists() {
         run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(&environment))?;
-        run(Command::new(environment.join("bin/pip")).args(["install", "--quiet", requirement]))?;
+        run(Command::new(environment.join("bin/pip"))
+            .args(["install", "--quiet"])
+            .args(requirement.split(' ')))?;
         fs::write(&done, requirement).at(&done)?;
     }
     Ok(environment.join("bin"))

@@ -63,6 +63,7 @@ enum State {
 impl Cluster {
     pub(crate) fn start(setup: Setup) -> Result<Self> {
         let mut pen = Pen::new(&setup.parent)?;
+        pen.environment.clone_from(&setup.environment);
         let (dev, nodes, flags) = run_dev(&mut pen, &setup, &["--port", "0"])?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let config = flags.config(&urls(&nodes))?.timeout(PATIENCE);

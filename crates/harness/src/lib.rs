@@ -18,12 +18,14 @@
 //! The processes and their folder go when the [`Cluster`] is dropped, or when this process ends in
 //! any way at all. Set `CRANK_KEEP=1` to keep the folder.
 
+mod bucket;
 mod cluster;
 mod network;
 mod pen;
 mod questions;
 mod setup;
 
+pub use bucket::Bucket;
 pub use cluster::{Cluster, Node};
 pub use network::{Network, Way};
 pub use questions::{PATIENCE, Replayed};

@@ -18,6 +18,8 @@ const CLEANER: &str = r#"read -r _; kill -s KILL -- "-$1"
 
 pub(crate) struct Pen {
     folder: PathBuf,
+    /// What all that start inside are given.
+    pub environment: Vec<(String, String)>,
     /// Leads the group and does nothing, so that the group's id is ours until the end.
     anchor: Child,
     cleaner: Child,
@@ -41,7 +43,7 @@ impl Pen {
         cleaner.args(["-c", CLEANER, "cleaner", &anchor.id().to_string()]);
         cleaner.arg(if keep { Path::new("") } else { &folder });
         let cleaner = alone(cleaner.stdin(Stdio::piped()))?;
-        Ok(Self { folder, anchor, cleaner, children: Vec::new() })
+        Ok(Self { folder, environment: Vec::new(), anchor, cleaner, children: Vec::new() })
     }
 
     pub fn folder(&self) -> &Path {
@@ -50,6 +52,7 @@ impl Pen {
 
     /// Makes a command start inside the pen. Its own children are born there too.
     pub fn enclose<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.envs(self.environment.iter().cloned());
         command.process_group(self.anchor.id() as i32).stdin(Stdio::null())
     }
 

@@ -15,13 +15,21 @@ pub struct Setup {
     pub(crate) project: Option<PathBuf>,
     shape: (u32, u32, u32),
     flags: Vec<OsString>,
+    pub(crate) environment: Vec<(String, String)>,
 }
 
 impl Setup {
     /// Uses the given `crank` program, and the system's folder for temporary files.
     pub fn new(crank: impl Into<PathBuf>) -> Self {
         let parent = std::env::temp_dir();
-        Self { crank: crank.into(), parent, project: None, shape: (3, 4, 3), flags: Vec::new() }
+        Self {
+            crank: crank.into(),
+            parent,
+            project: None,
+            shape: (3, 4, 3),
+            flags: Vec::new(),
+            environment: Vec::new(),
+        }
     }
 
     /// Sets how many nodes, kernels, and replicas of each kernel there are.
@@ -37,6 +45,20 @@ impl Setup {
     /// Runs in a project's folder, so that its app is deployed, and again at every save.
     pub fn project(self, folder: impl Into<PathBuf>) -> Self {
         Self { project: Some(folder.into()), ..self }
+    }
+
+    /// Deploys nothing after all.
+    pub fn without_app(mut self) -> Self {
+        if let Some(at) = self.flags.iter().position(|flag| flag == "--app") {
+            self.flags.drain(at..at + 2);
+        }
+        self
+    }
+
+    /// Adds to the environment of its nodes, and of every command that is run for it.
+    pub fn environment<'a>(mut self, more: impl IntoIterator<Item = (&'a str, &'a str)>) -> Self {
+        self.environment.extend(more.into_iter().map(|(name, value)| (name.into(), value.into())));
+        self
     }
 
     /// Adds to the command line.

@@ -34,6 +34,8 @@ pub struct Archiving {
     pub store: Option<String>,
     /// The file that holds the key with which history is signed, if not in the data folder.
     pub signing_key: Option<PathBuf>,
+    /// An export that a new cluster is to go on from.
+    pub restore: Option<String>,
     /// Sizes and paces.
     pub tuning: Tuning,
 }

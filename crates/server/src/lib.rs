@@ -36,6 +36,7 @@ mod metrics;
 mod peer;
 mod pool;
 mod porch;
+mod restoring;
 mod runs;
 mod server;
 mod settings;

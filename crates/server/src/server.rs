@@ -26,6 +26,7 @@ use crate::join::{Membership, profile};
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
 use crate::peer::Peers;
+use crate::restoring::restore;
 use crate::runs::Runs;
 use crate::survey::Surveyor;
 use crate::trust::Trust;
@@ -172,6 +173,7 @@ fn start(
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
     let custody = Custody::open(&settings, me, map.charter())?;
+    restore((&settings, &map), (folder, &custody), &sandbox, &mut saved)?;
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;

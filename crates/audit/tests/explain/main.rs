@@ -15,6 +15,7 @@ mod puppets;
 
 mod actors;
 mod candidates;
+mod cuts;
 mod proofs;
 mod record;
 mod traces;

@@ -64,10 +64,10 @@ impl Plan {
         let path = dir.join("plan.json");
         let mut plan = match fs::read(&path) {
             Ok(bytes) => serde_json::from_slice(&bytes).map_err(anyhow::Error::from),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::new(options)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::new(options),
             Err(error) => Err(error.into()),
         }
-        .with_context(|| format!("cannot read {}", path.display()))?;
+        .with_context(|| format!("cannot plan the cluster in {}", path.display()))?;
         plan.check(dir, options)?;
         plan.secure |= options.secure;
         if let Some(port @ 1..) = options.port {
@@ -122,20 +122,23 @@ impl Plan {
         Ok((1..=self.nodes).map(launch).collect())
     }
 
-    fn new(options: &Options) -> Self {
+    fn new(options: &Options) -> Result<Self> {
         let nodes = options.nodes.unwrap_or(3);
-        Self {
+        let export = options.tuning.restore.as_deref().map(crank_audit::Export::at).transpose()?;
+        let restored = export.as_ref().map(|export| export.settings());
+        let key_window_ms = restored.and_then(|it| NonZeroU64::new(it.key_window_ms));
+        Ok(Self {
             // So that no node or disk of one local cluster can pass for another's.
             cluster: format!("dev-{:08x}", rand::random::<u32>()),
             nodes,
-            kernels: options.kernels.unwrap_or(4),
+            kernels: restored.map(|it| it.kernels).or(options.kernels).unwrap_or(4),
             replicas: options.replicas.unwrap_or(default_replicas(nodes.into())),
-            key_window_ms: options.tuning.key_window_ms,
+            key_window_ms: key_window_ms.or(options.tuning.key_window_ms),
             port: options.port.unwrap_or(DEFAULT_PORT),
             secure: false,
             picked: false,
             mark: None,
-        }
+        })
     }
 
     fn check(&self, dir: &Path, options: &Options) -> Result<()> {

@@ -3,6 +3,7 @@
 //! No test asserts how fast anything is: each waits for what it expects, and gives up only after
 //! [`crank_harness::PATIENCE`]. A test that fails prints the end of every node's log.
 
+mod archive;
 mod audit;
 mod bad_disks;
 mod bad_input;
@@ -11,6 +12,7 @@ mod clocks;
 mod compile_bombs;
 mod crashes;
 mod deploys;
+mod disaster;
 mod divergence;
 mod failing_disks;
 mod full_size;

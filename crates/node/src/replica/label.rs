@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crank_kernel::{BatchIndex, Era};
 use serde::{Deserialize, Serialize};
 
 use super::upkeep::Halt;
-use crate::Members;
 use crate::consensus::Memory;
+use crate::id::first_term_of;
 use crate::rejoin::Disk;
+use crate::{Members, NodeId, Position, SavedLog};
 
 /// Comes first in every label. The log's own checksums cover the rest.
 const FORMAT_VERSION: u8 = 1;
@@ -23,6 +25,20 @@ pub struct Label {
     pub retired: bool,
     pub disk: Disk,
     pub halt: Option<Halt>,
+}
+
+impl SavedLog {
+    /// The log of a founder whose archive has been restored up to a batch, as have the other founders'.
+    pub fn beginning_after(era: Era, batch: BatchIndex, founders: &[NodeId]) -> Self {
+        let base = Position { term: first_term_of(era) + 1, index: batch };
+        let label = Label {
+            raft: Memory { term: base.term, vote: None, base, committed: batch },
+            members: Arc::new(Members::founders(founders)),
+            disk: Disk::Whole,
+            ..Label::default()
+        };
+        Self { label: Some(label.encode()), ..Self::default() }
+    }
 }
 
 impl Label {

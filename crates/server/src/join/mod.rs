@@ -25,6 +25,7 @@ use self::knock::{Knock, Reception};
 use self::lobby::{Lobby, News};
 pub use self::membership::{Membership, profile};
 use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, within};
+use crate::restoring::note_origin;
 use crate::trust::{self, Trust};
 use crate::{Settings, StartError};
 
@@ -70,7 +71,7 @@ async fn join(
         tokio::select! {
             never = &mut hosting => match never {},
             news = lobby.news(&callers) => match news {
-                News::Founded(map) => return Ok((NodeId(1), *map)),
+                News::Founded(map) => return Ok((NodeId(1), note_origin(settings, *map)?)),
                 News::Caller(address) => {
                     if callers.len() < CALLERS_MAX && !seeds.contains(&address) {
                         let pause = trust.map_or(Duration::ZERO, |_| SEEDS_HEAD_START);

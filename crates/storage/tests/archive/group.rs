@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Kernel, KernelId};
 use crank_node::NodeId;
 use crank_node::archive::{Order, Recorded, Report};
-use crank_storage::{Archive, ArchiveConfig, MemoryStore, Store, StoreError, Tuning};
+use crank_storage::{Archive, ArchiveConfig, MemoryStore, Signer, Store, StoreError, Tuning};
 
 use crate::script::{SANDBOX, SPAN, script, settings};
 
@@ -89,6 +89,8 @@ pub struct Group {
     pub network: VecDeque<(usize, usize, Bytes)>,
     /// Whether the network loses, repeats and reorders.
     pub lossy: bool,
+    /// With a shared store, archives also sign, keep landmarks and prune.
+    shared: Option<Arc<dyn Store>>,
     random: fastrand::Rng,
 }
 
@@ -111,8 +113,19 @@ impl Group {
         };
         let members = (0..size as u64).map(member).collect();
         let random = fastrand::Rng::with_seed(1);
-        let mut group = Self { members, network: VecDeque::new(), lossy: false, random };
+        let mut group =
+            Self { members, network: VecDeque::new(), lossy: false, shared: None, random };
         (0..size).for_each(|who| group.restart(who, 0));
+        group
+    }
+
+    pub fn sharing(size: usize, shared: Arc<dyn Store>) -> Self {
+        let mut group = Self { shared: Some(shared), ..Self::new(size) };
+        for who in 0..size {
+            let tuning = &mut group.members[who].config.tuning;
+            (tuning.landmark_every, tuning.local_batches) = (1, 2 * SPAN);
+            group.restart(who, 0);
+        }
         group
     }
 
@@ -133,7 +146,12 @@ impl Group {
         self.stop(who);
         let member = &mut self.members[who];
         member.disk.faults.lock().unwrap().dies_after = None;
-        member.archive = Some(Archive::new(member.config.clone(), member.disk.clone()));
+        let archive = Archive::new(member.config.clone(), member.disk.clone());
+        let signer = Signer::new(NodeId(who as u64), &[who as u8; 32]);
+        member.archive = Some(match self.shared.clone() {
+            Some(shared) => archive.sharing(shared).signing(signer),
+            None => archive,
+        });
         let peers = (0..self.members.len()).filter(|&peer| peer != who);
         self.order(who, Order::Peers(peers.map(|peer| NodeId(peer as u64)).collect()));
         self.order(who, Order::Load { at_least: BatchIndex(at_least) });

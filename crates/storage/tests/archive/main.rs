@@ -2,6 +2,7 @@
 
 mod group;
 mod script;
+mod shared;
 
 use bytes::Bytes;
 use crank_kernel::BatchIndex;

@@ -1,0 +1,166 @@
+//! History in S3, signed, exported under load, and used to start a new cluster.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use crank_client::api::Replica;
+use crank_harness::{Bucket, Cluster, Setup};
+use serde_json::{Value, json};
+
+use crate::stage::{Trading, body, crank, post, setup};
+
+pub fn bucket() -> Bucket {
+    let programs = crank_forge::pypi_programs(crank_forge::MOTO).unwrap();
+    Bucket::start(&programs.join("moto_server"), env!("CARGO_TARGET_TMPDIR").as_ref()).unwrap()
+}
+
+pub fn archiving(bucket: &Bucket, folder: &str) -> Setup {
+    let flags = ["--checkpoint-bytes", "200000", "--local-batches", "20", "--archive"];
+    setup(3, 3).flags(flags).flags([bucket.url(folder)]).environment(bucket.environment())
+}
+
+/// Runs a command that needs no cluster. Returns its exit status and its report.
+pub fn offline(cluster: &Cluster, words: &[&str]) -> (i32, Value) {
+    let output = cluster.crank().args(words).arg("--json").output().unwrap();
+    let report = serde_json::from_slice(&output.stdout);
+    (output.status.code().unwrap(), report.unwrap_or_else(|_| panic!("{output:?}")))
+}
+
+#[track_caller]
+pub fn passes(cluster: &Cluster, words: &[&str]) -> Value {
+    let (status, report) = offline(cluster, words);
+    assert_eq!(status, 0, "{words:?}: {report}");
+    report
+}
+
+pub fn path(cluster: &Cluster, name: &str) -> String {
+    cluster.folder().join(name).display().to_string()
+}
+
+fn replicas(cluster: &Cluster) -> Vec<Replica> {
+    cluster.describe().unwrap().kernels.into_iter().flat_map(|kernel| kernel.replicas).collect()
+}
+
+/// The first batch of each segment that a node has of a kernel.
+fn firsts(cluster: &Cluster, node: u64, kernel: u32) -> BTreeSet<u64> {
+    let folder = cluster.node(node).data_dir.join(format!("kernels/{kernel}/history"));
+    let names = fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().file_name());
+    names.map(|name| name.to_str().unwrap()[..16].parse().unwrap()).collect()
+}
+
+fn wait_until_stored(cluster: &mut Cluster) {
+    let goals: Vec<_> = replicas(cluster).iter().map(|replica| replica.checkpoint).collect();
+    let is_stored = |cluster: &Cluster| {
+        replicas(cluster).iter().zip(&goals).all(|(it, goal)| it.stored >= *goal).then_some(())
+    };
+    cluster.wait_for("the store to catch up", is_stored).unwrap();
+}
+
+#[test]
+fn history_goes_to_s3_once_through_an_outage_and_is_audited_from_there() {
+    let mut bucket = bucket();
+    let mut cluster = archiving(&bucket, "archive").start().unwrap();
+    let (keys, export) = (path(&cluster, "keys.json"), bucket.url("export"));
+    crank(&cluster, &["history", "keys", &keys]);
+    let trading = Trading::begin(&mut cluster);
+    let is_pruned = |cluster: &Cluster| {
+        let mut all = (1..=3).flat_map(|node| (0..3).map(move |kernel| (node, kernel)));
+        all.all(|(node, kernel)| firsts(cluster, node, kernel).first() > Some(&1)).then_some(())
+    };
+    cluster.wait_for("every disk to be pruned", is_pruned).unwrap();
+
+    // Trading goes on, a node starts, and each disk keeps all that the store does not have.
+    bucket.set_frozen(true).unwrap();
+    trading.goes_on(&mut cluster);
+    cluster.kill(&[1]).and_then(|()| cluster.wipe(1)).and_then(|()| cluster.restart(&[1])).unwrap();
+    (0..2).for_each(|_| trading.goes_on(&mut cluster));
+    for kernel in cluster.wait_until_serving().unwrap().kernels {
+        for Replica { node, stored, checkpoint, .. } in kernel.replicas {
+            let firsts = firsts(&cluster, node, kernel.id);
+            assert!(stored < checkpoint && firsts.contains(&(stored.unwrap() + 1)), "node {node}");
+            assert!(!firsts.contains(&1), "node {node} has copied what the store holds");
+        }
+    }
+    bucket.set_frozen(false).unwrap();
+    wait_until_stored(&mut cluster);
+
+    // Under load, so that only a consistent cut passes the proof of the streams.
+    let first = crank(&cluster, &["history", "export", &export]);
+    let earlier = path(&cluster, "earlier.json");
+    fs::write(&earlier, first.to_string()).unwrap();
+    assert!(passes(&cluster, &["replay", &export])["streams"]["messages"].as_u64() > Some(0));
+    trading.finish();
+    let answer = post(&cluster, 2, "firm/late/open", &[], r#"{"cash": 1, "holdings": {}}"#);
+    let request = body(&answer, 200)["request"].as_str().unwrap().to_owned();
+    assert_eq!(crank(&cluster, &["history", "export", &export])["unsigned"], json!([]));
+
+    // Node 1 has a key that the auditor was never given, and the other two are a majority.
+    cluster.kill(&cluster.all()).unwrap();
+    let verdict = passes(&cluster, &["replay", &export, "--keys", &keys, "--receipts", &earlier]);
+    assert_eq!(
+        (&verdict["signed"][0]["signers"], &verdict["receipts"]),
+        (&json!([2, 3]), &json!(3))
+    );
+    assert!(verdict["signed"][0]["checkpoints"].as_u64() > Some(0), "{verdict}");
+    passes(&cluster, &["trace", &export, &request]);
+
+    // Neither the three nodes nor the second export have written any segment twice.
+    let mut written = bucket.written().unwrap();
+    written.retain(|name| name.contains("/history/"));
+    let once: BTreeSet<_> = written.iter().collect();
+    assert!(once.len() == written.len() && once.len() > 12, "{written:#?}");
+}
+
+#[test]
+fn keys_and_receipts_tell_a_true_history_from_another() {
+    let start = || setup(3, 1).start().unwrap();
+    let (mut ours, other) = (start(), start());
+    let (keys, export, receipts) =
+        (path(&ours, "keys"), path(&ours, "export"), path(&ours, "receipts"));
+    let open = |cluster: &Cluster, firm: &str, headers, status| {
+        let opening = r#"{"cash": 1, "holdings": {}}"#;
+        body(&post(cluster, 1, &format!("firm/{firm}/open"), headers, opening), status)
+    };
+    let answers = [
+        open(&ours, "a", &[], 200),
+        open(&ours, "a", &[], 422),
+        open(&ours, "b", &[("prefer", "respond-async")], 202),
+    ];
+    ours.wait_until_serving().unwrap();
+    crank(&ours, &["history", "keys", &keys]);
+    crank(&ours, &["history", "export", &export]);
+    let verify = |export: &str, answers: &[Value]| {
+        fs::write(&receipts, answers.iter().map(|it| format!("{it}\n")).collect::<String>())
+            .unwrap();
+        offline(&ours, &["history", "verify", export, "--keys", &keys, "--receipts", &receipts])
+    };
+    let (status, proof) = verify(&export, &answers);
+    assert_eq!((status, &proof["receipts"]), (0, &json!(3)), "{proof}");
+
+    let with = |member: &str, value: &Value| {
+        let mut answer = answers[0].clone();
+        answer[member] = value.clone();
+        answer
+    };
+    for (answer, words) in [
+        (with("hash", &answers[1]["hash"]), "a receipt has hash"),
+        (with("request", &answers[1]["request"]), "neither saved nor ended"),
+        (with("result", &json!("rich")), "ended otherwise"),
+        (open(&ours, "after-the-export", &[], 200), "the history ends at"),
+    ] {
+        let (status, proof) = verify(&export, std::slice::from_ref(&answer));
+        let error = &proof["errors"][0];
+        assert_eq!((status, &error["kernel"], &error["batch"]), (1, &json!(0), &answer["batch"]));
+        assert!(error["error"].as_str().unwrap().contains(words), "{proof}");
+    }
+
+    // Another cluster's history replays perfectly well, and its own nodes have signed it.
+    let theirs = path(&other, "export");
+    crank(&other, &["history", "export", &theirs]);
+    passes(&ours, &["replay", &theirs]);
+    let (status, verdict) = offline(&ours, &["replay", &theirs, "--keys", &keys]);
+    assert_eq!(
+        (status, &verdict["ok"], &verdict["errors"][0]["batch"]),
+        (1, &json!(false), &json!(1))
+    );
+}

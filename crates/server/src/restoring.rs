@@ -1,0 +1,92 @@
+//! Founding a cluster on an exported history.
+//!
+//! The founder notes the export in the first map. Each node that then founds a kernel's group fills its
+//! archive from there, and gives its replica a log that begins where the export ends. From then on it is
+//! a group that has been restarted. Later members, and wiped ones, get all from their peers as ever.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crank_audit::Export;
+use crank_control::{Fact, Map};
+use crank_kernel::{BatchIndex, Hash, KernelId, Sandbox};
+use crank_node::SavedLog;
+use crank_storage::{ArchiveConfig, Folder, Store};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::custody::Custody;
+use crate::{Settings, StartError};
+
+const NOTE: &str = "origin";
+
+#[derive(Serialize, Deserialize)]
+struct Origin {
+    location: String,
+    fingerprint: Hash,
+}
+
+/// Notes in a new map the export that the cluster is to go on from, if there is one.
+pub fn note_origin(settings: &Settings, mut map: Map) -> Result<Map, StartError> {
+    let Some(location) = settings.archiving.restore.clone() else { return Ok(map) };
+    let origin = Origin { fingerprint: open(&location, settings)?.fingerprint(), location };
+    let note = serde_json::to_vec(&origin).expect("it is plain data");
+    map.apply(map.propose(vec![Fact::Note(NOTE.into(), Some(note.into()))]));
+    Ok(map)
+}
+
+/// Restores the replicas here whose groups are yet to be founded, and that have saved nothing.
+pub fn restore(
+    (settings, map): (&Settings, &Map),
+    (folder, custody): (&Folder, &Custody),
+    sandbox: &Sandbox,
+    saved: &mut BTreeMap<KernelId, SavedLog>,
+) -> Result<(), StartError> {
+    let founders = |kernel| map.group(kernel).map_or(&[][..], |group| &group.wanted);
+    let is_due = |&(&kernel, ref log): &(&KernelId, &mut SavedLog)| {
+        let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(&custody.node);
+        is_founder && kernel != map.control() && log.label.is_none() && !log.damaged
+    };
+    let due: Vec<_> = saved.iter_mut().filter(is_due).collect();
+    let (origin, given) = (map.note(NOTE), settings.archiving.restore.as_ref());
+    let origin: Origin = match origin.and_then(|note| serde_json::from_slice(note).ok()) {
+        _ if due.is_empty() => return Ok(()),
+        Some(origin) => origin,
+        None if given.is_none() => return Ok(()),
+        None => {
+            let words = "--restore is given, but the first seed founded the cluster without it";
+            return Err(StartError::Settings(words.into()));
+        }
+    };
+    let location = given.unwrap_or(&origin.location);
+    let export = open(location, settings)?;
+    if export.fingerprint() != origin.fingerprint {
+        let words = format!("{location} is not the export that the cluster was founded on");
+        return Err(StartError::Settings(words));
+    }
+    due.into_par_iter().try_for_each(|(&kernel, log)| {
+        let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
+        let (tuning, sandbox) = (settings.archiving.tuning, sandbox.clone());
+        let config = ArchiveConfig { kernel, settings: settings.kernel.clone(), sandbox, tuning };
+        let (archive, _) = custody.archive(config, Arc::clone(&store));
+        let (era, batch) =
+            export.restore_into(kernel, &store, archive).map_err(StartError::storage)?;
+        tracing::info!("kernel {kernel}: restored up to batch {batch} from {location}");
+        if batch > BatchIndex(0) {
+            *log = SavedLog::beginning_after(era, batch, founders(kernel));
+        }
+        Ok(())
+    })
+}
+
+fn open(location: &str, settings: &Settings) -> Result<Export, StartError> {
+    let refuse = |why: String| StartError::Settings(format!("cannot restore {location}: {why}"));
+    let export = Export::at(location).map_err(|error| refuse(error.to_string()))?;
+    let crank_kernel::Settings { kernels, key_window_ms, .. } = export.settings();
+    if *export.settings() != settings.kernel {
+        return Err(refuse(format!(
+            "it takes --kernels {kernels} --key-window-ms {key_window_ms}"
+        )));
+    }
+    Ok(export)
+}

@@ -1,0 +1,206 @@
+//! Signatures, landmarks and the shared store.
+
+use std::sync::Arc;
+
+use crank_kernel::BatchIndex;
+use crank_node::archive::Order;
+use crank_storage::checkpoint::{Manifest, landmark};
+use crank_storage::segment::Segment;
+use crank_storage::{Courier, CourierError, Reader, SharedStore, Store};
+
+use crate::group::{Disk, Group, KERNEL, SCRIPT};
+use crate::script::{SANDBOX, settings};
+
+/// A group whose couriers carry to one store.
+struct Depot {
+    group: Group,
+    disk: Arc<Disk>,
+    shared: SharedStore,
+    couriers: Vec<Courier>,
+}
+
+impl Depot {
+    fn new(size: usize) -> Self {
+        let disk = Arc::<Disk>::default();
+        let shared = SharedStore::new(disk.clone(), "ours".into(), settings(1));
+        let group = Group::sharing(size, shared.kernel(KERNEL));
+        let mut depot = Self { group, disk, shared, couriers: Vec::new() };
+        depot.couriers = (0..size).map(|who| depot.courier(who)).collect();
+        depot
+    }
+
+    fn reader(&self, who: usize) -> Reader {
+        let disk = self.group.members[who].disk.clone();
+        Reader::new(KERNEL, settings(1), disk).sharing(self.shared.kernel(KERNEL))
+    }
+
+    fn courier(&self, who: usize) -> Courier {
+        Courier::new(&self.reader(who), self.shared.clone())
+    }
+
+    fn round(&mut self, who: usize, leads: bool) -> Result<(), CourierError> {
+        let result = self.couriers[who].round(leads, Vec::new);
+        self.group.order(who, Order::Stored(self.couriers[who].stored()));
+        result
+    }
+
+    /// Member 0 leads, and is the last to look.
+    fn rounds(&mut self, count: usize) {
+        for who in (0..count).flat_map(|_| [2, 1, 0]) {
+            self.round(who, who == 0).unwrap();
+        }
+    }
+
+    fn keep_until(&mut self, batch: u64) {
+        (0..self.couriers.len()).for_each(|who| self.group.keep_until(who, batch));
+    }
+
+    fn stored(&self, folder: &str) -> Vec<String> {
+        self.shared.kernel(KERNEL).list(folder).unwrap()
+    }
+
+    fn set_down(&self, is_down: bool) {
+        self.disk.faults.lock().unwrap().dies_after = is_down.then_some(0);
+    }
+}
+
+#[test]
+fn each_file_is_sent_once_and_only_then_pruned() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(40);
+    assert_eq!(depot.group.files(1, "history").len(), 10);
+    depot.rounds(2);
+    depot.keep_until(200);
+    depot.rounds(4);
+    assert_eq!(depot.stored("history").len(), 50);
+    assert_eq!(depot.disk.faults.lock().unwrap().puts, depot.disk.memory.files().len());
+    for who in 0..3 {
+        let (member, reader) = (&depot.group.members[who], depot.reader(who));
+        assert_eq!((member.history, member.lacking), (200, None));
+        assert_eq!(
+            (depot.group.files(who, "history").len(), depot.group.files(who, "checkpoints").len()),
+            (2, 2)
+        );
+        assert_eq!(reader.hash(BatchIndex(7)).unwrap(), Some(SCRIPT[6].hash));
+        assert!(depot.group.files(who, "landmark-pieces").len() * 2 < depot.stored("pieces").len());
+    }
+
+    // Every checkpoint on the way can be restored from there.
+    let store = depot.shared.kernel(KERNEL);
+    for batch in (4..=200).step_by(28).map(BatchIndex) {
+        let manifest =
+            Manifest::decode(KERNEL, &store.get(&landmark::name(batch)).unwrap().unwrap());
+        let (kernel, _) =
+            manifest.unwrap().restore(&settings(1), &SANDBOX, &|id| store.get(&id.name())).unwrap();
+        assert_eq!(kernel.hash(), SCRIPT[batch.0 as usize - 1].hash);
+    }
+}
+
+#[test]
+fn a_store_that_fails_at_any_step_delays_and_loses_nothing() {
+    let mut depot = Depot::new(1);
+    for (steps, batch) in (0..20).zip((20..).step_by(8)) {
+        depot.keep_until(batch);
+        depot.disk.faults.lock().unwrap().dies_after = Some(steps);
+        let _ = depot.round(0, true);
+        let mut held = depot.stored("history");
+        held.extend(depot.group.files(0, "history"));
+        held.sort();
+        held.dedup();
+        assert_eq!(held.len() as u64, batch / 4, "after {steps} steps");
+        if steps % 3 == 0 {
+            depot.group.restart(0, batch);
+            depot.couriers[0] = depot.courier(0);
+        }
+    }
+    depot.set_down(false);
+    (0..3).for_each(|_| depot.round(0, true).unwrap());
+    assert_eq!(depot.stored("history").len() as u64, depot.group.members[0].kept / 4);
+}
+
+#[test]
+fn a_follower_steps_in_only_when_the_leader_has_long_sent_nothing() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(40);
+    (0..10).for_each(|_| depot.round(1, false).unwrap());
+    assert!(depot.stored("history").is_empty());
+    (0..10).for_each(|_| depot.round(1, false).unwrap());
+    assert_eq!(depot.stored("history").len(), 10);
+}
+
+#[test]
+fn a_rebuilt_replica_copies_only_what_the_store_lacks_even_while_that_is_down() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(40);
+    depot.rounds(2);
+    depot.set_down(true);
+    depot.keep_until(60);
+    depot.group.wipe(2);
+    depot.group.restart(2, 60);
+    assert_eq!(
+        depot
+            .group
+            .until(|group| group.members[2].kept == 60 && group.members[2].lacking.is_none()),
+        0
+    );
+    assert_eq!((depot.group.files(2, "history").len(), depot.group.members[2].history), (5, 60));
+
+    // And it can carry on for the others.
+    depot.set_down(false);
+    depot.couriers[2] = depot.courier(2);
+    depot.round(2, true).unwrap();
+    assert_eq!(depot.stored("history").len(), 15);
+}
+
+#[test]
+fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(20);
+    depot.round(0, true).unwrap();
+    depot.disk.flip(&format!("kernels/0/{}", depot.stored("history")[4]));
+    assert!(matches!(depot.round(1, false), Err(CourierError::Occupied(_))));
+    assert_eq!(depot.group.files(1, "history").len(), 5);
+
+    let theirs = SharedStore::new(depot.disk.clone(), "theirs".into(), settings(1));
+    let error = Courier::new(&depot.reader(2), theirs).round(true, Vec::new).unwrap_err();
+    assert!(error.to_string().contains("another cluster"), "{error}");
+}
+
+#[test]
+fn a_lone_replica_rebuilds_its_checkpoint_from_history_that_it_has_pruned() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(40);
+    depot.round(0, true).unwrap();
+    depot.group.members[0].disk.flip("checkpoint");
+    depot.group.restart(0, 40);
+    assert!(depot.group.remarked(0, "replayed"));
+    depot.keep_until(48);
+    depot.round(0, true).unwrap();
+    assert_eq!(depot.stored("history").len(), 12);
+}
+
+#[test]
+fn batches_that_no_checkpoint_follows_are_sent_after_a_while_and_once() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(8);
+    (0..20).for_each(|_| depot.couriers[0].round(true, || SCRIPT[4..11].to_vec()).unwrap());
+    let tail = Segment::decode(KERNEL, &depot.shared.inventory(KERNEL).unwrap().tail.unwrap());
+    assert_eq!(tail.unwrap().batches().unwrap(), SCRIPT[8..11]);
+    assert_eq!(depot.disk.faults.lock().unwrap().puts, depot.disk.memory.files().len());
+}
+
+#[test]
+fn a_segment_holds_the_signatures_that_came_before_it_was_kept() {
+    let mut group = Depot::new(3).group;
+    (0..2).for_each(|who| group.seal_until(who, 4));
+    group.deliver(usize::MAX);
+    group.order(0, Order::Keep(BatchIndex(4)));
+    group.keep_until(2, 4);
+    for (who, expected) in [(0, &[0, 1][..]), (2, &[0, 1, 2])] {
+        let file = group.members[who].disk.get(&group.files(who, "history")[0]).unwrap().unwrap();
+        let segment = Segment::decode(KERNEL, &file).unwrap();
+        let (statement, signatures) = segment.signatures().unwrap();
+        assert!(signatures.iter().all(|signature| signature.is_for(&statement)));
+        assert!(signatures.iter().map(|it| it.node.0).eq(expected.iter().copied()));
+    }
+}
