@@ -1,6 +1,7 @@
 """What a cluster uses over time: with nothing to do, and with the same to do for half an hour."""
 
 import statistics
+import subprocess
 import time
 
 from rig import sleep_until
@@ -70,7 +71,34 @@ def steady(rig, settings):
     }
 
 
+def history_size(rig, settings):
+    """Weighs an export. The module and the opening of the population are charged to the settlements."""
+    with rig.cluster(settings) as cluster:
+        report, _ = cluster.tidewater(*load_options(settings))
+        export, start = cluster.nodes[0].data_dir.with_name("export"), time.time()
+        subprocess.run([rig.build.crank, "history", "export", export, "--url", cluster.urls], check=True)
+        export_s = time.time() - start
+        weigh = lambda folder: sum(file.stat().st_size for file in export.glob(f"kernels/*/{folder}/*"))
+        history, landmarks = weigh("history"), weigh("checkpoints") + weigh("pieces")
+        batches = sum(max(one["batch"] for one in kernel["replicas"]) for kernel in cluster.kernels())
+    trades = report["settled"] + report["rejected"]
+    return verdict(report) | {
+        "settlements": trades,
+        "batches_per_settlement": round(batches / trades, 2),
+        "bytes_per_settlement": round(history / trades),
+        "landmark_bytes_per_settlement": round(landmarks / trades),
+        "export_s": round(export_s, 2),
+        "met": history / trades <= 300,
+    }
+
+
 WORKLOADS = {
+    "history-size": Workload(
+        "bytes of history for each settlement, in one copy",
+        history_size,
+        MARKET | {"skew": "clearing", "rate": 30_000, "warmup": 0, "seconds": 60},
+        "bytes_per_settlement landmark_bytes_per_settlement batches_per_settlement export_s met".split(),
+    ),
     "idle": Workload(
         "64 kernels with nothing to do",
         idle,
