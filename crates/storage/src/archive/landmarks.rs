@@ -3,14 +3,14 @@
 //! A landmark is a copy of a manifest, and a second name for each of its pieces that the last landmark
 //! did not have. So it costs no writing, only the room that merging would have freed.
 //!
-//! Landmarks save time and nothing else: a replay computes them all. So they are not scrubbed, mended or
-//! fetched by a rebuilt replica, and one that cannot be written is done without.
+//! Landmarks save time and nothing else: a replay computes them all. So a rebuilt replica does not fetch
+//! them, a file of one that the scrub finds damaged is deleted, and one that cannot be written is done without.
 
 use std::collections::BTreeSet;
 
 use crank_kernel::BatchIndex;
 
-use super::{Archive, Result};
+use super::{Archive, Remark, Result};
 use crate::StoreError;
 use crate::checkpoint::{Manifest, PieceId, landmark};
 
@@ -20,6 +20,8 @@ pub(super) struct Landmarks {
     passed: u64,
     /// Its pieces, if it was made since the start.
     pieces: BTreeSet<PieceId>,
+    /// The files that the scrub has yet to read in this pass.
+    unscrubbed: Vec<String>,
 }
 
 impl Archive {
@@ -37,9 +39,28 @@ impl Archive {
             }
         }
         if self.put(&landmark::name(manifest.checkpoint.batch), manifest.encode())? {
-            self.landmarks = Landmarks { passed: 0, pieces: manifest.pieces().collect() };
+            (self.landmarks.passed, self.landmarks.pieces) = (0, manifest.pieces().collect());
         }
         Ok(())
+    }
+
+    /// Checks the next manifest or piece, and says how much was read.
+    pub(super) fn scrub_landmark(&mut self) -> Result<usize> {
+        if self.landmarks.unscrubbed.is_empty() {
+            let pieces = self.store.list(landmark::PIECES)?;
+            self.landmarks.unscrubbed = [self.store.list(landmark::FOLDER)?, pieces].concat();
+        }
+        let Some(name) = self.landmarks.unscrubbed.pop() else { return Ok(0) };
+        let Some(file) = self.store.get(&name)? else { return Ok(0) };
+        let piece = landmark::parse_piece(&name);
+        let is_manifest = || Manifest::decode(self.config.kernel, &file).is_ok();
+        if !piece.map_or_else(is_manifest, |id| id.names(&file)) {
+            self.store.delete(&name)?;
+            // If the next landmark has this piece too, it brings it back.
+            self.landmarks.pieces.retain(|&id| Some(id) != piece);
+            self.remark(Remark::Damaged(name));
+        }
+        Ok(file.len())
     }
 
     /// Deletes the landmarks up to a batch, but never the newest, which the next builds on.

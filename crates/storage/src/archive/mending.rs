@@ -229,7 +229,7 @@ impl Archive {
         Ok(())
     }
 
-    /// Checks a file of the checkpoint and one of the history.
+    /// Checks a file of the checkpoint, one of the history, and a landmark's worth.
     fn scrub_next(&mut self) -> Result {
         let scrub = &mut self.mending.scrub;
         let piece = self.kept.pieces().nth(scrub.next_piece);
@@ -245,6 +245,10 @@ impl Archive {
         }
         if let Some(span) = span {
             self.mending.scrub.debt += self.read_segment(span)?.map_or(0, |(file, _)| file.len());
+        }
+        // A landmark is a manifest and, as a rule, a piece or two.
+        for _ in 0..3 {
+            self.mending.scrub.debt += self.scrub_landmark()?;
         }
         Ok(())
     }

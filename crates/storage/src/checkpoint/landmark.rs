@@ -32,3 +32,8 @@ pub(crate) fn list(store: &dyn Store) -> Result<Vec<BatchIndex>, StoreError> {
 pub(crate) fn piece(id: PieceId) -> String {
     format!("landmark-{}", id.name())
 }
+
+/// The reverse of [`piece`].
+pub(crate) fn parse_piece(name: &str) -> Option<PieceId> {
+    PieceId::parse(name.strip_prefix("landmark-")?)
+}

@@ -190,6 +190,17 @@ fn batches_that_no_checkpoint_follows_are_sent_after_a_while_and_once() {
 }
 
 #[test]
+fn a_damaged_landmark_is_thrown_away_and_holds_up_nothing() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(40);
+    let names = ["checkpoints", "landmark-pieces"].map(|it| depot.group.files(0, it).remove(2));
+    names.iter().for_each(|name| depot.group.members[0].disk.flip(name));
+    depot.group.until(|group| names.iter().all(|it| group.members[0].disk.get(it) == Ok(None)));
+    depot.round(0, true).unwrap();
+    assert!(depot.stored("history").len() == 10 && depot.stored("checkpoints").len() < 10);
+}
+
+#[test]
 fn a_segment_holds_the_signatures_that_came_before_it_was_kept() {
     let mut group = Depot::new(3).group;
     (0..2).for_each(|who| group.seal_until(who, 4));
