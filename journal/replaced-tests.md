@@ -113,3 +113,11 @@ run ever misses by a handful of attempts, the cure is for the generator to recor
 Read by someone who did not write them, and all *at least as strict*: the wider siege; the demand to reopen, which now excuses only a stranded
 survivor that says so; the restored assertion on the resumed term; and the forged stale read in `judge/doctor.py`, which had been made from a read
 that was allowed to be stale. So is the last tightening of `_is_twin`, which leaves only the root, its flag and the checksum free.
+
+## Changed with the history's format, and not yet checked by anyone else
+
+- **`a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice`** kills each life at its second write, and required the last to be still
+  running. History is now fetched at once, so that life dies too, at its first segment. The test requires that it had loaded, with the same count of
+  writes, and that the next life loads from the disk.
+- **`_is_twin`** in the independent check leaves free the signatures at a segment's end, as well as the root.
+- **`a_second_export_adds_to_the_first`** required the very files of a single export. It now keeps the first one's checkpoint as well.

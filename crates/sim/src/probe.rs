@@ -7,6 +7,10 @@ use strum::{IntoStaticStr, VariantNames};
 /// A node's remark that a peer has broken the protocol. Here none does, so it fails the seed.
 pub(crate) const NEVER: &str = "implausible";
 
+/// Remarks that no seed can bring about, and that the archive's own tests do: there is no shared store
+/// here, and the last copy of a history is never harmed.
+const OUT_OF_REACH: [&str; 2] = ["pruned", "history_lost"];
+
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -71,7 +75,7 @@ impl Probes {
             let count = move |name| self.0.get(&(site, name)).copied().unwrap_or(0);
             names
                 .iter()
-                .filter(|&&name| name != NEVER)
+                .filter(|&&name| name != NEVER && !OUT_OF_REACH.contains(&name))
                 .map(move |&name| (format!("{site}.{name}"), count(name)))
         })
     }
