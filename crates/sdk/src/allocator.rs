@@ -5,8 +5,7 @@
 //! list for each size, and are never split or merged: a heap lasts only as long as one handler.
 //!
 //! A waiting task is stored as the words that differ from the pristine image, where the heap is
-//! zero. So what is free is zeroed, and a task is no larger than what is live in it. Most cranks never
-//! wait, so for small blocks that is put off until one does.
+//! zero. So a block is zeroed as it is freed, and a task is no larger than what is live in it.
 
 #![allow(unsafe_code, reason = "an allocator")]
 
@@ -21,12 +20,11 @@ const CLASSES: usize = SMALL_BYTES / GRAIN + (usize::BITS - SMALL_BYTES.ilog2())
 
 /// `used` and `capacity` are counted from `base`.
 ///
-/// Invariant: the first word of each listed block points to the next one on its list.
+/// Invariant: outside the live blocks every byte is zero, but for the first word of each listed
+/// block, which points to the next one on its list.
 struct Heap {
     base: *mut u8,
     used: usize,
-    /// Small blocks up to here may have been given back without being zeroed.
-    reached: usize,
     capacity: usize,
     free: [*mut u8; CLASSES],
 }
@@ -45,9 +43,9 @@ fn class_of(size: usize) -> (usize, usize) {
 
 impl Heap {
     const EMPTY: Self =
-        Self { base: null_mut(), used: 0, reached: 0, capacity: 0, free: [null_mut(); CLASSES] };
+        Self { base: null_mut(), used: 0, capacity: 0, free: [null_mut(); CLASSES] };
 
-    /// Returns a block, or null if the heap needs more capacity.
+    /// Returns a zeroed block, or null if the heap needs more capacity.
     #[inline(always)]
     fn allocate(&mut self, layout: Layout) -> *mut u8 {
         let (class, bytes) = class_of(layout.size());
@@ -56,60 +54,34 @@ impl Heap {
         let misfit = (layout.align() - 1) & !(GRAIN - 1);
         if !listed.is_null() && listed.addr() & misfit == 0 {
             // SAFETY: a listed block is ours, aligned, and starts with a pointer.
-            self.free[class] = unsafe { listed.cast::<*mut u8>().read() };
+            self.free[class] = unsafe { listed.cast::<*mut u8>().replace(null_mut()) };
             return listed;
         }
         let top = self.base.wrapping_add(self.used);
         let padding = top.addr().wrapping_neg() & misfit;
-        if padding.saturating_add(bytes) > self.capacity.wrapping_sub(self.used) {
+        if padding.saturating_add(bytes) > self.capacity - self.used {
             return null_mut();
         }
-        self.used = self.used.wrapping_add(padding).wrapping_add(bytes);
+        self.used += padding + bytes;
         top.wrapping_add(padding)
     }
 
     /// # Safety
     ///
     /// `block` came from [`allocate`](Self::allocate) for this size, and is not used again.
-    #[inline(always)]
     unsafe fn release(&mut self, block: *mut u8, size: usize) {
-        if size > SMALL_BYTES {
-            // SAFETY: the block is ours again.
-            unsafe { ptr::write_bytes(block, 0, size) };
-        }
+        // SAFETY: the block is ours again.
+        unsafe { ptr::write_bytes(block, 0, size) };
         let (class, bytes) = class_of(size);
         if block.wrapping_add(bytes) == self.base.wrapping_add(self.used) {
-            self.reached = self.reached.max(if size > SMALL_BYTES { 0 } else { self.used });
-            self.used = self.used.wrapping_sub(bytes);
+            self.used -= bytes;
         } else {
             // SAFETY: a block is aligned, and at least a grain long.
             unsafe { block.cast::<*mut u8>().write(self.free[class]) };
             self.free[class] = block;
         }
     }
-
-    /// Zeroes the small blocks that are free, but for their links.
-    fn tidy(&mut self) {
-        for (class, &first) in self.free[..SMALL_BYTES / GRAIN].iter().enumerate() {
-            let mut block = first;
-            while !block.is_null() {
-                // SAFETY: a listed block is ours, aligned, of its class's size, and starts with a pointer.
-                unsafe {
-                    let next = block.cast::<*mut u8>().read();
-                    ptr::write_bytes(block, 0, (class + 1) * GRAIN);
-                    block.cast::<*mut u8>().write(next);
-                    block = next;
-                }
-            }
-        }
-        let left = std::mem::take(&mut self.reached).saturating_sub(self.used);
-        // SAFETY: it was once handed out, and all beyond `used` is ours.
-        unsafe { ptr::write_bytes(self.base.wrapping_add(self.used), 0, left) };
-    }
 }
-
-#[cfg(target_arch = "wasm32")]
-pub use guest::tidy;
 
 /// The heap as the guest's global allocator: from the end of its data to the end of its memory.
 #[cfg(target_arch = "wasm32")]
@@ -137,12 +109,6 @@ mod guest {
     static ALLOCATOR: Allocator =
         Allocator(UnsafeCell::new(Heap { base: &raw mut __heap_base, ..Heap::EMPTY }));
 
-    /// Called before a task waits.
-    pub fn tidy() {
-        // SAFETY: there is one thread, and this is not called from within the allocator.
-        unsafe { (*ALLOCATOR.0.get()).tidy() }
-    }
-
     /// Takes in the memory that there is, and grows it if that is too little.
     #[inline(never)]
     fn extend_and_allocate(heap: &mut Heap, layout: Layout) -> *mut u8 {
@@ -167,7 +133,11 @@ mod guest {
             if block.is_null() { extend_and_allocate(heap, layout) } else { block }
         }
 
-        #[inline]
+        unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+            // SAFETY: the contract is the same, and every block comes zeroed.
+            unsafe { self.alloc(layout) }
+        }
+
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
             // SAFETY: as in `alloc`, and by this trait's contract.
             unsafe { (*self.0.get()).release(block, layout.size()) }
@@ -208,7 +178,7 @@ mod tests {
     }
 
     #[test]
-    fn blocks_keep_their_contents_and_freed_ones_leave_only_links_once_tidied() {
+    fn blocks_keep_their_contents_and_freed_ones_leave_only_links() {
         for seed in 0..50 {
             let mut rng = Rng::with_seed(seed);
             let mut memory = vec![0_u128; 4096];
@@ -226,6 +196,7 @@ mod tests {
                         assert!(block.addr() + size <= heap.base.addr() + capacity);
                         // SAFETY: the block is within `memory`, and is the test's alone.
                         let block = unsafe { std::slice::from_raw_parts_mut(block, size) };
+                        assert!(block.iter().all(|&byte| byte == 0), "seed {seed}");
                         let mark = rng.u8(1..);
                         block.fill(mark);
                         live.push((block, mark));
@@ -235,7 +206,6 @@ mod tests {
                     assert!(block.iter().all(|&byte| byte == mark), "seed {seed}");
                     // SAFETY: it came from this heap, with this size.
                     unsafe { heap.release(block.as_mut_ptr(), block.len()) };
-                    heap.tidy();
                 }
             }
 

@@ -76,8 +76,6 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     // What is left in memory now is stored, hashed and copied until the task resumes.
     crank::end();
     drop(ManuallyDrop::into_inner(entry));
-    #[cfg(target_arch = "wasm32")]
-    crate::allocator::tidy();
     WAITING
 }
 
