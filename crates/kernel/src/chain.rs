@@ -3,7 +3,11 @@
 use serde::Serialize;
 
 use crate::encoding::append;
+use crate::prefetch::prefetch;
 use crate::{Batch, BatchIndex, Hash, KernelId, Transcript};
+
+/// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
+const BYTES_AN_INPUT: usize = 1024;
 
 /// Writes one batch's [`Transcript`], starting from the hash of the one before.
 pub(crate) struct Chain(Vec<u8>);
@@ -30,7 +34,8 @@ impl Chain {
         index: BatchIndex,
         batch: &Batch,
     ) -> Self {
-        let mut chain = Self(Vec::with_capacity(16 << 10));
+        let mut chain = Self(Vec::with_capacity(BYTES_AN_INPUT * batch.inputs.len().clamp(2, 128)));
+        prefetch(chain.0.spare_capacity_mut());
         let Batch { members, time, fuel, seed, inputs, checkpoint: _ } = batch;
         chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, inputs));
         chain
@@ -39,6 +44,12 @@ impl Chain {
     pub fn add(&mut self, link: Link, value: &impl Serialize) {
         self.0.push(link as u8);
         append(&mut self.0, value);
+    }
+
+    /// Fetches the room that the next crank will write to. A transcript outlives its batch, so it is cold.
+    pub fn prefetch(&mut self) {
+        let room = self.0.spare_capacity_mut();
+        prefetch(&room[..room.len().min(640)]);
     }
 
     pub fn len(&self) -> usize {

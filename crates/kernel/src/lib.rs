@@ -18,6 +18,7 @@ mod effects;
 mod encoding;
 mod era;
 mod fifo;
+mod floods;
 mod heat;
 mod id;
 mod incident;

@@ -38,6 +38,9 @@ const FLOOD_BACKLOG: u64 = 64;
 /// A flood is reported from this part of a vat's backlog limit on. That must be well under half a stream's
 /// window, which is all that ever piles up at a receiver that keeps pace.
 const FLOOD_PART_OF_LIMIT: u64 = 20;
+/// So is a crank that sends this many messages, and one that leaves as many in the lane from one vat. A
+/// receiver that keeps pace has no backlog to be known by, and a vat that is merely popular has short lanes.
+const FLOOD_BURST: usize = 64;
 
 /// What a peer tells of itself.
 #[derive(Default)]
@@ -62,6 +65,8 @@ pub(crate) struct Mail {
     queued_requests: u64,
     /// What the crank under way has raised its vat's `unsettled` to.
     sent_up_to: u64,
+    /// How many messages it has sent, and to whom the last.
+    posted: (usize, VatId),
 }
 
 impl Mail {
@@ -97,11 +102,13 @@ impl Mail {
             unsettled,
             queued_requests,
             sent_up_to: 0,
+            posted: (0, VatId(0)),
         })
     }
 
     /// Sends a message that was made on this kernel.
     pub fn post(&mut self, message: Message) {
+        self.posted = (self.posted.0 + 1, message.lane.to);
         let vat = message.lane.to;
         let kernel = self.slots.owner(vat);
         let must_wait = |outbox: &Queue| outbox.backlog(vat) > 0 || outbox.is_suspended(vat);
@@ -189,12 +196,14 @@ impl Mail {
 
     /// The next message to deliver. [`Self::delivered`] must follow.
     pub fn next(&mut self) -> Option<Message> {
+        self.posted.0 = 0;
         self.run_queue.front().cloned()
     }
 
-    /// Ends the crank that [`Self::next`] began. Returns whether it was part of a flood: whether its
-    /// vat is far behind, or has sent far more than has been delivered.
-    pub fn delivered(&mut self, fuel: u64) -> bool {
+    /// Ends the crank that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
+    /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
+    pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
+        let lane_length = self.run_queue.front_lane_length();
         let (message, backlog) = self.run_queue.pop(fuel);
         let vat = message.lane.to;
         self.settle(&message);
@@ -210,7 +219,12 @@ impl Mail {
         for (peer, load) in self.congestion.delivered(vat, from, message.weight(), fill) {
             self.streams.send(peer, Frame::Load(vat, load));
         }
-        backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT
+        if self.posted.0 > FLOOD_BURST {
+            return Some([vat, self.posted.1]);
+        }
+        let gets_burst = lane_length > FLOOD_BURST && matches!(message.lane.from, Sender::Vat(_));
+        let is_behind = backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
+        (gets_burst || is_behind).then_some([vat; 2])
     }
 
     /// The packets that end a batch.

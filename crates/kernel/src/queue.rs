@@ -252,6 +252,12 @@ impl Queue {
         self.rotation.front().map_or(0, |(_, place)| self.vats[place].backlog)
     }
 
+    /// How many messages are in the lane whose turn it is.
+    pub fn front_lane_length(&self) -> usize {
+        let lane = self.rotation.front().and_then(|(_, vat)| self.vats[vat].rotation.front());
+        lane.map_or(0, |(_, lane)| self.lanes[lane].messages.len())
+    }
+
     /// The weight of the messages that wait for a vat.
     pub fn backlog(&self, vat: VatId) -> u64 {
         self.vat_places.get(&vat).map_or(0, |place| self.vats[*place].backlog)

@@ -4,6 +4,7 @@ use crate::chain::{Chain, Link};
 use crate::crank::Crank;
 use crate::effects::Effects;
 use crate::encoding::Word;
+use crate::floods::Floods;
 use crate::message::Message;
 use crate::rules::{ALARMS_PER_BATCH_MAX, BASE_FUEL};
 use crate::state::State;
@@ -33,8 +34,7 @@ impl State {
             scratch: Vec::with_capacity(256),
             deliveries: 0,
             fuel_used: 0,
-            flood_fuel: 0,
-            flooded: None,
+            floods: Floods::new(),
         };
         let time = self.head.time.max(batch.time);
         (self.head.batch, self.head.time) = (index, time);
@@ -115,6 +115,7 @@ impl State {
     ) -> Result<(), Fault> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: work.deliveries };
         let vat = message.lane.to;
+        work.chain.prefetch();
         let mut trace = None;
         if let Some(observer) = observer
             && observer.wants(&Glimpse { id, vat, message })
@@ -132,10 +133,10 @@ impl State {
         };
         crank.deliver(message)?;
         let Crank { fuel, is_held_back, .. } = crank;
-        if (!is_held_back && self.mail.delivered(fuel)) || work.flooded == Some(vat) {
-            work.flooded = Some(vat);
-            work.flood_fuel += fuel;
+        if !is_held_back {
+            self.mail.delivered(fuel).into_iter().flatten().for_each(|vat| work.floods.found(vat));
         }
+        work.floods.spent(vat, fuel);
         work.chain.add(Link::Crank, &(vat, Word(message.letter.checksum()), fuel));
         if self.heat.spend(fuel) {
             self.heat.sample(self.head.time, message, fuel);
@@ -151,14 +152,7 @@ impl State {
 
     fn finish(&mut self, batch: &Batch, work: Work) -> Result<Outputs, Fault> {
         let Work {
-            mut chain,
-            mut notices,
-            events,
-            mut packets,
-            deliveries,
-            fuel_used,
-            flood_fuel,
-            ..
+            mut chain, mut notices, events, mut packets, deliveries, fuel_used, floods, ..
         } = work;
         packets.extend(match self.eras.is_reconciling() {
             true => self.ask_for_tallies(),
@@ -192,7 +186,7 @@ impl State {
             events,
             deliveries,
             fuel_used,
-            flood_fuel,
+            flood_fuel: floods.fuel(),
             pressure,
             transcript,
         })

@@ -1,9 +1,8 @@
 //! What the cranks of one batch have in common.
 
-use crank_abi::VatId;
-
 use crate::chain::Chain;
 use crate::effects::Effects;
+use crate::floods::Floods;
 use crate::keys::Claim;
 use crate::lookahead::Needs;
 use crate::{Event, Notice, Packet};
@@ -24,7 +23,5 @@ pub(crate) struct Work {
     pub scratch: Vec<u8>,
     pub deliveries: u64,
     pub fuel_used: u64,
-    pub flood_fuel: u64,
-    /// The last vat found to be in a flood. Its last few messages are still part of it.
-    pub flooded: Option<VatId>,
+    pub floods: Floods,
 }

@@ -195,3 +195,15 @@ fn two_kernels_that_flood_each_other_both_drain() {
     }
     firms.iter().for_each(|firm| assert_took_in_order(&cluster, firm, QUEUED));
 }
+
+#[test]
+fn a_flood_is_reported_even_if_its_target_keeps_pace() {
+    let mut cluster = Cluster::new(1, &["tidewater"], Weather::Calm, 0);
+    cluster.fuel = Some(crank_kernel::BATCH_FUEL);
+    let firm = open_firm(&mut cluster, 0);
+    assert!(cluster.outputs().all(|outputs| outputs.flood_fuel == 0));
+    let ticket = start_flood(&mut cluster, "d", &firm, 20_000, 0);
+    cluster.wait(ticket).bytes();
+    let sum = |part: fn(&crank_kernel::Outputs) -> u64| cluster.outputs().map(part).sum::<u64>();
+    assert!(sum(|outputs| outputs.flood_fuel) > sum(|outputs| outputs.fuel_used) / 100 * 99);
+}
