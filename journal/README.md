@@ -9,6 +9,8 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Diffs or journals](tasks-as-diffs-or-journals.md): how a handler that waits is kept.
 - [The guest's allocator](guest-allocator.md): what it costs each crank, and leaves in each task.
 - [Encoding](encoding.md): why values are CBOR, and why the SDK has its own codec.
+- [TypeScript](typescript.md): QuickJS as just another module, types as schemas, and `this` across an await.
+- [Projects](projects.md): carrying the SDKs, reproducible builds, and reload.
 - [The sandbox's accounts](sandbox-accounts.md): where fuel, depth and the marks of writes are kept.
 - [The depth limit](depth-limit.md): tripping before the native stack does, for any module.
 - [Compile bombs](compile-bombs.md): modules that are cheap to send and dear to compile.

@@ -24,10 +24,13 @@ pub enum Error {
         /// What is wrong with it.
         reason: String,
     },
+    /// A Rust project has mistakes.
+    #[error("the app does not compile{0}")]
+    Mistakes(String),
     /// A TypeScript project did not build.
     #[error(transparent)]
     TypeScript(#[from] crank_typescript::Error),
-    /// A tool or a file let us down, or the source has mistakes.
+    /// A tool or a file let us down.
     #[error(transparent)]
     Build(#[from] crank_forge::Error),
 }

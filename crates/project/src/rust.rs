@@ -29,6 +29,20 @@ const WORKSPACE: &str = include_str!("../../../Cargo.toml");
 /// How the standard library refuses the clock. Unless something can reach it, the linker leaves it out.
 const CLOCK_PANIC: &[u8] = b"time not implemented on this platform";
 
+/// What to do if the compiler has said all of these words.
+const ADVICE: [(&[&str], &str); 2] = [
+    (
+        &["lifetime may not live long enough", "return type of closure"],
+        "nothing borrowed from the state may leave `ctx.with` or `ctx.read`, because other deliveries \
+         change it during an `await`: finish the change inside the closure, or return a copy",
+    ),
+    (
+        &["could not compile `getrandom`"],
+        "actors have no source of chance but the log: turn off the feature that needs `getrandom`, and \
+         seed your generator with `ctx.random_bytes()`",
+    ),
+];
+
 /// What a `Cargo.toml` says of an app.
 pub struct Package {
     name: String,
@@ -69,13 +83,30 @@ pub fn build(folder: &Path, show_progress: bool) -> Result<Built, Error> {
         target: &workspace.join("target"),
         show_progress,
     };
-    let module = build.run(&Toolchain::find_or_install()?)?;
+    let toolchain = Toolchain::find_or_install()?;
+    let module = build.run(&toolchain).map_err(|error| advise(error, &build, &toolchain))?;
 
     // Only a warning: a library may have such a path that this app never takes.
     let reads_clock = memchr::memmem::find(&fs::read(&module).at(&module)?, CLOCK_PANIC).is_some();
     let warning = "the app can reach `SystemTime::now()` or `Instant::now()`, which fail the delivery \
                    because the system clock differs between replicas: use `ctx.now_ms()`";
     Ok(Built { module, warnings: reads_clock.then(|| warning.to_owned()).into_iter().collect() })
+}
+
+/// Adds what to do instead, where the compiler's own suggestions would lead astray.
+fn advise(error: crank_forge::Error, build: &Build<'_>, toolchain: &Toolchain) -> Error {
+    let crank_forge::Error::Command { reason, .. } = error else { return error.into() };
+    // Messages that went to the terminal must be asked for again, but need not be shown again.
+    let (said, shown) = match build.show_progress {
+        true => {
+            let again = Build { show_progress: false, ..build.clone() }.run(toolchain);
+            (again.err().map(|error| error.to_string()).unwrap_or_default(), None)
+        }
+        false => (reason.clone(), Some(format!("\n{reason}"))),
+    };
+    let applies = |(signs, _): &&(&[&str], _)| signs.iter().all(|sign| said.contains(sign));
+    let advice = ADVICE.iter().filter(applies).map(|(_, advice)| format!("\nhelp: {advice}"));
+    Error::Mistakes(shown.into_iter().chain(advice).collect())
 }
 
 /// Writes the SDK's crates as a workspace of their own, leaving alone the files that are as they should be.

@@ -24,12 +24,15 @@ fn main() {
     let transfer =
         || Delivery::start("account.transfer", account, &json!({"to": "two", "amount": 5}));
     let nap = || Delivery::start("clock.nap", &json!({"rung": []}), &json!(10));
+    let labels = json!({"rung": vec!["a label of twenty-six bytes"; 200]});
     let resumed = Delivery::resume("account", account, &transfer().run(&module), &json!(5));
     for (name, delivery) in [
         ("no state, no argument", Delivery::start("teller.nothing", none, none)),
         ("add to a field", Delivery::start("account.add", account, &json!(5))),
         ("a field and a row", Delivery::start("account.receive", account, &json!(5))),
+        ("read and write 200 strings", Delivery::start("clock.ring", &labels, &json!("one more"))),
         ("sleep", nap()),
+        ("sleep, with 200 strings", Delivery::start("clock.nap", &labels, &json!(10))),
         ("write, undo, call, wait", transfer()),
         ("resume, write, answer", resumed),
     ] {

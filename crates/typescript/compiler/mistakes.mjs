@@ -14,6 +14,10 @@ export function findMistakes(checker, files, actors, complaints) {
   for (const statement of files.flatMap((file) => within(file, ts.isExpressionStatement, true))) {
     findDropped(checker, statement.expression, complaints);
   }
+  const marked = new Set(actors.flatMap((actor) => actor.methods.map((method) => method.node)));
+  for (const call of files.flatMap((file) => within(file, ts.isCallExpression, true))) {
+    findUnmarked(checker, call, marked, complaints);
+  }
   for (const { node, fields, methods, description } of actors) {
     const state = { checker, fields, tables: new Set(description.tables.map((table) => table.name)) };
     for (const member of node.members.filter((member) => member.body !== undefined)) {
@@ -66,6 +70,15 @@ function findDropped(checker, expression, complaints) {
     complaints.add(expression, "a forward does nothing until it is returned");
   } else if (symbol?.name === "Promise") {
     complaints.add(expression, "this would be cut short when the handler ends: `await` it");
+  }
+}
+
+/** A reference's type has every method of its class, since a type cannot see marks. */
+function findUnmarked(checker, call, marked, complaints) {
+  if (!ts.isPropertyAccessExpression(call.expression)) return;
+  if (!isOurs(checker.getTypeAtLocation(call.expression.expression).aliasSymbol, "Ref")) return;
+  if (!marked.has(checker.getSymbolAtLocation(call.expression)?.declarations?.[0])) {
+    complaints.add(call.expression, "no message can reach this method: mark it `@internal`, and its class `@actor`");
   }
 }
 

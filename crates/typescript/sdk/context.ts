@@ -2,6 +2,7 @@
 
 import { Call, type Class, milliseconds, type Ref, registerUndo } from "./call.ts";
 import type { u64 } from "./integers.ts";
+import { fail } from "./runtime/blame.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
 import { refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
@@ -37,6 +38,15 @@ export const ctx = {
     return callerType === undefined
       ? { kind: "client", principal: callerName }
       : { kind: "actor", type: callerType, id: callerName };
+  },
+
+  /**
+   * Ends the crank because its caller may not do this; nothing can catch that. Before a handler's first
+   * await, a client is refused with 403, and its key is not spent.
+   */
+  forbid(message: string): never {
+    current();
+    fail("forbidden", message);
   },
 
   /** Whether the actor has state: it was constructed, or its type needs no constructor. */

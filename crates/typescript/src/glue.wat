@@ -148,8 +148,8 @@
       (i32.load (global.get $SCRATCH))))
     unreachable)
 
-  ;; Leaves the heap as every crank will find it: with nothing free below its top, so that what a crank
-  ;; makes lies together, on as few cards as can be.
+  ;; Leaves the heap as every crank will find it: with no block free below its top, so that what a crank
+  ;; takes lies together.
   (func $seal
     (local $runtime i32)
     (call $JS_RunGC (local.tee $runtime (i32.load (global.get $RUNTIME))))
@@ -215,7 +215,8 @@
   ;;
   ;; It works as the Rust SDK's does, and for the same reasons (`crates/sdk/src/allocator.rs`): it bumps
   ;; a pointer, keeps a list for each size, and zeroes what is freed so that a waiting task leaves it out.
-  ;; A block's first word is its size, and its second the next on its list.
+  ;; The engine cuts its small objects out of blocks of 4 KiB. Before each block are two words: its size,
+  ;; and the next on its list.
 
   ;; Up to 512 bytes there is a size for every eight; beyond, for every power of two.
   (func $list (param $size i32) (result i32)
@@ -225,9 +226,9 @@
       (i32.le_u (local.get $size) (i32.const 512)))))
 
   (func $malloc (param i32) (param $bytes i32) (result i32)
-    (local $size i32) (local $list i32) (local $block i32) (local $lacking i32)
+    (local $size i32) (local $list i32) (local $block i32) (local $end i32) (local $lacking i32)
     (if (i32.gt_u (local.get $bytes) (i32.const 0x4000000)) (then (return (i32.const 0))))
-    (local.set $size (i32.and (i32.add (local.get $bytes) (i32.const 15)) (i32.const -8)))
+    (local.set $size (i32.and (i32.add (local.get $bytes) (i32.const 7)) (i32.const -8)))
     (if (i32.gt_u (local.get $size) (i32.const 512)) (then
       (local.set $size (i32.shl (i32.const 1) (i32.sub (i32.const 32) (i32.clz (i32.sub (local.get $size) (i32.const 1))))))))
     (local.set $block (i32.load (local.tee $list (call $list (local.get $size)))))
@@ -235,11 +236,10 @@
       (then (i32.store (local.get $list) (i32.load offset=4 (local.get $block))))
       (else
         (local.set $block (i32.load (global.get $TOP)))
-        (local.set $lacking (i32.sub
-          (i32.shr_u (i32.add (i32.add (local.get $block) (local.get $size)) (i32.const 0xffff)) (i32.const 16))
-          (memory.size)))
+        (local.set $end (i32.add (i32.add (local.get $block) (i32.const 8)) (local.get $size)))
+        (local.set $lacking (i32.sub (i32.shr_u (i32.add (local.get $end) (i32.const 0xffff)) (i32.const 16)) (memory.size)))
         (if (i32.gt_s (local.get $lacking) (i32.const 0)) (then (drop (memory.grow (local.get $lacking)))))
-        (i32.store (global.get $TOP) (i32.add (local.get $block) (local.get $size)))))
+        (i32.store (global.get $TOP) (local.get $end))))
     (i64.store (local.get $block) (i64.extend_i32_u (local.get $size)))
     (i32.add (local.get $block) (i32.const 8)))
 
@@ -248,7 +248,7 @@
     ;; What was there before the crank is cheapest left as it is. So is null.
     (if (i32.le_u (local.get $pointer) (i32.load (global.get $FLOOR))) (then return))
     (local.set $block (i32.sub (local.get $pointer) (i32.const 8)))
-    (local.set $end (i32.add (local.get $block) (i32.load (local.get $block))))
+    (local.set $end (i32.add (local.get $pointer) (i32.load (local.get $block))))
     (local.set $list (call $list (i32.load (local.get $block))))
     (local.set $word (local.get $block))
     (loop $each
@@ -277,7 +277,7 @@
 
   (func $usable_size (param $pointer i32) (result i32)
     (if (i32.eqz (local.get $pointer)) (then (return (i32.const 0))))
-    (i32.sub (i32.load (i32.sub (local.get $pointer) (i32.const 8))) (i32.const 8)))
+    (i32.load (i32.sub (local.get $pointer) (i32.const 8))))
 
   ;; ---- What the engine imports. `link.rs` makes the rest trap: nothing that we call leads to them ----
 

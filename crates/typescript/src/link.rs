@@ -26,10 +26,6 @@ const SPARE_PAGES: usize = 24;
 /// Memory is saved in pieces of this size, and those that are all zeros are left out.
 const PIECE_BYTES: usize = 256;
 
-/// The engine serves blocks of up to this size from arenas of its own, which scatter a crank's objects
-/// among the snapshot's and keep the bytes of dead ones. Given zero instead, it passes all to the glue.
-const ARENA_BLOCK_BYTES: i32 = 512;
-
 /// No locals, `unreachable`, `end`.
 const TRAP: [u8; 3] = [0x00, 0x00, 0x0b];
 
@@ -61,7 +57,6 @@ struct Linker<'a> {
     /// Every function that has been reached, in its new order.
     reached: Vec<Source>,
     numbers: BTreeMap<Source, u32>,
-    arena_limits_replaced: usize,
 }
 
 impl Engine {
@@ -72,7 +67,6 @@ impl Engine {
             glue: Outline::read(&glue)?,
             reached: Vec::new(),
             numbers: BTreeMap::new(),
-            arena_limits_replaced: 0,
         };
         let mut imports = ImportSection::new();
         for (index, (module, name)) in (0..).zip(linker.glue.imports.clone()) {
@@ -89,17 +83,14 @@ impl Engine {
         let boot = linker.number(Source::Glue(linker.glue.exports[EXPORT_BOOT]))?;
         let table = linker.table()?;
 
-        let arena = linker.arena_allocator()?;
         let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
         while let Some(&source) = linker.reached.get((imports.len() + code.len()) as usize) {
             functions.function(linker.type_of(source));
-            code.raw(&linker.body(source, source == arena)?);
+            code.raw(&linker.body(source)?);
         }
 
-        let Linker { quickjs, glue, arena_limits_replaced, .. } = linker;
-        let ([Operator::I32Const { value: stack_top }], 1) =
-            (&quickjs.globals[..], arena_limits_replaced)
-        else {
+        let Linker { quickjs, glue, .. } = linker;
+        let [Operator::I32Const { value: stack_top }] = &quickjs.globals[..] else {
             return Err(Error::Unexpected("this is not the QuickJS that the glue fits".into()));
         };
         let mut types = Vec::new();
@@ -202,7 +193,7 @@ impl<'a> Linker<'a> {
     }
 
     /// A function's code, with its calls numbered anew and the glue's named constants written out.
-    fn body(&mut self, source: Source, is_arena: bool) -> Result<Vec<u8>, Error> {
+    fn body(&mut self, source: Source) -> Result<Vec<u8>, Error> {
         let (outline, index) = self.home(source);
         let Some(index) = index.checked_sub(outline.imports.len()) else { return Ok(TRAP.into()) };
         let body = outline.bodies[index].clone();
@@ -227,10 +218,6 @@ impl<'a> Linker<'a> {
                 }
                 // The C library's allocator is never called, and would take pages from under ours.
                 (Source::QuickJs(_), Operator::MemoryGrow { .. }) => Instruction::Unreachable,
-                (_, Operator::I32Const { value: ARENA_BLOCK_BYTES }) if is_arena => {
-                    self.arena_limits_replaced += 1;
-                    Instruction::I32Const(0)
-                }
                 _ => {
                     out.extend(&bytes[at - start..operators.original_position() - start]);
                     continue;
@@ -239,17 +226,6 @@ impl<'a> Linker<'a> {
             replacement.encode(&mut out);
         }
         Ok(out)
-    }
-
-    /// It has no name, but is the first function that `js_malloc_rt` calls.
-    fn arena_allocator(&self) -> Result<Source, Error> {
-        let caller = self.engine_export("js_malloc_rt")? as usize - self.quickjs.imports.len();
-        let mut operators = self.quickjs.bodies[caller].get_operators_reader()?;
-        loop {
-            if let Operator::Call { function_index } = operators.read()? {
-                return Ok(Source::QuickJs(function_index));
-            }
-        }
     }
 
     fn engine_export(&self, name: &str) -> Result<u32, Error> {

@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use crank_client::Client;
 use crank_project::{Error, Project, Sources};
 use tokio::sync::oneshot;
@@ -16,6 +16,8 @@ use tokio::time::sleep;
 use crate::deploy::read_module;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(150);
+const START_AFRESH: &str = "If the state so far does not matter, stop, delete the cluster's folder \
+                            (`.crank`), and start again: the first version need fit nothing.";
 
 pub struct Reload {
     project: Project,
@@ -38,7 +40,7 @@ impl Reload {
         self.built_from = self.project.sources();
         let deployed = async {
             let module = self.build().await?;
-            client.deploy(module).await.context("the cluster did not take the new version")
+            client.deploy(module).await.map_err(|error| anyhow!("{error}\n{START_AFRESH}"))
         };
         match deployed.await {
             Ok(app) => eprintln!("deployed {} {}, module {}", app.name, app.version, app.module),

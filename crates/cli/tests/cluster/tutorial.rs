@@ -17,6 +17,12 @@ const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 fn the_tutorial_holds_in_rust() {
     let mut reader = Reader::follow("rust", "rust");
     let source = "src/lib.rs";
+    let (sound, held) =
+        ("ctx.undo(", "let _held = ctx.with(|counter| &mut counter.count)?; ctx.undo(");
+    let said = reader.edit(source, sound, held);
+    assert!(said.contains("finish the change inside the closure"), "{said}");
+    reader.edit(source, held, sound);
+
     let said = reader.edit(
         source,
         "fn count(&self) -> u64 {",
@@ -43,7 +49,15 @@ struct Reader {
 impl Reader {
     fn follow(language: &str, fence: &str) -> Self {
         let home = tempfile::tempdir().unwrap();
-        let project = new_project(&home.path().join("here"), language);
+        let [project, elsewhere] =
+            ["here", "some where/else"].map(|it| new_project(&home.path().join(it), language));
+        if language == "rust" {
+            // A first build compiles the SDK, which on a busy machine could outlast the harness's patience.
+            std::thread::scope(|scope| {
+                scope.spawn(|| build(&project));
+                build(&elsewhere);
+            });
+        }
         let cluster = Setup::new(CRANK)
             .inside(env!("CARGO_TARGET_TMPDIR"))
             .project(&project)
@@ -68,11 +82,8 @@ impl Reader {
 
         // An auditor builds the same source somewhere else, and gets the module that is deployed.
         let (path, text) = source.unwrap();
-        let elsewhere = new_project(&reader._home.path().join("some where/else"), language);
         fs::write(elsewhere.join(path), text).unwrap();
-        let built =
-            Command::new(CRANK).args(["build", "--json"]).current_dir(&elsewhere).output().unwrap();
-        let built: Value = serde_json::from_slice(&built.stdout).unwrap();
+        let built = build(&elsewhere);
         let deployed: Value = reader.cluster.get(1, "/v1/apps").unwrap().json().unwrap();
         assert!(
             built["module"].is_string() && built["warnings"] == Value::Array(Vec::new()),
@@ -163,4 +174,11 @@ fn new_project(parent: &Path, language: &str) -> PathBuf {
     assert!(new().unwrap().status.success());
     assert_eq!(new().unwrap().status.code(), Some(1), "a project was overwritten");
     parent.join("tally")
+}
+
+fn build(project: &Path) -> Value {
+    let built =
+        Command::new(CRANK).args(["build", "--json"]).current_dir(project).output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    serde_json::from_slice(&built.stdout).unwrap()
 }

@@ -4,17 +4,18 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use crank_client::api::Outcome::{Failed, Refused, Stalled};
 use crank_client::{Error, Request};
+use crank_forge::lay;
 use crank_harness::{Cluster, Setup};
+use crank_project::Project;
 use serde_json::{Value, json};
 
+fn setup() -> Setup {
+    Setup::new(env!("CARGO_BIN_EXE_crank")).inside(env!("CARGO_TARGET_TMPDIR")).shape(3, 3, 3)
+}
+
 fn start() -> Cluster {
-    Setup::new(env!("CARGO_BIN_EXE_crank"))
-        .inside(env!("CARGO_TARGET_TMPDIR"))
-        .shape(3, 3, 3)
-        .app(crank_project::app_in("crates/typescript/tests/probe"))
-        .flags(["--checkpoint-bytes", "20000"])
-        .start()
-        .unwrap()
+    let probe = crank_project::app_in("crates/typescript/tests/probe");
+    setup().app(probe).flags(["--checkpoint-bytes", "20000"]).start().unwrap()
 }
 
 /// `path` is `type/id/method`.
@@ -76,12 +77,18 @@ fn values_come_back_intact(cluster: &Cluster) {
         "figures": ["nothing", {"kind": "circle", "radius": 2}, {"kind": "path", "points": [[-1, 70_000]]}],
         "counts": {"__proto__": -(1_i64 << 53) - 1, "b": 1_u64 << 32},
         "tree": {"children": [{"children": []}]},
+        "loose": [{"left": "l"}, {"right": "r"}, {}],
         "anything": [{"exact": (1_u64 << 53) + 1}, 1.5, null, "x", false],
     });
     assert_eq!(read(cluster, "shapes/s/recall", json!(null)), json!(null));
     call(cluster, "shapes/s/keep", everything.clone());
     assert_eq!(read(cluster, "shapes/s/recall", json!(null)), everything);
     assert_eq!(read(cluster, "shapes/s/length", json!("x".repeat(1_000_000))), 1_000_000);
+
+    // The deepest value that there may be does not exhaust the engine's stack.
+    everything["anything"] = (2..64).fold(json!(1), |inner, _| json!({"in": inner}));
+    call(cluster, "shapes/s/keep", everything.clone());
+    assert_eq!(read(cluster, "shapes/s/recall", json!(null)), everything);
 
     everything["figures"][2]["points"][0][1] = json!("far");
     let misfit = "at `figures.2.points.0.1`: expected a number, found a string";
@@ -212,6 +219,37 @@ fn tasks_that_wait_while_every_node_is_killed_finish_once_each_and_replay() {
         let statement = read(&cluster, &format!("account/{account}/statement"), json!(null));
         assert_eq!(statement, json!({"cash": cash, "sent": 16, "payers": {payer: 16}}));
     }
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn an_upgrade_migrates_fields_and_rows_both_ways() {
+    let folder = tempfile::tempdir().unwrap();
+    let build = |source: &str| {
+        lay::file(&folder.path().join("package.json"), br#"{"name": "wallets", "crankworks": {}}"#)
+            .unwrap();
+        lay::file(&folder.path().join("src/wallet.ts"), source.as_bytes()).unwrap();
+        std::fs::read(Project::find(folder.path()).unwrap().build(false).unwrap().module).unwrap()
+    };
+    let after = include_str!("../../../typescript/tests/wallets/after.ts");
+    let old = build(include_str!("../../../typescript/tests/wallets/before.ts"));
+    let (new, undeclared) = (build(after), build(&after.replace("@migrations(withLimit)", "")));
+    let mut cluster = setup().start().unwrap();
+    let deploy =
+        |module: &Vec<u8>| cluster.with_client(async |client| client.deploy(module.clone()).await);
+
+    deploy(&old).unwrap();
+    call(&cluster, "wallet/w/earn", json!(7));
+    expect(deploy(&undeclared).unwrap_err(), Refused, "limit");
+    deploy(&new).unwrap();
+    assert_eq!(read(&cluster, "wallet/w/show", json!(null)), "7 of 100, tea at 150");
+    call(&cluster, "wallet/w/earn", json!(1));
+    deploy(&old).unwrap();
+    assert_eq!(read(&cluster, "wallet/w/show", json!(null)), "8, tea at 2.25");
+    call(&cluster, "wallet/w/earn", json!(1));
+    deploy(&new).unwrap();
+    // The old code has written since, and the limit, which it cannot say, was carried over.
+    assert_eq!(read(&cluster, "wallet/w/show", json!(null)), "9 of 101, tea at 150");
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 

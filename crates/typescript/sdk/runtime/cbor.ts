@@ -1,7 +1,7 @@
 // CBOR's items, one at a time. As in the Rust SDK, lengths are definite and as short as can be.
 
 import { bytes, readText, writeText } from "./engine.ts";
-import { at, readByte, skip, VALUE_BYTES_MAX, view, writeByte, writeTextAfterByte } from "./wire.ts";
+import { at, checkWellFormed, readByte, skip, VALUE_BYTES_MAX, view, writeByte } from "./wire.ts";
 
 /** The top three bits of an item's first byte. */
 export const enum Major {
@@ -75,12 +75,16 @@ export function writeHead(major: Major, value: number): void {
 }
 
 export function readString(): string {
+  // Calls are dear in the engine, and most of what is read is short names.
+  const short = bytes[at] - Major.Text;
+  if (short >= 0 && short < 24) return readText(skip(1 + short) + 1, short);
   const length = readLength(Major.Text, "a string");
   return readText(skip(length), length);
 }
 
 export function writeString(text: string): void {
-  const length = writeTextAfterByte(text);
+  const length = writeText(at + 1, text);
+  if (length !== text.length) checkWellFormed(text);
   if (length < 24) {
     bytes[skip(1 + length)] = Major.Text | length;
   } else {

@@ -73,7 +73,7 @@ export function compile(root: Schema): Codec {
     if (schema === true) return ANYTHING;
     if (schema.$ref) return named.get(schema.$ref)!;
     if (schema.enum) return oneOf(schema.enum);
-    if (schema.anyOf) return union(schema.anyOf.toSorted((a, b) => demands(b) - demands(a)).map(build));
+    if (schema.anyOf) return union(schema.anyOf.map(build));
     if (schema.prefixItems) return tuple(schema.prefixItems.map(build));
     if (schema.items) return array(build(schema.items));
     if (schema.additionalProperties) return record(build(schema.additionalProperties));
@@ -84,12 +84,6 @@ export function compile(root: Schema): Codec {
     if (schema.type === "integer") return integer(schema.format);
     if (schema.type === "null") return schema.title === "undefined" ? UNDEFINED : NULL;
     return schema.type === "string" ? STRING : schema.type === "number" ? NUMBER : BOOLEAN;
-  };
-  /** A member of a union that fits whatever another does is tried after it, or it would drop what the other keeps. */
-  const demands = (schema: Schema): number => {
-    if (schema === true) return 0;
-    if (schema.$ref) return demands((root as Exclude<Schema, true>).$defs![schema.$ref.slice("#/$defs/".length)]);
-    return schema.type === "null" ? Infinity : schema.type === "integer" ? 1 : (schema.required?.length ?? 0);
   };
   for (const [name, schema] of definitions) Object.assign(named.get(`#/$defs/${name}`)!, build(schema));
   return build(root);
@@ -113,11 +107,11 @@ function deeper(depth: number): number {
 const NULL: Codec = {
   read() {
     const first = readByte();
-    if (first !== Marker.Null) throw wrongTag(cbor.unexpected(first, "null"));
+    if (first !== Marker.Null) throw cbor.unexpected(first, "null");
     return null;
   },
   write(value) {
-    if (value != null) throw wrongTag(unfit(value, "nothing"));
+    if (value != null) throw unfit(value, "nothing");
     writeByte(Marker.Null);
   },
   absent: null,
@@ -184,10 +178,6 @@ function integer(format: string | undefined): Codec {
   };
 }
 
-function wrongTag(misfit: Misfit): Misfit {
-  return new Misfit(misfit.message, true);
-}
-
 function oneOf(values: unknown[]): Codec {
   const expected = `expected ${values.map((value) => JSON.stringify(value)).join(" or ")}`;
   const check = (value: unknown) => {
@@ -197,30 +187,45 @@ function oneOf(values: unknown[]): Codec {
   return { read: (depth) => check(ANYTHING.read(depth)), write: (value, depth) => ANYTHING.write(check(value), depth) };
 }
 
+/** Whether an object may have only its type's members. A union looks for such a fit first, so that none is dropped. */
+let isExact = false;
+
 /** Tries each member in turn. If none fits, it complains as the one that came nearest did. */
-function union(members: Codec[]): Codec {
-  const nearness = (misfit: Misfit) => (misfit.isWrongTag ? -1 : 1 + misfit.path.length);
-  const tryEach = (isRead: boolean, value: unknown, depth: number) => {
-    const start = at;
+function union(all: Codec[]): Codec {
+  const nothing = all.find((member) => member === NULL || member === UNDEFINED);
+  const members = all.filter((member) => member !== nothing);
+  const nearness = (misfit: Misfit) => (misfit.isWrongTag ? -1 : misfit.path.length);
+  const choose = (isRead: boolean, value: unknown, depth: number) => {
+    const start = at, wasExact = isExact;
     let nearest: Misfit | undefined;
-    for (let index = 0; index < members.length; index++) {
-      const member = members[index];
-      // Null comes first, and most unions are only this and one more.
-      if ((member === NULL || member === UNDEFINED) && (isRead ? cbor.peek() !== Marker.Null : value != null)) continue;
-      try {
-        return isRead ? member.read(depth) : member.write(value, depth);
-      } catch (error) {
-        if (!(error instanceof Misfit)) throw error;
-        if (nearest === undefined || nearness(error) >= nearness(nearest)) nearest = error;
-        seek(start);
+    for (let round = 0; round < (wasExact ? 1 : 2); round++) {
+      nearest = undefined;
+      for (let index = 0; index < members.length; index++) {
+        try {
+          isExact = round === 0;
+          return isRead ? members[index].read(depth) : members[index].write(value, depth);
+        } catch (error) {
+          if (!(error instanceof Misfit)) throw error;
+          if (nearest === undefined || nearness(error) > nearness(nearest)) nearest = error;
+          seek(start);
+        } finally {
+          isExact = wasExact;
+        }
       }
     }
     throw nearest;
   };
+  const only = members.length === 1 ? members[0] : undefined;
   return {
-    read: tryEach.bind(undefined, true, undefined),
-    write: tryEach.bind(undefined, false),
-    absent: members.includes(NULL) ? null : undefined,
+    read(depth) {
+      if (nothing !== undefined && cbor.peek() === Marker.Null) return nothing.read(depth);
+      return only ? only.read(depth) : choose(true, undefined, depth);
+    },
+    write(value, depth) {
+      if (nothing !== undefined && value == null) return nothing.write(value, depth);
+      return only ? only.write(value, depth) : choose(false, value, depth);
+    },
+    absent: nothing?.absent,
   };
 }
 
@@ -303,6 +308,7 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
       const inner = deeper(depth);
       for (let left = cbor.readLength(Major.Map, "an object"); left > 0; left--) {
         const name = cbor.readString(), codec = named.get(name);
+        if (isExact && codec === undefined) throw new Misfit(`unknown field \`${name}\``);
         try {
           const value = (codec ?? ANYTHING).read(inner);
           if (codec !== undefined && value !== undefined) into[name] = value;
@@ -320,6 +326,8 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
     },
     write(value, depth) {
       if (typeof value !== "object" || value === null || Array.isArray(value)) throw unfit(value, "an object");
+      const extra = isExact ? Object.keys(value).find((name) => !named.has(name) && value[name] !== undefined) : undefined;
+      if (extra !== undefined) throw new Misfit(`unknown field \`${extra}\``);
       const inner = deeper(depth);
       let present = count, index = 0;
       for (let each = 0; each < optional.length; each++) if (value[optional[each].name] === undefined) present--;

@@ -122,7 +122,7 @@ function initial(): object {
 
 function freeze(value: any): void {
   if (typeof value !== "object" || value === null || Object.isFrozen(value)) return;
-  Object.values(Object.freeze(value)).forEach(freeze);
+  for (const member of Object.values(Object.freeze(value))) if (typeof member === "object") freeze(member);
 }
 
 function missing(): Failure {

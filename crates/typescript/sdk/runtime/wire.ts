@@ -90,8 +90,10 @@ export function readString(): string {
   return readText(at - length, length);
 }
 
+/** Most texts are short, so we guess that one byte will hold the length. */
 export function writeString(text: string): void {
-  const length = writeTextAfterByte(text);
+  const length = writeText(at + 1, text);
+  if (length !== text.length) checkWellFormed(text);
   if (length < 0x80) {
     bytes[at] = length;
     at += 1 + length;
@@ -101,13 +103,8 @@ export function writeString(text: string): void {
   }
 }
 
-/** Most texts are short, so we guess that one byte will hold the length. It leaves the cursor alone. */
-export function writeTextAfterByte(text: string): number {
-  const length = writeText(at + 1, text);
-  if (length !== text.length && !text.isWellFormed()) {
-    throw new TypeError("a string with half of a surrogate pair cannot be stored or sent");
-  }
-  return length;
+export function checkWellFormed(text: string): void {
+  if (!text.isWellFormed()) throw new TypeError("a string with half of a surrogate pair cannot be stored or sent");
 }
 
 export function writeBytes(list: number[]): void {

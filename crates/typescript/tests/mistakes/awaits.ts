@@ -35,6 +35,13 @@ export class Till {
     ctx.sleep(1); // error: `await` it
   }
 
+  helper(): void {}
+
+  @method unmarked(): void {
+    this.helper();
+    ctx.me(Till).helper().send(); // error: mark it `@internal`
+  }
+
   @view sneaky(): void {
     this.cash++; // error: a view only reads
   }

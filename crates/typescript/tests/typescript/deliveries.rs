@@ -1,6 +1,6 @@
 //! A delivery is a function of its inputs, however it ends.
 
-use crank_abi::FailureKind::{self, BadArgument, Error, OutOfFuel, Panic, Trap};
+use crank_abi::FailureKind::{self, BadArgument, Error, Forbidden, OutOfFuel, Panic, Trap};
 use crank_sandbox::{End, Module, Optimize, Sandbox};
 use serde_json::{Value, json};
 
@@ -36,7 +36,7 @@ fn every_failure_says_what_and_where_and_is_the_same_on_any_instance() {
     let wasm = probe();
     let module = load(&wasm, Optimize::Speed);
     let crash = format!("of undefined (at {}, from {})", line("digs"), line("crashes"));
-    let failures: [(&str, Value, FailureKind, &str); 13] = [
+    let failures: [(&str, Value, FailureKind, &str); 14] = [
         ("trouble.crash", json!(false), Panic, &crash),
         ("trouble.crash", json!(true), Panic, &crash),
         ("trouble.refuse", json!(null), Error, &format!("not today (at {})", line("refuses"))),
@@ -49,6 +49,7 @@ fn every_failure_says_what_and_where_and_is_the_same_on_any_instance() {
         ),
         ("trouble.overdraw", json!(null), Panic, "at `count`: -1 is not an integer from 0 to"),
         ("trouble.recurse", json!(1_000_000), Panic, &line("descends")),
+        ("trouble.guarded", json!(null), Forbidden, "for clients only"),
         ("trouble.spin", json!(null), OutOfFuel, "fuel"),
         ("trouble.hoard", json!(null), Trap, "out of memory"),
         ("trouble.hang", json!(null), Panic, "would wait for ever"),

@@ -62,3 +62,18 @@ fn the_guides_code_builds() {
     let files: Vec<_> = paths.iter().map(String::as_str).zip(blocks).collect();
     build(&files).unwrap_or_else(|said| panic!("{said}"));
 }
+
+#[test]
+fn a_package_is_bundled_and_named_in_source_lines() {
+    let files = [
+        ("node_modules/lib/package.json", r#"{"main": "main.js"}"#),
+        ("node_modules/lib/main.d.ts", "export function start(): number;"),
+        ("node_modules/lib/main.js", "\nexports.start = () => { throw new Error('no'); };"),
+        (
+            "src/app.ts",
+            "import { actor } from 'crankworks';\nimport { start } from 'lib';\nstart();\n@actor export class App {}",
+        ),
+    ];
+    let said = build(&files).unwrap_err();
+    assert!(said.ends_with("no (at node_modules/lib/main.js:2, from src/app.ts:3)"), "{said}");
+}

@@ -20,6 +20,8 @@ interface Everything {
   figures: Figure[];
   counts: Record<string, bigint>;
   tree: Tree;
+  /** Each of these fits the other's type too, but for one member. */
+  loose: ({ left?: string } | { right?: string })[];
   anything: unknown;
 }
 

@@ -40,6 +40,10 @@ export class Trouble {
     throw new Error("not today"); // refuses
   }
 
+  @method guarded(): void {
+    if (ctx.caller.kind !== "client") ctx.forbid("for clients only");
+  }
+
   @method overdraw(): void {
     this.count -= 1n;
   }

@@ -1,0 +1,29 @@
+import { actor, method, type Migration, migrations, Table, type u64, view } from "crankworks";
+
+const withLimit: Migration<{ cash: u64 }, { cash: u64; limit: u64 }> = {
+  up: ({ cash }, replaced) => ({ cash, limit: replaced?.limit ?? 100n }),
+  down: ({ cash }) => ({ cash }),
+};
+
+const toCents: Migration<number, u64> = {
+  up: (price) => BigInt(price * 100),
+  down: (cents) => Number(cents) / 100,
+};
+
+@actor
+@migrations(withLimit)
+export class Wallet {
+  cash: u64 = 0n;
+  limit: u64 = 100n;
+  @migrations(toCents) prices = new Table<string, u64>();
+
+  @method earn(amount: u64): void {
+    this.cash += amount;
+    this.limit += 1n;
+    this.prices.set("tea", 225n);
+  }
+
+  @view show(): string {
+    return `${this.cash} of ${this.limit}, tea at ${this.prices.get("tea")}`;
+  }
+}
