@@ -12,7 +12,7 @@ module starts from the memory that it leaves. So fuel, depth, reset and tasks as
 sandbox or the kernel knows of JavaScript. A history carries the engine that it ran on, so `crank` can move to a newer one and
 still replay. Agoric could not leave its engine for just that reason.
 
-The price is 1.3 MB a module, and a compilation of the engine at each deploy: 0.3 to 0.5 s of wall time on 32 cores. A shared
+The price is 1.3 MB a module, and a compilation of the engine at each deploy: 1.8 s of CPU time. A shared
 engine that nodes carry would save both, and make its version a rule of the log for ever. That was only reasoned about.
 
 Something has to turn twelve imports into our two. Glue in Rust or C would need a toolchain, so it is 300 lines of WebAssembly

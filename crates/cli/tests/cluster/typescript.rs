@@ -240,16 +240,18 @@ fn an_upgrade_migrates_fields_and_rows_both_ways() {
 
     deploy(&old).unwrap();
     call(&cluster, "wallet/w/earn", json!(7));
+    let bonus = Request::call("wallet", "w", "bonus").key("bonus");
+    cluster.send(&bonus.until_saved()).unwrap();
     expect(deploy(&undeclared).unwrap_err(), Refused, "limit");
     deploy(&new).unwrap();
     assert_eq!(read(&cluster, "wallet/w/show", json!(null)), "7 of 100, tea at 150");
     call(&cluster, "wallet/w/earn", json!(1));
-    deploy(&old).unwrap();
-    assert_eq!(read(&cluster, "wallet/w/show", json!(null)), "8, tea at 2.25");
-    call(&cluster, "wallet/w/earn", json!(1));
-    deploy(&new).unwrap();
-    // The old code has written since, and the limit, which it cannot say, was carried over.
-    assert_eq!(read(&cluster, "wallet/w/show", json!(null)), "9 of 101, tea at 150");
+    let shown = |cluster: &Cluster| read(cluster, "wallet/w/show", json!(null));
+    let paid = |cluster: &Cluster| Some(shown(cluster)).filter(|it| it != "8 of 101, tea at 225");
+    // The old code has written last, and the limit, which it cannot say, was carried over.
+    assert_eq!(cluster.wait_for("the bonus", paid).unwrap(), "18 of 101, tea at 225");
+    cluster.with_client(async |client| client.deploy(old).await).unwrap();
+    assert_eq!(shown(&cluster), "18, tea at 2.25");
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 

@@ -10,7 +10,7 @@ const toCents: Migration<number, u64> = {
   down: (cents) => Number(cents) / 100,
 };
 
-@actor
+@actor({ retired: ["bonus"] })
 @migrations(withLimit)
 export class Wallet {
   cash: u64 = 0n;

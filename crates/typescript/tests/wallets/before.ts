@@ -1,4 +1,4 @@
-import { actor, method, Table, type u64, view } from "crankworks";
+import { actor, ctx, method, Table, type u64, view } from "crankworks";
 
 @actor
 export class Wallet {
@@ -8,6 +8,13 @@ export class Wallet {
   @method earn(amount: u64): void {
     this.cash += amount;
     this.prices.set("tea", 1.5);
+  }
+
+  /** Waits for the next earning, which the test makes only after the upgrade. */
+  @method async bonus(): Promise<void> {
+    const before = this.cash;
+    while (this.cash === before) await ctx.sleep(100);
+    this.cash += 10n;
   }
 
   @view show(): string {
