@@ -1,5 +1,6 @@
 """The named workloads. Each is a function from a rig and its settings to figures."""
 
+import audits
 import endurance
 import faults
 import floods
@@ -77,4 +78,4 @@ WORKLOADS["peak"] = Workload(
     PEAK | {"seconds": 60},
     KEY_FIGURES + ["refused", "unknown"],
 )
-WORKLOADS |= floods.WORKLOADS | faults.WORKLOADS | endurance.WORKLOADS
+WORKLOADS |= floods.WORKLOADS | faults.WORKLOADS | endurance.WORKLOADS | audits.WORKLOADS

@@ -35,6 +35,7 @@ impl Options {
         crate::dependencies::Options { offline: true }.run()?;
         build_apps()?;
         crank_forge::pypi_programs(crank_forge::MOTO)?;
+        crank_forge::pypi_programs(crank_forge::DUCKDB)?;
         run_tests()?;
         check_promises()
     }

@@ -79,7 +79,8 @@ impl Cursor<'_> {
             self.root = segment.root();
         }
         if self.next.is_none() {
-            let decoded = Batch::decode(&self.ahead[0].batch);
+            let recorded = self.ahead.front().expect("a segment holds all of its span");
+            let decoded = Batch::decode(&recorded.batch);
             self.next = Some(decoded.map_err(|fault| self.finding(index, fault))?);
         }
         Ok(self.next.as_ref())

@@ -38,7 +38,7 @@ pub struct Options {
 
 /// A running cluster, as the origin of an export.
 pub struct Nodes {
-    cluster: Cluster,
+    pub cluster: Cluster,
     endpoints: BTreeMap<NodeId, Endpoint>,
     runtime: Handle,
 }
@@ -91,11 +91,16 @@ pub fn location(text: &str) -> Result<String, Usage> {
 }
 
 impl Nodes {
-    pub fn of(remote: &Remote, runtime: &Runtime) -> Result<Self> {
+    /// Some kernels may have no replica to ask.
+    pub fn reachable(remote: &Remote, runtime: &Runtime) -> Result<Self> {
         let cluster: Cluster = runtime.block_on(remote.ask(Method::GET, "/v1/cluster"))?;
         let endpoint = |it: &Node| Some((NodeId(it.id), remote.endpoint(it.url.as_ref()?).ok()?));
         let endpoints = cluster.nodes.iter().filter_map(endpoint).collect();
-        let nodes = Self { endpoints, cluster, runtime: runtime.handle().clone() };
+        Ok(Self { endpoints, cluster, runtime: runtime.handle().clone() })
+    }
+
+    pub fn of(remote: &Remote, runtime: &Runtime) -> Result<Self> {
+        let nodes = Self::reachable(remote, runtime)?;
         if let Some(kernel) =
             (0..nodes.kernels()).find(|&id| nodes.replicas(KernelId(id)).is_empty())
         {

@@ -116,6 +116,7 @@ impl Options {
             limits: self.tuning.limits(),
             request_timeout: self.tuning.request_timeout(),
             trial: self.tuning.trial(),
+            explaining: self.tuning.explaining(),
             threads: self.tuning.threads(),
             archiving: self.tuning.archiving(self.signing_key),
             allow_faults: self.allow_faults,

@@ -11,6 +11,7 @@ use serde_json::Value;
 use crate::report::Usage;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const TIMEOUT_MS: u64 = 15_000;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -21,11 +22,15 @@ pub struct Remote {
     #[command(flatten)]
     credentials: CredentialFlags,
     /// How long to keep trying
-    #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS", default_value_t = 15_000)]
+    #[arg(long, env = "CRANK_TIMEOUT_MS", value_name = "MS", default_value_t = TIMEOUT_MS)]
     timeout_ms: u64,
 }
 
 impl Remote {
+    pub fn at(url: Config, credentials: CredentialFlags) -> Self {
+        Self { url, credentials, timeout_ms: TIMEOUT_MS }
+    }
+
     /// A client that finds leaders and retries.
     pub async fn client(&self) -> Result<Client> {
         let connected = Client::connect(self.config()?.timeout(self.timeout())).await;

@@ -43,6 +43,9 @@ impl Report {
                 failure = json!(error.problem);
                 failure["outcome"] = json!(error.outcome());
             }
+            if let Some(crank_audit::AuditError::Absent(_)) = error.downcast_ref() {
+                failure["code"] = "not_found".into();
+            }
             failure["ok"] = false.into();
             failure["error"] = format!("{error:#}").into();
             self.result(&failure, "");

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use crank_node::{Limits, Timing};
-use crank_server::{Archiving, Threads, Trial};
+use crank_server::{Archiving, Explaining, Threads, Trial};
 use serde::Serialize;
 
 use crate::report::Usage;
@@ -72,6 +72,12 @@ pub struct Tuning {
     /// A module that takes more CPU time than this to compile is refused
     #[arg(long, env = "CRANK_COMPILE_SECONDS", value_name = "S")]
     compile_seconds: Option<NonZeroU64>,
+    /// Memory for the child that answers a trace or another question about the past; 0 for none
+    #[arg(long, env = "CRANK_EXPLAIN_MIB", value_name = "MIB")]
+    explain_mib: Option<u64>,
+    /// How far that child's priority is below the node's, from 0 to 19
+    #[arg(long, env = "CRANK_EXPLAIN_NICENESS", value_name = "N")]
+    explain_niceness: Option<u8>,
     /// Threads for sockets and HTTP
     #[arg(long, env = "CRANK_IO_THREADS", value_name = "N")]
     io_threads: Option<NonZeroUsize>,
@@ -102,6 +108,13 @@ impl Tuning {
         set(&mut trial.memory_bytes, self.compile_bytes);
         set(&mut trial.cpu_seconds, self.compile_seconds);
         trial
+    }
+
+    pub fn explaining(&self) -> Explaining {
+        let mut explaining = Explaining::default();
+        set(&mut explaining.memory_mib, self.explain_mib);
+        set(&mut explaining.niceness, self.explain_niceness);
+        explaining
     }
 
     pub fn request_timeout(&self) -> Duration {

@@ -10,6 +10,9 @@ use crate::process::{lock_folder, run};
 /// An S3 server for tests. Its `server` extra would bring in all of AWS, so what S3 needs is named.
 pub const MOTO: &str = "moto[s3]==5.2.5 flask flask-cors";
 
+/// DuckDB's command line, which reads the tables that an auditor exports.
+pub const DUCKDB: &str = "duckdb-cli==2.0.1";
+
 /// The folder of the programs of a package such as `duckdb-cli==2.0.1`. The first call installs it, in
 /// an environment of its own under `target/python`.
 pub fn pypi_programs(requirement: &str) -> Result<PathBuf, Error> {

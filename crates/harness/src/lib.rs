@@ -28,5 +28,6 @@ mod setup;
 pub use bucket::Bucket;
 pub use cluster::{Cluster, Node};
 pub use network::{Network, Way};
+pub use pen::Pen;
 pub use questions::{PATIENCE, Replayed};
 pub use setup::Setup;

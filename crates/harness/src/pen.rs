@@ -16,7 +16,8 @@ use rustix::process::{Pid, Signal, getpgid, kill_process};
 const CLEANER: &str = r#"read -r _; kill -s KILL -- "-$1"
     for _ in 1 2 3 4 5; do [ -z "$2" ] || rm -rf "$2" && break; sleep 1; done"#;
 
-pub(crate) struct Pen {
+/// The folder, and the group.
+pub struct Pen {
     folder: PathBuf,
     /// What all that start inside are given.
     pub environment: Vec<(String, String)>,
@@ -27,6 +28,7 @@ pub(crate) struct Pen {
 }
 
 impl Pen {
+    /// Makes its folder inside the given one.
     pub fn new(parent: &Path) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("crank-").tempdir_in(parent);
         let folder =
@@ -46,6 +48,7 @@ impl Pen {
         Ok(Self { folder, environment: Vec::new(), anchor, cleaner, children: Vec::new() })
     }
 
+    /// Its folder.
     pub fn folder(&self) -> &Path {
         &self.folder
     }

@@ -48,6 +48,6 @@ pub use custody::Archiving;
 #[doc(hidden)]
 pub use peer::reframe;
 pub use server::{StartError, serve};
-pub use settings::{Settings, Shape, Threads};
+pub use settings::{Explaining, Settings, Shape, Threads};
 pub use trial::Trial;
 pub use trust::Security;

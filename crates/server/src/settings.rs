@@ -43,6 +43,8 @@ pub struct Settings {
     pub request_timeout: Duration,
     /// What compiling a module may cost.
     pub trial: crate::Trial,
+    /// What answering a question about the past may take.
+    pub explaining: Explaining,
     /// How many threads to start.
     pub threads: Threads,
     /// What becomes of the history.
@@ -51,6 +53,15 @@ pub struct Settings {
     pub allow_faults: bool,
     /// Whom it lets in.
     pub security: crate::Security,
+}
+
+/// The bounds on the child process that answers a question about the past.
+#[derive(Debug, Clone, Copy)]
+pub struct Explaining {
+    /// With none, no question is answered.
+    pub memory_mib: u64,
+    /// How far its priority is below the node's, from 0 to 19.
+    pub niceness: u8,
 }
 
 /// The sizes of the pools. The log has one thread besides.
@@ -96,6 +107,12 @@ impl Settings {
     /// What to dial, to reach an address.
     pub(crate) fn dial<'a>(&'a self, address: &'a str) -> &'a str {
         self.via.get(address).map_or(address, String::as_str)
+    }
+}
+
+impl Default for Explaining {
+    fn default() -> Self {
+        Self { memory_mib: 2048, niceness: 19 }
     }
 }
 

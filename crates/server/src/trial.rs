@@ -97,6 +97,6 @@ impl Trial {
 }
 
 /// On Linux, this very program even if an upgrade has replaced its file.
-fn own_program() -> io::Result<PathBuf> {
+pub(crate) fn own_program() -> io::Result<PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
 }

@@ -1,6 +1,7 @@
 //! The commands that replay and explain a history. `docs/auditing.md` is their guide.
 
 mod actor;
+mod divergence;
 mod proof;
 mod replay;
 mod source;
@@ -29,6 +30,8 @@ pub enum Audit {
     Deliveries(actor::Deliveries),
     /// Try another module on a history, and show where it would have done something else
     WhatIf(what_if::Options),
+    /// Show the first crank in which an outvoted replica differs from the majority, and how
+    Divergence(divergence::Options),
 }
 
 impl Audit {
@@ -39,6 +42,7 @@ impl Audit {
             Self::State(state) => state.run(report),
             Self::Changes(changes) => changes.run(report),
             Self::Deliveries(deliveries) => deliveries.run(report),
+            Self::Divergence(options) => options.run(report),
             Self::WhatIf(options) => options.run(report),
         }
     }

@@ -2,20 +2,33 @@
 
 use std::num::NonZeroUsize;
 
-use anyhow::{Context, Result};
-use crank_audit::{Auditor, Budget, Export, History, Period};
+use anyhow::{Context, Result, bail};
+use crank_audit::{Auditor, Budget, Export, History, Live, Period};
+use crank_client::{Config, CredentialFlags};
 use crank_kernel::{BatchIndex, Optimize, Sandbox};
+use rustix::process::{Resource, Rlimit, nice, setrlimit};
+use tokio::runtime::{Builder, Runtime};
 
-use crate::export::location;
+use crate::export::{Nodes, location};
 use crate::progress::showing_progress;
+use crate::remote::Remote;
+use crate::report::Usage;
 
 #[derive(clap::Args)]
 pub struct Source {
-    /// What `crank history export` wrote: a folder, or s3://BUCKET/PREFIX
-    #[arg(value_parser = location)]
-    source: String,
+    /// What `crank history export` wrote, in a folder or at s3://BUCKET/PREFIX; or a node's URL
+    #[arg(value_parser = place)]
+    source: Place,
     #[command(flatten)]
     pub machine: Machine,
+    #[command(flatten)]
+    credentials: CredentialFlags,
+}
+
+#[derive(Clone)]
+enum Place {
+    Export(String),
+    Cluster(Config),
 }
 
 #[derive(clap::Args)]
@@ -27,6 +40,10 @@ pub struct Machine {
     #[arg(long, env = "CRANK_MEMORY_MIB", value_name = "MIB", display_order = 91)]
     #[arg(default_value_t = Budget::default().memory_bytes >> 20)]
     memory_mib: u64,
+    /// Yield to other programs as `nice` would, and fail rather than use more than --memory-mib
+    #[arg(long, value_name = "NICENESS", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "19", display_order = 92)]
+    gently: Option<u8>,
 }
 
 #[derive(clap::Args)]
@@ -42,15 +59,50 @@ pub struct Batches {
 impl Source {
     /// Opens the history and puts a question to it, showing progress meanwhile.
     pub fn ask<T>(&self, doing: &str, question: impl FnOnce(Auditor<'_>) -> T) -> Result<T> {
-        self.machine.ask(&self.open()?, doing, question)
+        let Place::Cluster(url) = &self.source else {
+            return self.machine.ask(&self.open()?, doing, question);
+        };
+        self.machine.yield_if_asked()?;
+        let (remote, runtime) = (Remote::at(url.clone(), self.credentials.clone()), runtime()?);
+        self.machine.ask(&Live::open(&Nodes::reachable(&remote, &runtime)?)?, doing, question)
     }
 
+    /// For what needs every kernel cut at one instant.
     pub fn open(&self) -> Result<Export> {
-        Export::at(&self.source).with_context(|| format!("cannot read {}", self.source))
+        let Place::Export(location) = &self.source else {
+            bail!(Usage("this needs an export: run `crank history export` first".into()));
+        };
+        self.machine.yield_if_asked()?;
+        Export::at(location).with_context(|| format!("cannot read {location}"))
     }
 }
 
+fn place(text: &str) -> Result<Place> {
+    Ok(match text.split_once("://") {
+        Some(("http" | "https", _)) => Place::Cluster(Config::new(text)?),
+        _ => Place::Export(location(text)?),
+    })
+}
+
+/// Drives the connections to a cluster, while other threads wait for files.
+pub fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build()
+}
+
 impl Machine {
+    /// Call this before any thread starts: only those that come later inherit a priority.
+    pub fn yield_if_asked(&self) -> Result<()> {
+        if let Some(niceness) = self.gently {
+            let bytes = Some(self.memory_mib.saturating_mul(1 << 20));
+            nice(niceness.into())?;
+            setrlimit(Resource::Data, Rlimit { current: bytes, maximum: bytes })?;
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+            // Where the system must kill something for memory, let it be this. Only Linux listens.
+            let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+        }
+        Ok(())
+    }
+
     pub fn ask<T>(
         &self,
         history: &dyn History,

@@ -8,6 +8,7 @@ mod cluster;
 mod connections;
 mod directives;
 mod error;
+mod explain;
 mod guard;
 mod history;
 mod incidents;
@@ -85,6 +86,7 @@ fn routes() -> impl Iterator<Item = Route> {
         actors::routes,
         apps::routes,
         cluster::routes,
+        explain::routes,
         history::routes,
         incidents::routes,
         levers::routes,

@@ -1,0 +1,110 @@
+//! The history of a running cluster, fetched from its replicas as it is needed.
+//!
+//! Each kernel ends where it stood when it was first asked about, so the kernels are not cut at one
+//! instant. That suits a trace, which asks about a receiver after its sender, but not a proof of streams.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, Kernel, KernelId, RootSum, Sandbox, Settings};
+use crank_storage::StoreError;
+use crank_storage::checkpoint::{Manifest, PieceId};
+use crank_storage::segment::{Segment, Span};
+
+use crate::source::Source;
+use crate::{Finding, History, Origin, Outline};
+
+/// A [`History`] that is read from an [`Origin`].
+pub struct Live<'a> {
+    origin: &'a dyn Origin,
+    settings: Settings,
+    kernels: Vec<OnceLock<Result<(Source<'a>, Outline), Finding>>>,
+}
+
+impl<'a> Live<'a> {
+    /// Asks for the settings.
+    pub fn open(origin: &'a dyn Origin) -> Result<Self, Finding> {
+        let mut surveys = (0..origin.kernels().max(1)).map(|id| survey(origin, KernelId(id)));
+        let first = surveys.next().expect("there is at least one");
+        let known = first.or_else(|finding| surveys.find_map(Result::ok).ok_or(finding))?;
+        let settings = known.0.settings().clone();
+        let mut kernels: Vec<_> = (0..settings.kernels).map(|_| OnceLock::new()).collect();
+        if let Some(place) = kernels.get_mut(known.0.kernel.0 as usize) {
+            *place = Ok(known).into();
+        }
+        Ok(Self { origin, settings, kernels })
+    }
+
+    fn surveyed(&self, id: KernelId) -> Result<&(Source<'a>, Outline), Finding> {
+        let absent = || Finding::in_file(id, BatchIndex(0), "", "there is no such kernel");
+        let kernel = self.kernels.get(id.0 as usize).ok_or_else(absent)?;
+        kernel.get_or_init(|| survey(self.origin, id)).as_ref().map_err(Finding::clone)
+    }
+}
+
+fn survey(origin: &dyn Origin, id: KernelId) -> Result<(Source<'_>, Outline), Finding> {
+    let source =
+        Source::survey(origin, id).map_err(|it| Finding::in_file(id, BatchIndex(0), "", it))?;
+    let mut outline = Outline::default();
+    while outline.end() < source.end() {
+        let next = outline.end().next();
+        outline
+            .spans
+            .push(source.span_from(next).map_err(|it| Finding::in_file(id, next, "", it))?);
+    }
+    let ends_a_span = |&batch: &BatchIndex| outline.span(batch).is_some_and(|it| it.last == batch);
+    outline.checkpoints = source.checkpoints().into_iter().filter(ends_a_span).collect();
+    Ok((source, outline))
+}
+
+impl History for Live<'_> {
+    fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    fn outline(&self, kernel: KernelId) -> Result<Outline, Finding> {
+        Ok(self.surveyed(kernel)?.1.clone())
+    }
+
+    fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
+        let (source, _) = self.surveyed(kernel)?;
+        let segment = source.segment(span.last).ok();
+        let whole = |it: &Segment| it.span().first <= span.first && it.span().last == span.last;
+        let lost =
+            || Finding::in_file(kernel, span.first, &span.name(), source.missing(span.first));
+        segment.filter(whole).ok_or_else(lost)
+    }
+
+    fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding> {
+        let manifest = self.surveyed(kernel)?.0.manifests(batch).next();
+        manifest.ok_or_else(|| Finding::in_checkpoint(kernel, batch, "no replica has it"))
+    }
+
+    fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.surveyed(kernel).ok().and_then(|(source, _)| source.piece(id)))
+    }
+
+    /// A checkpoint that is not kept for good may go while it is fetched. Then it is made again from
+    /// the one before.
+    fn restore(
+        &self,
+        id: KernelId,
+        batch: BatchIndex,
+        sandbox: &Sandbox,
+    ) -> Result<(Kernel, RootSum), Finding> {
+        let (source, outline) = self.surveyed(id)?;
+        let restore = |manifest: Manifest| {
+            manifest.restore(&self.settings, sandbox, &|piece| Ok(source.piece(piece))).ok()
+        };
+        let earlier = outline.checkpoints.iter().rev().filter(|&&it| it <= batch);
+        let restored = earlier.flat_map(|&it| source.manifests(it)).find_map(restore);
+        let (mut kernel, mut sum) = restored.unwrap_or_else(|| {
+            (Kernel::new(id, self.settings.clone(), sandbox.clone()), RootSum::default())
+        });
+        while let Some(span) = outline.span(kernel.batch().next()).filter(|it| it.last <= batch) {
+            let replayed = self.segment(id, span)?.replay(&mut kernel, &mut sum, span.last);
+            replayed.map_err(|it| Finding::in_file(id, it.batch, &span.name(), it.reason))?;
+        }
+        Ok((kernel, sum))
+    }
+}
