@@ -16,7 +16,7 @@ from trading import MARKET, Workload, load_options
 DELIVERIES_A_SETTLEMENT = 9
 #: Far less than a vat may have waiting, so that the drill is never parked.
 FLOOD_STEP = 200_000
-TRACES = 15
+TRACES = 12
 
 
 class Finished:
@@ -98,7 +98,7 @@ def replay_vat(rig, settings):
 
 def trace(rig, settings):
     """Settlements from all over the latter half of the history, each by a process that starts cold."""
-    chance, runs = random.Random(settings["seed"]), []
+    chance, runs, few = random.Random(settings["seed"]), [], []
     with history(rig, settings, trade) as export:
         ends = Finished(rig, "replay", export, "--quick").report["kernels"]
         while len(runs) < TRACES:
@@ -108,12 +108,14 @@ def trace(rig, settings):
             settles = (one for one in page["deliveries"] if one["request"] and one["handler"]["method"] == "settle")
             if settle := next(settles, None):
                 runs.append(Finished(rig, "trace", export, settle["request"]))
+                few.append(Finished(rig, "trace", export, settle["request"], "--jobs", 4).seconds)
     seconds = [run.seconds for run in runs]
     return {
         "ok": all(run.report["outcome"] and not run.report["pending"] for run in runs),
         "deliveries": sum(end["deliveries"] for end in ends),
         "median_s": round(statistics.median(seconds), 2),
         "worst_s": round(max(seconds), 2),
+        "with_four_jobs_s": [round(statistics.median(few), 2), round(max(few), 2)],
         "mib": max(run.mib for run in runs),
         "met": max(seconds) < 2,
     }
@@ -133,6 +135,6 @@ WORKLOADS = {
         REPLAY_FIGURES,
     ),
     "trace": Workload(
-        "trace settlements among 100,000,000 deliveries", trace, TRADED, "deliveries median_s worst_s mib met".split()
+        "trace settlements among 100,000,000 deliveries", trace, TRADED, "deliveries median_s worst_s with_four_jobs_s mib met".split()
     ),
 }

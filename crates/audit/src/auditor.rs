@@ -78,6 +78,11 @@ impl<'a> Auditor<'a> {
         only.map_or_else(all, |kernel| vec![kernel])
     }
 
+    /// How many threads may help with a restore. More than three would finish before the one they help.
+    pub(crate) fn helpers(&self) -> usize {
+        (self.budget.jobs.get() - 1).min(3)
+    }
+
     /// How many kernels may be held at once, if they are like one at the given checkpoint.
     pub(crate) fn seats(&self, kernel: KernelId, checkpoint: BatchIndex) -> usize {
         let manifest = (checkpoint.0 > 0).then(|| self.history.manifest(kernel, checkpoint).ok());

@@ -45,7 +45,7 @@ impl<'a> Auditor<'a> {
                 let settings = self.history.settings().clone();
                 (Kernel::new(id, settings, self.sandbox.clone()), RootSum::default())
             }
-            _ => self.history.restore(id, at, self.sandbox)?,
+            _ => self.history.restore(id, at, self.sandbox, self.helpers())?,
         };
         let (ahead, next, root) = Default::default();
         Ok(Cursor { auditor: *self, id, kernel, outline, sum: Some(sum), ahead, next, root })

@@ -68,11 +68,10 @@ impl History for Live<'_> {
 
     fn segment(&self, kernel: KernelId, span: Span) -> Result<Segment, Finding> {
         let (source, _) = self.surveyed(kernel)?;
-        let segment = source.segment(span.last).ok();
-        let whole = |it: &Segment| it.span().first <= span.first && it.span().last == span.last;
+        let segment = source.segment(span.last).ok().and_then(|it| it.part(span).ok());
         let lost =
             || Finding::in_file(kernel, span.first, &span.name(), source.missing(span.first));
-        segment.filter(whole).ok_or_else(lost)
+        segment.ok_or_else(lost)
     }
 
     fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding> {
@@ -91,10 +90,12 @@ impl History for Live<'_> {
         id: KernelId,
         batch: BatchIndex,
         sandbox: &Sandbox,
+        helpers: usize,
     ) -> Result<(Kernel, RootSum), Finding> {
         let (source, outline) = self.surveyed(id)?;
         let restore = |manifest: Manifest| {
-            manifest.restore(&self.settings, sandbox, &|piece| Ok(source.piece(piece))).ok()
+            let pieces = |piece| Ok(source.piece(piece));
+            manifest.restore_with_help(&self.settings, sandbox, &pieces, helpers).ok()
         };
         let earlier = outline.checkpoints.iter().rev().filter(|&&it| it <= batch);
         let restored = earlier.flat_map(|&it| source.manifests(it)).find_map(restore);

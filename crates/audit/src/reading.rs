@@ -26,15 +26,18 @@ pub trait History: Sync {
     /// A piece that one of its manifests names, unchecked.
     fn piece(&self, kernel: KernelId, id: PieceId) -> Result<Option<Bytes>, StoreError>;
 
-    /// The kernel at a checkpoint, once its records are found to match the manifest's root.
+    /// The kernel at a checkpoint, once its records are found to match the manifest's root. So many
+    /// other threads may help.
     fn restore(
         &self,
         kernel: KernelId,
         batch: BatchIndex,
         sandbox: &Sandbox,
+        helpers: usize,
     ) -> Result<(Kernel, RootSum), Finding> {
         let manifest = self.manifest(kernel, batch)?;
-        let restored = manifest.restore(self.settings(), sandbox, &|id| self.piece(kernel, id));
+        let pieces = |id| self.piece(kernel, id);
+        let restored = manifest.restore_with_help(self.settings(), sandbox, &pieces, helpers);
         restored.map_err(|error| match error {
             CheckpointError::Piece(id) => Finding::in_piece(kernel, batch, id),
             error => Finding::in_checkpoint(kernel, batch, error),

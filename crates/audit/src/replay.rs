@@ -116,7 +116,9 @@ impl Auditor<'_> {
         }
         // This is the one that a new cluster would begin with.
         match outline.checkpoints.last().filter(|&&it| !restored.contains(&(kernel, it))) {
-            Some(&newest) => self.history.restore(kernel, newest, self.sandbox).map(drop),
+            Some(&newest) => {
+                self.history.restore(kernel, newest, self.sandbox, self.helpers()).map(drop)
+            }
             None => Ok(()),
         }
     }

@@ -26,6 +26,11 @@ impl RootSum {
         self.combine(key, value, u16::wrapping_sub);
     }
 
+    /// Counts in all the records of another sum.
+    pub fn join(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&*other.0).for_each(|(lane, more)| *lane = lane.wrapping_add(*more));
+    }
+
     /// The state root.
     pub fn root(&self) -> Hash {
         Hash::of(self.0.map(u16::to_le_bytes).as_flattened())

@@ -9,6 +9,7 @@ mod lineage;
 mod scout;
 
 use std::collections::BTreeMap;
+use std::panic::resume_unwind;
 use std::str::FromStr;
 
 use crank_kernel::{Content, Delivery, DeliveryId, KernelId, RequestId, Source};
@@ -101,15 +102,30 @@ impl Auditor<'_> {
             }
         };
         let outline = self.outline_holding(kernel, batch)?;
+        let seats = self.seats(kernel, outline.checkpoint_by(batch));
         let mut scout = Scout::new(*self, kernel);
-        let first = scout.find_in(batch, is_first)?.ok_or_else(|| {
+        // With a thread for every kernel, none need wait to hear whether the request comes its way.
+        let mut others = self.kernels(None);
+        let is_roomy = others.len() <= seats;
+        others.retain(|&other| other != kernel && is_roomy);
+        let time = scout.time_of(batch, &outline)?;
+        let ready = |other| {
+            let mut scout = Scout::new(*self, other);
+            scout.await_leads(time);
+            (other, scout)
+        };
+        let (first, others) = std::thread::scope(|scope| {
+            let others = scope.spawn(|| side_by_side(others, ready));
+            (scout.find_in(batch, is_first), others.join().unwrap_or_else(|it| resume_unwind(it)))
+        });
+        let first = first?.ok_or_else(|| {
             AuditError::Absent(format!("batch {batch} of kernel {kernel} admitted no such request"))
         })?;
         let legend = scout.legend();
         let mut search = Search {
             auditor: *self,
-            scouts: [(kernel, scout)].into(),
-            seats: self.seats(kernel, outline.checkpoint_by(batch)),
+            scouts: others.into_iter().chain([(kernel, scout)]).collect(),
+            seats,
             leads: first.leads,
             found: vec![first.delivery],
             pending: Vec::new(),
@@ -117,6 +133,8 @@ impl Auditor<'_> {
         while !search.leads.is_empty() && search.found.len() < limit {
             search.round(limit - search.found.len())?;
         }
+        // A large kernel takes a while to free.
+        side_by_side(std::mem::take(&mut search.scouts), drop);
         Ok(search.into_trace(&legend))
     }
 }

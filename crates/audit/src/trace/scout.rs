@@ -15,7 +15,7 @@ use crank_kernel::{
 
 use crate::cursor::Cursor;
 use crate::legend::Legend;
-use crate::{Auditor, Finding};
+use crate::{Auditor, Finding, Outline};
 
 /// A window that holds more deliveries than this, some tens of megabytes, is opened afresh.
 const WINDOW_DELIVERIES_MAX: usize = 20_000;
@@ -36,6 +36,8 @@ enum Way {
     Stream { from: KernelId, after: u64, time: Time },
     /// It was set in this batch.
     Alarm(BatchIndex, Alarm),
+    /// Something may be sent from this time on.
+    Rumour(Time),
 }
 
 pub(super) struct Found {
@@ -92,6 +94,15 @@ impl<'a> Scout<'a> {
 
     pub fn legend(&self) -> Legend {
         self.cursor.as_ref().map(|cursor| Legend::of(&cursor.kernel)).unwrap_or_default()
+    }
+
+    /// Runs up to a little before some time, in case a lead comes this way. If none does, a fault that
+    /// it meets is of no concern; if one does, it is met again.
+    pub fn await_leads(&mut self, time: Time) {
+        const CLOCK_ERROR_MS: u64 = 100;
+        if self.approach(&Way::Rumour(Time(time.0.saturating_sub(CLOCK_ERROR_MS)))).is_err() {
+            self.drop_kernel();
+        }
     }
 
     /// Finds a delivery whose batch is known.
@@ -192,10 +203,10 @@ impl<'a> Scout<'a> {
     }
 
     /// The last checkpoint that seems to come before a lead's delivery.
-    fn guess(&mut self, way: &Way, outline: &crate::Outline) -> Result<BatchIndex, Finding> {
+    fn guess(&mut self, way: &Way, outline: &Outline) -> Result<BatchIndex, Finding> {
         let (time, at_least) = match way {
             Way::Local(batch) => return Ok(outline.checkpoint_before(*batch)),
-            Way::Stream { time, .. } => (*time, BatchIndex(0)),
+            Way::Stream { time, .. } | Way::Rumour(time) => (*time, BatchIndex(0)),
             Way::Alarm(set, alarm) => (alarm.due, outline.checkpoint_by(*set)),
         };
         let (mut guess, mut left) = (at_least, &outline.checkpoints[..]);
@@ -208,11 +219,13 @@ impl<'a> Scout<'a> {
         Ok(guess)
     }
 
-    fn time_of(&mut self, batch: BatchIndex, outline: &crate::Outline) -> Result<Time, Finding> {
+    /// The time that a batch gives, or 0 if it gives none.
+    pub fn time_of(&mut self, batch: BatchIndex, outline: &Outline) -> Result<Time, Finding> {
         if let (None, Some(span)) = (self.times.get(&batch), outline.span(batch)) {
             let batches = self.auditor.history.segment(self.kernel, span)?.batches();
-            let last = batches.ok().and_then(|all| Batch::decode(&all.last()?.batch).ok());
-            self.times.insert(batch, last.map(|last| last.time).unwrap_or_default());
+            let recorded = batches.into_iter().flatten().find(|it| it.index == batch);
+            let decoded = recorded.and_then(|it| Batch::decode(&it.batch).ok());
+            self.times.insert(batch, decoded.unwrap_or_default().time);
         }
         Ok(self.times.get(&batch).copied().unwrap_or_default())
     }
@@ -223,7 +236,7 @@ impl Lead {
     pub fn due(&self) -> Option<Time> {
         match &self.way {
             Way::Alarm(_, alarm) => Some(alarm.due),
-            Way::Local(_) | Way::Stream { .. } => None,
+            _ => None,
         }
     }
 
@@ -254,6 +267,7 @@ impl Way {
                 place.stream(*from).is_none_or(|stream| stream.received <= *after)
             }
             Self::Alarm(set, alarm) => place.batch <= *set || place.time < alarm.due,
+            Self::Rumour(_) => true,
         }
     }
 
@@ -266,6 +280,7 @@ impl Way {
                     && packet.first.saturating_add(packet.count.into()) > after + 1)
             }),
             Self::Alarm(set, alarm) => index > *set && time.max(next.time) >= alarm.due,
+            Self::Rumour(from) => next.time >= *from,
         }
     }
 

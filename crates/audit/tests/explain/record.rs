@@ -114,6 +114,7 @@ impl History for Record {
         id: KernelId,
         batch: BatchIndex,
         sandbox: &Sandbox,
+        _: usize,
     ) -> Result<(Kernel, RootSum), Finding> {
         self.restores.fetch_add(1, Relaxed);
         let (records, sum) = self.kernels[id.0 as usize].checkpoints[&batch].clone();

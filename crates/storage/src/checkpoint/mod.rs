@@ -10,7 +10,7 @@ pub(crate) mod merge;
 mod piece;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings};
+use crank_kernel::{BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum, Sandbox, Settings};
 use crank_node::archive::Checkpoint;
 use serde::{Deserialize, Serialize};
 
@@ -110,12 +110,54 @@ impl Manifest {
                 Some((Bytes::copy_from_slice(&record.key), Bytes::copy_from_slice(&value)))
             });
         let restored = Kernel::restore(self.kernel, settings.clone(), sandbox.clone(), records);
-        let kernel = match (failure, restored) {
-            (Some(failure), _) => return Err(failure),
-            (None, Err(Fault::Damaged(reason))) => return Err(Damage(reason).into()),
-            (None, Err(fault)) => return Err(CheckpointError::Machine(fault)),
-            (None, Ok(kernel)) => kernel,
+        failure.map_or_else(|| self.check(restored, sum), Err)
+    }
+
+    /// The same, sooner and in more memory: so many other threads sum the records while this one builds
+    /// the kernel.
+    pub fn restore_with_help(
+        &self,
+        settings: &Settings,
+        sandbox: &Sandbox,
+        pieces: Pieces<'_>,
+        helpers: usize,
+    ) -> Result<(Kernel, RootSum), CheckpointError> {
+        if helpers == 0 {
+            return self.restore(settings, sandbox, pieces);
+        }
+        let mut records = Vec::new();
+        for record in merge::Merged::new(&self.layers, pieces)? {
+            let Record { key, value } = record?;
+            records.extend(value.map(|value| (key, value)));
+        }
+        let records = &records;
+        let sum_share = |share: usize| {
+            let mut sum = RootSum::default();
+            // Records of one kind lie together, and kinds differ a hundredfold in size.
+            let ours = records.chunks(256).skip(share).step_by(helpers).flatten();
+            ours.for_each(|(key, value)| sum.add(key, value));
+            sum
         };
+        std::thread::scope(|scope| {
+            let shares: Vec<_> =
+                (0..helpers).map(|it| scope.spawn(move || sum_share(it))).collect();
+            let (settings, sandbox) = (settings.clone(), sandbox.clone());
+            let restored = Kernel::restore(self.kernel, settings, sandbox, records.iter().cloned());
+            let mut sum = RootSum::default();
+            shares.into_iter().for_each(|it| sum.join(&it.join().expect("summing cannot panic")));
+            self.check(restored, sum)
+        })
+    }
+
+    fn check(
+        &self,
+        restored: Result<Kernel, Fault>,
+        sum: RootSum,
+    ) -> Result<(Kernel, RootSum), CheckpointError> {
+        let kernel = restored.map_err(|fault| match fault {
+            Fault::Damaged(reason) => Damage(reason).into(),
+            fault => CheckpointError::Machine(fault),
+        })?;
         Damage::unless(sum.root() == self.checkpoint.root, "its records do not match its root")?;
         Damage::unless(kernel.batch() == self.checkpoint.batch, "it is of another batch")?;
         Ok((kernel, sum))
