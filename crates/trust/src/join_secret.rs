@@ -47,6 +47,13 @@ impl JoinSecret {
         identity.chain.get(1) == Some(self.authority())
     }
 
+    /// Writes the authority's certificate, which is no secret, as a client would be given it.
+    pub fn write_authority(&self, path: &Path) -> Result<(), TrustError> {
+        Blocks::default()
+            .with_certificates(std::slice::from_ref(self.authority()))
+            .write(path, 0o644)
+    }
+
     pub(crate) fn authority(&self) -> &CertificateDer<'static> {
         &self.applicant.chain[1]
     }

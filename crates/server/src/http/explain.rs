@@ -12,14 +12,15 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use crank_kernel::{DeliveryId, RequestId};
-use crank_trust::Need;
+use crank_trust::{CA_FILE, Need};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::error::ApiError;
+use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
 use super::{Door, Shared};
 use crate::Explaining;
@@ -28,6 +29,8 @@ use crate::trial::own_program;
 /// One question is worked on, and eight wait.
 static WORKING: Semaphore = Semaphore::const_new(1);
 static ADMITTED: Semaphore = Semaphore::const_new(9);
+/// The child finds the authority's certificate in the data folder.
+static AUTHORITY_WRITTEN: OnceCell<()> = OnceCell::const_new();
 
 /// From a question's arrival, unless other requests may wait longer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -170,6 +173,16 @@ async fn ask(
     command.arg(format!("--memory-mib={memory_mib}")).args(["--", &me.profile.url]).args(subject);
     // The environment may hold more rights than the asker has. Unbidden, the allocator reserves a lot.
     command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RAYON_NUM_THREADS", "4");
+    if let Some(trust) = &door.trust {
+        let path = door.settings.data_dir.join(CA_FILE);
+        let (trust, file) = (trust.clone(), path.clone());
+        let written = AUTHORITY_WRITTEN.get_or_try_init(async || {
+            let write = tokio::task::spawn_blocking(move || trust.secret.write_authority(&file));
+            write.await.map_err(|error| cannot(&error))?.map_err(|error| cannot(&error))
+        });
+        written.await?;
+        command.env("CRANK_CA_CERT", path).envs(bearer(headers).map(|it| ("CRANK_TOKEN", it)));
+    }
     let answer =
         tokio::time::timeout(PATIENCE.max(door.settings.request_timeout), run(command)).await;
     match answer.map_err(|_| cannot(&"no answer came in time"))?.map_err(|error| cannot(&error))? {
