@@ -92,14 +92,16 @@ impl FromStr for Subject {
 impl Auditor<'_> {
     /// Finds up to `limit` of the deliveries that a request caused.
     pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
-        let (kernel, batch, is_first): (_, _, Box<dyn Fn(&Delivery) -> bool>) = match subject {
-            Subject::Request(id) => {
-                (id.kernel, id.batch, Box::new(move |it| it.admitted == Some(id)))
-            }
+        let (kernel, batch, first) = match subject {
+            Subject::Request(id) => (id.kernel, id.batch, subject),
             Subject::Delivery(id) => {
                 let first = self.first_cause(id)?;
-                (first.kernel, first.batch, Box::new(move |it| it.id == first))
+                (first.kernel, first.batch, Subject::Delivery(first))
             }
+        };
+        let is_first = |delivery: &Delivery| match first {
+            Subject::Request(id) => delivery.admitted == Some(id),
+            Subject::Delivery(id) => delivery.id == id,
         };
         let outline = self.outline_holding(kernel, batch)?;
         let seats = self.seats(kernel, outline.checkpoint_by(batch));

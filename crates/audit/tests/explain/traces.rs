@@ -7,9 +7,8 @@ use crank_audit::{AuditError, OutcomeView, Subject};
 use crank_kernel::{BatchIndex, DeliveryId, KernelId, Notice, Outcome, Settings, Source};
 use probe_actors::Step::{Add, Call, Join, Within};
 
-use crate::cluster::cramped;
+use crate::cluster::{Cluster, cramped};
 use crate::network::Weather;
-use crate::puppets::stage;
 use crate::record::{Record, SEGMENT, logs, tangle};
 
 /// Each delivery that descends from the given one, with its depth.
@@ -72,7 +71,9 @@ fn every_request_of_a_tangle_is_traced_whole_whatever_the_network_and_the_clocks
 
 #[test]
 fn a_trace_replays_only_what_it_needs_and_does_not_wait_for_a_cancelled_timeout() {
-    let (mut cluster, [a, b, c]) = stage(Weather::Calm, 0);
+    // With fewer threads than kernels, none is made ready on the off chance.
+    let mut cluster = Cluster::new(5, &["probe"], Weather::Calm, 0);
+    let [a, b, c] = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
     (0..600).for_each(|_| cluster.step());
     let both = || Join(vec![(b.clone(), vec![Add(1)]), (c.clone(), vec![Add(1)])]);
     cluster.tell(&a, &[both(), both(), Within(500, b.clone(), vec![Call(c.clone(), vec![])])]);
@@ -87,7 +88,7 @@ fn a_trace_replays_only_what_it_needs_and_does_not_wait_for_a_cancelled_timeout(
 
     let short = record.auditor(4).trace(subject, 4).unwrap();
     assert_eq!((short.deliveries.len(), short.truncated), (4, true));
-    for (kernel, batch, position) in [(3, 1, 0), (0, 9999, 0), (0, 7, 0), (0, 0, 0)] {
+    for (kernel, batch, position) in [(5, 1, 0), (0, 9999, 0), (0, 7, 0), (0, 0, 0)] {
         let id = DeliveryId { kernel: KernelId(kernel), batch: BatchIndex(batch), position };
         let absent = record.auditor(4).trace(Subject::Delivery(id), 100);
         assert!(matches!(absent, Err(AuditError::Absent(_))), "{id}: {absent:?}");
