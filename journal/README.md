@@ -36,6 +36,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
+- [The control plane](control-plane.md): where the map lives, who is alive, founding once and moving little.
 
 ## Disks
 
