@@ -23,8 +23,10 @@ pub struct Moment(pub i64);
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Entry {
-    /// For each kernel, the nodes that hold it.
+    /// For each kernel, the nodes that hold it at first.
     Groups(Vec<Vec<u64>>),
+    /// From this moment to the next such entry, a kernel's members are one of these groups, or both.
+    Regrouped { at: Moment, kernel: u32, groups: Vec<Vec<u64>> },
     /// A request that was sent once, and what came back.
     Attempt(Attempt),
     /// One node's own hash for a batch.

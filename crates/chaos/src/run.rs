@@ -39,6 +39,9 @@ pub struct Run {
     /// With TLS and tokens
     #[arg(long)]
     pub secure: bool,
+    /// Move a replica to another node while faults strike
+    #[arg(long)]
+    pub moves: bool,
     /// Where the cluster lives, and where the record and the nodes' logs are left
     #[arg(long, default_value = "target/chaos")]
     pub out: PathBuf,
@@ -53,7 +56,8 @@ impl Run {
         let Self { crank, replicas, kernels, workload, .. } = self;
         ensure!(*replicas >= 3, "a group of fewer than three has no minority to lose");
         let (nodes, seed) = (self.nodes.unwrap_or(replicas + 2), workload.seed);
-        let out = self.out.join(format!("seed-{seed}-replicas-{replicas}"));
+        let moving = if self.moves { "-moving" } else { "" };
+        let out = self.out.join(format!("seed-{seed}-replicas-{replicas}{moving}"));
         fs::create_dir_all(&out)?;
         eprintln!("seed {seed}: {nodes} nodes, {kernels} kernels of {replicas}, in {out:?}");
 
@@ -68,7 +72,7 @@ impl Run {
             Session::begin(&cluster.urls(), cluster.credentials(), workload, &record)?;
         let length = Duration::from_secs(workload.seconds.into());
         let outcome = Nemesis::new(&mut cluster, &network, &session)
-            .rage(seed, length)
+            .rage(seed, length, self.moves)
             .and_then(|()| session.close(crank, &cluster.folder().join("export")));
         if let Err(death) = keep_logs(&cluster, &out).and(cluster.check_alive()) {
             session.wire.record.write(&Entry::Trouble(format!("{death:#}")));

@@ -29,7 +29,8 @@ pub async fn audit(wire: &Wire, crank: &Path, export: &Path) -> Result<()> {
 
     let mut questions = BTreeSet::new();
     let receipts = wire.receipts.lock().clone();
-    for (kernel, group) in (0..).zip(&wire.groups) {
+    let groups = wire.groups.lock().clone();
+    for (kernel, group) in (0..).zip(&groups) {
         let receipts = receipts.range((kernel, 0)..=(kernel, u64::MAX));
         for (&(_, batch), _) in receipts.clone().filter(|(_, corroborated)| !**corroborated) {
             questions.insert((kernel, batch, group[fastrand::usize(..group.len())]));
@@ -44,7 +45,7 @@ pub async fn audit(wire: &Wire, crank: &Path, export: &Path) -> Result<()> {
         }
     }
     for Replayed { kernel, batch, .. } in replay(wire, crank, export, &["--from-start"])? {
-        questions.extend(wire.groups[kernel as usize].iter().map(|&node| (kernel, batch, node)));
+        questions.extend(groups[kernel as usize].iter().map(|&node| (kernel, batch, node)));
     }
 
     let ask = async |(kernel, batch, node)| {

@@ -53,6 +53,16 @@ impl Wire {
         .await
     }
 
+    /// Waits until a kernel has just these members.
+    pub async fn await_group(&self, kernel: u32, group: &[u64]) -> Result<()> {
+        until(&format!("kernel {kernel} to have moved to {group:?}"), async || {
+            let found = self.survey().await?.kernels.swap_remove(kernel as usize);
+            let is_there = group.iter().all(|node| found.wanted.contains(node));
+            (is_there && !found.is_moving()).then_some(())
+        })
+        .await
+    }
+
     /// Tells a replica to `diverge` or to `repair`.
     pub async fn order(&self, node: u64, kernel: u32, order: &str) -> Result<()> {
         let path = format!("/v1/nodes/{node}/kernels/{kernel}/{order}");
@@ -76,7 +86,7 @@ impl Wire {
             }
             if all_serve(&cluster) && goals.is_none() {
                 let goal = |kernel: &Kernel| kernel.replicas.iter().map(|it| it.history).max()?;
-                goals = Some(cluster.kernels.iter().map(goal).collect::<Vec<_>>());
+                goals = Some(cluster.all_kernels().map(goal).collect::<Vec<_>>());
             }
             let lags = |(kernel, replica): &(&Kernel, &Replica)| {
                 let goal = goals.as_ref().and_then(|goals| goals[kernel.id as usize]);

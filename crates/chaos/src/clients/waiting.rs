@@ -25,7 +25,7 @@ pub async fn until<T>(what: &str, mut ask: impl AsyncFnMut() -> Option<T>) -> Re
     }
 }
 
-/// Every replica, with its kernel.
+/// Every replica, the control kernel's too, with its kernel.
 pub fn replicas(cluster: &Cluster) -> impl Iterator<Item = (&Kernel, &Replica)> {
-    cluster.kernels.iter().flat_map(|kernel| kernel.replicas.iter().map(move |it| (kernel, it)))
+    cluster.all_kernels().flat_map(|kernel| kernel.replicas.iter().map(move |it| (kernel, it)))
 }

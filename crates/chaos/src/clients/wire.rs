@@ -31,7 +31,7 @@ pub struct Wire {
     pub credentials: CredentialFlags,
     pub nodes: BTreeMap<u64, Endpoint>,
     /// For each kernel, the nodes that hold it.
-    pub groups: Vec<Vec<u64>>,
+    pub groups: Mutex<Vec<Vec<u64>>>,
     /// Each kernel and batch that a receipt has named, and whether a replica has given its own hash.
     pub receipts: Mutex<BTreeMap<(u32, u64), bool>>,
     in_flight: Arc<Semaphore>,
@@ -60,7 +60,13 @@ impl Wire {
         let groups: Vec<Vec<u64>> = groups.map(Iterator::collect).collect();
         record.write(&Entry::Groups(groups.clone()));
         let in_flight = Arc::new(Semaphore::new(ATTEMPTS_IN_FLIGHT as usize));
+        let groups = Mutex::new(groups);
         Ok(Self { record, credentials, nodes, groups, receipts: Mutex::default(), in_flight })
+    }
+
+    /// The nodes that hold a kernel, as of its last finished move.
+    pub fn group(&self, kernel: u32) -> Vec<u64> {
+        self.groups.lock().get(kernel as usize).cloned().unwrap_or_default()
     }
 
     /// Sends a request once, and stops waiting for it after a while. It is recorded all the same.
@@ -137,8 +143,7 @@ impl Wire {
             return;
         }
         sleep(Duration::from_millis(300)).await;
-        let replica = self.groups.get(kernel as usize).and_then(fastrand::choice);
-        if let Some(&node) = replica
+        if let Some(node) = fastrand::choice(self.group(kernel))
             && self.ask_hash(node, kernel, batch).await
         {
             self.receipts.lock().insert((kernel, batch), true);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::groups::Groups;
 use super::story::Story;
 use super::{Check, Verdict};
 use crate::record::{Attempt, Entry, Outage};
@@ -12,14 +13,14 @@ const NOTICING_MS: i64 = 3_000;
 /// How long it may hold a request in hope of a leader: two election timeouts, and much slack.
 const HOPING_MS: i64 = 4_000;
 
-pub fn check(record: &[Entry], stories: &[Story], groups: &[Vec<u64>], verdict: &mut Verdict) {
+pub fn check(record: &[Entry], stories: &[Story], groups: &Groups, verdict: &mut Verdict) {
     let outages = record.iter().filter_map(|entry| match entry {
         Entry::Outage(outage) => Some((outage.from, outage)),
         _ => None,
     });
     let outages: BTreeMap<_, _> = outages.collect();
     for story in stories {
-        let kernel = |it: &&Attempt| Some((it.request.actor, it.reply.position()?.0 as usize));
+        let kernel = |it: &&Attempt| Some((it.request.actor, it.reply.position()?.0));
         let kernels: BTreeMap<_, _> = story.attempts.iter().filter_map(kernel).collect();
 
         // Only these need a majority. A replica alone could answer for a key that has ended, or a
@@ -30,10 +31,10 @@ pub fn check(record: &[Entry], stories: &[Story], groups: &[Vec<u64>], verdict: 
         });
         let reads = story.attempts.iter().filter(|it| it.request.is_linearizable_read());
         for (began, attempt) in calls.chain(reads.map(|attempt| (attempt.sent, *attempt))) {
-            let group = kernels.get(&attempt.request.actor).and_then(|&it| groups.get(it));
-            if let (Some((_, outage)), Some(group)) =
-                (outages.range(..=attempt.sent).next_back(), group)
-                && is_stranded(outage, attempt.node, group)
+            if let Some((_, outage)) = outages.range(..=attempt.sent).next_back()
+                && let Some(&kernel) = kernels.get(&attempt.request.actor)
+                && let Some(groups) = groups.at(kernel, outage.from)
+                && groups.iter().all(|group| is_stranded(outage, attempt.node, group))
             {
                 check_stranded(attempt, began >= outage.from, outage, verdict);
             }

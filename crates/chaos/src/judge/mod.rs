@@ -6,6 +6,7 @@
 mod answers;
 mod batches;
 mod books;
+mod groups;
 mod halts;
 mod hashes;
 mod linearizability;
@@ -24,10 +25,9 @@ pub use verdict::{Check, Verdict};
 /// Runs every check.
 pub fn judge(record: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
-    let (mut rounds, mut groups) = (BTreeMap::<_, Vec<&Attempt>>::new(), &[][..]);
+    let (mut rounds, groups) = (BTreeMap::<_, Vec<&Attempt>>::new(), groups::Groups::of(record));
     for entry in record {
         match entry {
-            Entry::Groups(recorded) => groups = recorded,
             Entry::Attempt(attempt) => {
                 rounds.entry(attempt.request.round).or_default().push(attempt);
                 verdict.count("attempts", kind(&attempt.reply), 1);
@@ -57,8 +57,8 @@ pub fn judge(record: &[Entry]) -> Verdict {
         }
     }
     batches::check_order(&stories, &mut verdict);
-    majority::check(record, &stories, groups, &mut verdict);
-    hashes::check(record, groups, is_closed, &mut verdict);
+    majority::check(record, &stories, &groups, &mut verdict);
+    hashes::check(record, &groups.last(), is_closed, &mut verdict);
     halts::check(record, &mut verdict);
     verdict
 }

@@ -4,6 +4,7 @@
 //! all are good, and then at most a minority of any group, since no more than that is promised.
 
 mod disks;
+mod moves;
 mod schedule;
 
 use std::thread::sleep;
@@ -47,27 +48,35 @@ impl<'a> Nemesis<'a> {
         Self { cluster, network, wire, runtime, began: Instant::now() }
     }
 
-    /// Plays episodes for this long, and at least until every fault has had its turn.
-    pub fn rage(mut self, seed: u64, length: Duration) -> Result<()> {
+    /// Plays episodes for this long, and at least until every fault has had its turn. With `moves`,
+    /// each episode that spoils no replica strikes in the middle of one.
+    pub fn rage(mut self, seed: u64, length: Duration, moves: bool) -> Result<()> {
         for (number, episode) in schedule::episodes(seed).enumerate() {
             if number >= Fault::VARIANTS.len() && self.began.elapsed() >= length {
                 break;
             }
-            let played = self.play(episode);
+            let played = self.play(episode, moves);
             // If a node has ended, that is the likelier cause of any wait that was in vain.
             self.cluster.check_alive().and(played)?;
         }
         Ok(())
     }
 
-    fn play(&mut self, Episode { faults, hold, rest, mut dice }: Episode) -> Result<()> {
-        if faults[0].spoils() {
+    fn play(
+        &mut self,
+        Episode { faults, hold, rest, mut dice }: Episode,
+        moves: bool,
+    ) -> Result<()> {
+        // A newcomer is as good as a bad disk until it has its history.
+        if faults[0].spoils() || moves {
             self.runtime.block_on(self.wire.mend())?;
         }
-        let kernel = dice.u32(..self.wire.groups.len() as u32);
+        let kernel = dice.u32(..self.wire.groups.lock().len() as u32);
         let leader = self.runtime.block_on(self.wire.leader(kernel))?;
         let (down, paused, diverged) = Default::default();
         let mut scene = Scene { dice, kernel, leader, down, paused, diverged };
+        let moving =
+            (moves && !faults[0].spoils()).then(|| self.begin_move(&mut scene)).transpose()?;
         for fault in faults {
             self.strike(fault, &mut scene)?;
             sleep(SIGNAL_DELAY + scene.moment());
@@ -78,19 +87,17 @@ impl<'a> Nemesis<'a> {
         let outage = Outage { from, until: self.wire.record.now(), sides };
         self.wire.record.write(&Entry::Outage(outage));
         self.undo(scene)?;
+        moving.map_or(Ok(()), |group| self.end_move(kernel, group))?;
         sleep(rest);
         Ok(())
     }
 
     fn strike(&mut self, fault: Fault, scene: &mut Scene) -> Result<()> {
         let victims = self.aim(fault, scene);
-        let (at, kind) = (self.wire.record.now(), fault.to_string());
         if victims.is_empty() {
             return Ok(());
         }
-        let seconds = self.began.elapsed().as_secs_f64();
-        eprintln!("{seconds:7.1} s {kind} {victims:?} (kernel {})", scene.kernel);
-        self.wire.record.write(&Entry::Fault { at, kind, nodes: victims.clone() });
+        let at = self.announce(&fault.to_string(), &victims, scene.kernel);
 
         let all = self.cluster.all();
         let ways = all.iter().flat_map(|&from| all.iter().map(move |&to| (from, to)));
@@ -134,10 +141,18 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// Tells the record, and whoever is watching, of a fault.
+    fn announce(&self, kind: &str, nodes: &[u64], kernel: u32) -> Moment {
+        let (at, seconds) = (self.wire.record.now(), self.began.elapsed().as_secs_f64());
+        eprintln!("{seconds:7.1} s {kind} {nodes:?} (kernel {kernel})");
+        self.wire.record.write(&Entry::Fault { at, kind: kind.to_owned(), nodes: nodes.to_vec() });
+        at
+    }
+
     /// Picks a fault's victims from among the nodes that still run.
     fn aim(&self, fault: Fault, scene: &mut Scene) -> Vec<u64> {
         let Scene { dice, leader, kernel, .. } = scene;
-        let (mut all, mut group) = (self.cluster.all(), self.wire.groups[*kernel as usize].clone());
+        let (mut all, mut group) = (self.cluster.all(), self.wire.group(*kernel));
         dice.shuffle(&mut all);
         dice.shuffle(&mut group);
         let (minority, some) = (dice.usize(1..=group.len() / 2), dice.usize(1..all.len()));
