@@ -34,11 +34,14 @@ impl Orders {
     /// Until a map of that version or later shows that no replica remains to be seen to.
     pub async fn wait(&self, version: u64, remaining: impl Fn(&Cluster) -> usize) -> Result<()> {
         let mut said = Instant::now();
-        while !self.no_wait {
+        if self.no_wait {
+            return Ok(());
+        }
+        loop {
             let cluster: Cluster = self.remote.insist(Method::GET, "/v1/cluster", "").await?;
             let remaining = remaining(&cluster);
             if cluster.version >= version && remaining == 0 {
-                break;
+                return Ok(());
             }
             if said.elapsed() >= PROGRESS_PAUSE {
                 eprintln!("{remaining} to go; see `crank status`. Ctrl-C stops only the waiting");
@@ -46,7 +49,6 @@ impl Orders {
             }
             tokio::time::sleep(POLL_PAUSE).await;
         }
-        Ok(())
     }
 
     pub fn report(&self, report: Report, mut what: Value, done: impl Display) {

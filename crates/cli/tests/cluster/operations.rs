@@ -217,3 +217,25 @@ fn replicas_spread_over_zones_as_nodes_name_them_and_a_stranger_is_told_why_not(
     assert!(refusal.contains("with 2 kernels") && refusal.contains("with 7 kernels"), "{refusal}");
     assert_eq!(crank(&cluster, &["nodes", "list"])["nodes"].as_array().unwrap().len(), 5);
 }
+
+#[test]
+fn a_cluster_finds_itself_again_after_every_address_has_changed() {
+    // Of the control kernel's five nodes, only one is a seed.
+    let mut cluster = start(8, 1);
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&cluster.all()).unwrap();
+    let moved = |node| cluster.node(node).peer.replace("127.0.0.1", "127.0.0.2");
+    let addresses: Vec<_> = cluster.all().into_iter().map(moved).collect();
+    for (node, address) in (1..).zip(&addresses) {
+        cluster.set_flag(node, "--advertise", address).unwrap();
+        cluster.set_flag(node, "--seeds", &addresses[2..4].join(",")).unwrap();
+    }
+    cluster.restart(&cluster.all()).unwrap();
+    let is_listed = |cluster: &Cluster| {
+        let listed: Value = cluster.get(1, "/v1/nodes").ok()?.json().ok()?;
+        let peers = listed["nodes"].as_array()?.iter().map(|node| &node["peer"]);
+        peers.eq(&addresses).then_some(())
+    };
+    cluster.wait_for("the map to have the new addresses", is_listed).unwrap();
+    assert!(is_open(&cluster, &firm));
+}

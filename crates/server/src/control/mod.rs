@@ -8,6 +8,7 @@
 //! whichever of two nodes has the older copy asks the other for the difference. Reading the map never
 //! waits for anything, so a control plane that is down stops only changes.
 
+mod moves;
 mod rounds;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crank_storage::Memo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub use self::moves::{Move, Moves};
 pub use self::rounds::Rounds;
 use crate::inbox::Inbox;
 
@@ -29,6 +31,7 @@ const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The map, as far as this node knows it.
 pub struct Control {
+    pub moves: Moves,
     map: watch::Sender<Arc<Map>>,
     inbox: Inbox,
     patience: Duration,
@@ -51,7 +54,7 @@ impl Control {
     /// The node behind `inbox` must start from the same map.
     pub fn new(map: Map, inbox: Inbox, patience: Duration) -> Self {
         let (map, amending) = (watch::Sender::new(Arc::new(map)), Default::default());
-        Self { map, inbox, patience, amending }
+        Self { moves: Moves::default(), map, inbox, patience, amending }
     }
 
     /// The newest map that has reached this node.

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Control;
+use super::{Control, Move};
 use crate::desk::Question;
 use crate::peer::Peers;
 use crate::survey::{SQUAD, Survey, Surveyor};
@@ -43,6 +43,7 @@ impl Rounds {
         tokio::select! {
             why = self.keep_profile() => why,
             why = self.peers.dismissal() => why,
+            never = self.keep_reachable() => never,
             never = self.keep_informed() => never,
             never = self.keep_house() => never,
         }
@@ -63,19 +64,29 @@ impl Rounds {
         }
     }
 
-    async fn keep_informed(&self) -> String {
-        let map = self.control.map();
-        // A node that has been away may know few of the present nodes, but these seldom move.
-        let keepers = map.group(map.control()).into_iter().flat_map(|group| group.holders());
-        let mut asked = keepers.sample(&mut rand::rng(), GOSSIPS);
+    /// Tells the seeds of this node's new address, for as long as the map lacks it.
+    async fn keep_reachable(&self) -> String {
         loop {
-            self.surveyor.ask(&self.peers, &asked, SURVEY_PATIENCE).await;
+            let (map, to) = (self.control.map(), self.profile.peer.clone());
+            let listed = map.node(self.me).map(|member| member.profile.peer.clone());
+            let Some(from) = listed.filter(|listed| *listed != to) else {
+                return std::future::pending().await;
+            };
+            let moved = Move { cluster: map.charter().id, node: self.me, from, to };
+            self.peers.announce(&self.profile, moved).await;
+            sleep(ROUND).await;
+        }
+    }
+
+    async fn keep_informed(&self) -> String {
+        loop {
             sleep(NEGLECT).await;
-            while self.surveyor.take_was_asked() {
-                sleep(NEGLECT).await;
+            if !self.surveyor.take_was_asked() {
+                let map = self.control.map();
+                let others = map.nodes().map(|(node, _)| node).filter(|&node| node != self.me);
+                let asked = others.sample(&mut rand::rng(), GOSSIPS);
+                self.surveyor.ask(&self.peers, &asked, SURVEY_PATIENCE).await;
             }
-            let map = self.control.map();
-            asked = map.nodes().map(|(node, _)| node).sample(&mut rand::rng(), GOSSIPS);
         }
     }
 

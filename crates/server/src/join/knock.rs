@@ -14,12 +14,13 @@ use crank_control::{Map, Profile};
 use crank_kernel::Code;
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::AsyncWrite;
 
 use crate::Shape;
-use crate::control::{Control, Unamended};
+use crate::control::{Control, Move, Unamended};
 use crate::peer::handshake::{self, Greeting};
-use crate::peer::{PeerError, within};
+use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, within};
+use crate::trust::{self, Trust};
 
 /// Longer than a lobby keeps anyone waiting, and than an amendment takes.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -34,6 +35,8 @@ pub struct Knock {
     pub profile: Profile,
     /// Its folder has never belonged to a cluster. Otherwise it has only lost its map.
     pub is_blank: bool,
+    /// It is a member already, and only comes to say that it has a new address.
+    pub moved: Option<Move>,
 }
 
 /// What it is told.
@@ -41,6 +44,8 @@ pub struct Knock {
 pub enum Reception {
     /// It is this node of this cluster.
     Welcome(NodeId, Box<Map>),
+    /// Its move is noted, and these are all that the member knows of.
+    Moves(Vec<Move>),
     /// The other had no cluster when it came, and may have now.
     Again,
     /// It cannot be let in just now.
@@ -50,10 +55,12 @@ pub enum Reception {
 }
 
 /// The newcomer's side.
-pub async fn ask(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+pub async fn at(
+    address: &str,
+    trust: Option<&Trust>,
     knock: &Knock,
 ) -> Result<Reception, PeerError> {
+    let mut stream = within(HANDSHAKE_LIMIT, trust::apply(trust, connect(address).await?)).await?;
     let exchange = async {
         handshake::say(&mut stream, &Greeting::Knock(knock.clone())).await?;
         handshake::hear(&mut stream, RECEPTION_BYTES_MAX).await
@@ -68,7 +75,7 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), reception: &Receptio
 }
 
 /// What a member says to a knock.
-pub async fn receive(control: &Control, Knock { shape, profile, .. }: &Knock) -> Reception {
+pub async fn receive(control: &Control, Knock { shape, profile, moved, .. }: &Knock) -> Reception {
     let mut map = control.map();
     let charter = map.charter();
     if (&shape.name, &shape.kernel) != (&charter.name, &charter.kernel) {
@@ -78,6 +85,9 @@ pub async fn receive(control: &Control, Knock { shape, profile, .. }: &Knock) ->
     }
     if let Err(problem) = map.policy().check_rules(profile) {
         return Reception::Refused(problem.detail);
+    }
+    if moved.is_some() {
+        return Reception::Moves(control.moves.exchange(&map, moved.clone()));
     }
     if map.node_at(&profile.peer).is_none() {
         map = match control.amend(|map| map.admit(profile)).await {

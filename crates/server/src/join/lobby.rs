@@ -97,11 +97,7 @@ impl Lobby {
         let Ok(Some((mut stream, greeting))) = opening.await else { return };
         match greeting {
             Greeting::Peer(hello) if hello.charter.name == self.ours.shape.name => {
-                self.guests.send_if_modified(|Guests { callers, .. }| {
-                    let is_new = callers.len() < CALLERS_MAX && !callers.contains(&hello.address);
-                    callers.extend(is_new.then_some(hello.address));
-                    is_new
-                });
+                self.note_caller(hello.address);
             }
             Greeting::Knock(knock) => {
                 let reception = self.seat(&mut stream, number, knock).await;
@@ -112,6 +108,10 @@ impl Lobby {
     }
 
     async fn seat(&self, stream: &mut Socket, number: u64, knock: Knock) -> Reception {
+        if knock.moved.is_some() {
+            self.note_caller(knock.profile.peer);
+            return Reception::Again;
+        }
         if knock.shape != self.ours.shape {
             let (ours, theirs) = (&self.ours.shape, &knock.shape);
             return Reception::Later(format!("it would found {ours:?}, and this node {theirs:?}"));
@@ -125,8 +125,16 @@ impl Lobby {
         Reception::Again
     }
 
+    fn note_caller(&self, address: String) {
+        self.guests.send_if_modified(|Guests { callers, .. }| {
+            let is_new = callers.len() < CALLERS_MAX && !callers.contains(&address);
+            callers.extend(is_new.then_some(address));
+            is_new
+        });
+    }
+
     fn may_found(&self, guests: &Guests) -> bool {
-        let Knock { shape, profile, is_blank } = &self.ours;
+        let Knock { shape, profile, is_blank, .. } = &self.ours;
         *is_blank && shape.seeds[0] == profile.peer && guests.callers.is_empty()
     }
 

@@ -60,7 +60,8 @@ impl Membership {
         let (me, map): (NodeId, Map) = match memo.read().map_err(failed)? {
             Some(remembered) => remembered,
             None => {
-                let knock = Knock { shape: settings.shape(), profile: profile.clone(), is_blank };
+                let (shape, profile) = (settings.shape(), profile.clone());
+                let knock = Knock { shape, profile, is_blank, moved: None };
                 super::join(settings, knock, port).await?
             }
         };

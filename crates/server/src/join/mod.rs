@@ -24,9 +24,9 @@ use tokio::time::{Instant, interval_at, sleep};
 use self::knock::{Knock, Reception};
 use self::lobby::{Lobby, News};
 pub use self::membership::{Membership, profile};
-use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, within};
+use crate::peer::PeerError;
 use crate::restoring::note_origin;
-use crate::trust::{self, Trust};
+use crate::trust::Trust;
 use crate::{Settings, StartError};
 
 /// One seed usually answers at once, and spares the others sending a map too.
@@ -50,11 +50,7 @@ async fn join(
     let seeds: Vec<_> = others.cloned().collect();
     let knock_after = async |pause, address: String| {
         sleep(pause).await;
-        let knocked = async {
-            let secured =
-                trust::apply(trust.map(Arc::as_ref), connect(settings.dial(&address)).await?);
-            knock::ask(within(HANDSHAKE_LIMIT, secured).await?, &ours).await
-        };
+        let knocked = knock::at(settings.dial(&address), trust.map(Arc::as_ref), &ours);
         (knocked.await, pause, address)
     };
     let turns = (0..).map(|turn| STAGGER * turn).zip(seeds.iter().cloned());
@@ -84,7 +80,7 @@ async fn join(
                 let longer = (pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
                 let (said, is_refusal, pause) = match reception {
                     Ok(Reception::Welcome(node, map)) => return Ok((node, *map)),
-                    Ok(Reception::Again) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
+                    Ok(Reception::Again | Reception::Moves(_)) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
                     Ok(Reception::Later(why)) => (why, false, longer),
                     Ok(Reception::Refused(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),
                     Err(error) => (error.to_string(), false, longer),

@@ -4,7 +4,7 @@
 //! wakes no thread. Only what the socket will not take is left to the connection's own task.
 
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -39,6 +39,8 @@ pub struct Connection {
     /// Rung when `Outbox::stalled` is set.
     stall: Notify,
     silent_beats: AtomicU32,
+    /// Something other than a ping has passed, either way.
+    was_used: AtomicBool,
 }
 
 #[derive(Default)]
@@ -64,12 +66,19 @@ impl Connection {
     /// A connection that will begin by sending `queue`.
     pub fn new(socket: Writing, queue: Queue) -> Self {
         let outbox = Mutex::new(Outbox { queue, ..Outbox::default() });
-        Self { socket, outbox, stall: Notify::new(), silent_beats: AtomicU32::new(0) }
+        let (silent_beats, was_used) = Default::default();
+        Self { socket, outbox, stall: Notify::new(), silent_beats, was_used }
     }
 
     /// Queues a frame until the next flush. Whether it was taken.
     pub fn push(&self, frame: &Frame) -> bool {
+        self.was_used.store(true, Relaxed);
         self.outbox.lock().queue.push(frame)
+    }
+
+    /// Whether it has carried anything since the last call.
+    pub fn take_was_used(&self) -> bool {
+        self.was_used.swap(false, Relaxed)
     }
 
     /// Hands all that is queued to the socket, in one system call. Never blocks.
@@ -141,7 +150,14 @@ impl Connection {
             if taken > BUFFER_BYTES_KEPT {
                 input = BytesMut::from(&input[..]);
             }
+            if frames.iter().any(|frame| !matches!(frame, Frame::Ping)) {
+                self.was_used.store(true, Relaxed);
+            }
+            let is_last = matches!(frames.last(), Some(Frame::Goodbye));
             receive(frames, taken).await;
+            if is_last {
+                return Err(PeerError::Idle);
+            }
         }
     }
 

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crank_control::{Map, Standing};
+use crank_control::{Map, Profile, Standing};
 use crank_node::{Event, Message, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,13 +28,15 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
+use self::connection::Connection;
 use self::handshake::{Greeting, Hello};
 use self::link::{Link, Origin, Pushed};
 pub use self::socket::Socket;
 use self::table::Table;
 use crate::Settings;
+use crate::control::Move;
 use crate::desk::{Desk, Question, Response};
-use crate::join::knock;
+use crate::join::knock::{self, Knock, Reception};
 use crate::listen::accept;
 use crate::metrics::Metrics;
 use crate::porch::Porch;
@@ -50,6 +52,10 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const HANDSHAKES_MAX: usize = 4096;
 /// Peers' questions that are being answered. One more is dropped.
 const QUESTIONS_MAX: usize = 256;
+/// Each connection costs a ping a second, so a node with more than this many closes those that are idle.
+/// Otherwise a burst of traffic between all kernels would leave all nodes pinging each other for ever.
+const CONNECTIONS_KEPT: u64 = 128;
+const IDLE_LIMIT: Duration = Duration::from_secs(15);
 /// Between log lines about callers that were turned away.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(1);
 
@@ -65,6 +71,8 @@ pub enum Channel {
 enum Frame {
     Message(Message),
     Ping,
+    /// The sender will send no more on this connection, which was idle.
+    Goodbye,
     Question(u64, Question),
     Response(u64, Response),
 }
@@ -90,6 +98,8 @@ pub enum PeerError {
     Closed,
     #[error("it does not answer")]
     Silent,
+    #[error("it was idle")]
+    Idle,
     #[error("it has been removed from the cluster")]
     Removed,
     #[error("it says that this node has been removed from the cluster")]
@@ -123,6 +133,8 @@ pub struct Peers {
     /// Our own questions that are still open. Bounded by the HTTP requests that wait for them.
     asked: Mutex<BTreeMap<u64, oneshot::Sender<Response>>>,
     next_question: AtomicU64,
+    /// How many connections there are.
+    open: AtomicU64,
     answering: Arc<Semaphore>,
     last_complaint: Mutex<Option<Instant>>,
 }
@@ -151,6 +163,7 @@ impl Peers {
             metrics,
             runtime: Handle::current(),
             asked: Mutex::default(),
+            open: AtomicU64::new(0),
             // So that a response meant for an earlier run of this node matches nothing.
             next_question: AtomicU64::new(boot),
             answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
@@ -190,6 +203,21 @@ impl Peers {
         timeout(patience, response).await.ok()?.ok()
     }
 
+    /// Tells the seeds that this node has moved, and learns who else has.
+    pub async fn announce(&self, profile: &Profile, moved: Move) {
+        let (shape, profile, control) =
+            (self.settings.shape(), profile.clone(), &self.desk.control);
+        let ours = Knock { shape, profile, is_blank: false, moved: Some(moved) };
+        let tell = async |seed| {
+            let knocked = knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours);
+            if let Ok(Reception::Moves(moves)) = knocked.await {
+                control.moves.exchange(&control.map(), moves);
+            }
+        };
+        let told: Vec<_> = self.settings.seeds.iter().map(String::as_str).map(tell).collect();
+        futures_util::future::join_all(told).await;
+    }
+
     /// Returns once a peer has said that this node no longer belongs.
     pub async fn dismissal(&self) -> String {
         self.dismissed.notified().await;
@@ -217,9 +245,10 @@ impl Peers {
             return;
         }
         let map = self.desk.control.map();
-        let member = map.node(peer).filter(|_| !is_removed(&map, peer));
+        let address =
+            self.desk.control.moves.address(&map, peer).filter(|_| !is_removed(&map, peer));
         // A group may know of a node before this one's map does. It will speak again.
-        let Some(address) = member.map(|it| self.settings.dial(&it.profile.peer).to_owned()) else {
+        let Some(address) = address.map(|it| self.settings.dial(&it).to_owned()) else {
             link.abandon_dial();
             return;
         };
@@ -318,16 +347,31 @@ impl Peers {
         let link = self.link(peer, channel);
         let (reading, writing) = stream.into_split();
         let connection = link.adopt(writing, origin);
+        self.open.fetch_add(1, Relaxed);
         tracing::info!("connected to node {peer} ({channel:?})");
         let receive = |frames, bytes| self.receive(peer, frames, bytes);
         let mut maps = self.desk.control.watch();
         let error = tokio::select! {
             error = connection.serve(reading, receive) => error,
             _ = maps.wait_for(|map| is_removed(map, peer)) => PeerError::Removed,
+            error = self.retire_when_idle(link, &connection) => error,
         };
-        if link.closed(&connection) {
+        self.open.fetch_sub(1, Relaxed);
+        if link.closed(&connection) && !matches!(error, PeerError::Idle) {
             tracing::warn!("lost node {peer} ({channel:?}): {error}");
             self.report_lost(peer, channel);
+        }
+    }
+
+    /// Never returns: the connection is still read, until the peer has closed it.
+    async fn retire_when_idle(&self, link: &Link, connection: &Arc<Connection>) -> PeerError {
+        loop {
+            sleep(IDLE_LIMIT).await;
+            let is_idle = !connection.take_was_used();
+            if is_idle && self.open.load(Relaxed) > CONNECTIONS_KEPT && link.closed(connection) {
+                connection.push(&Frame::Goodbye);
+                connection.retire();
+            }
         }
     }
 
@@ -343,7 +387,7 @@ impl Peers {
         for frame in frames {
             match frame {
                 Frame::Message(message) => messages.push(message),
-                Frame::Ping => {}
+                Frame::Ping | Frame::Goodbye => {}
                 Frame::Question(id, question) => self.respond(from, id, question),
                 Frame::Response(id, response) => {
                     if let Some(asker) = self.asked.lock().remove(&id) {

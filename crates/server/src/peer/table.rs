@@ -11,8 +11,11 @@ const PAGE: usize = 64;
 /// Numbers are never used again, so this bounds how many nodes a cluster can have in its life.
 const PAGES: usize = 4096;
 
+/// By node, and then by channel.
+type Page = [[Link; 2]; PAGE];
+
 /// Pages are made when a node on them is first needed.
-pub struct Table(Box<[OnceLock<Box<[[Link; 2]; PAGE]>>]>);
+pub struct Table(Box<[OnceLock<Box<Page>>]>);
 
 impl Table {
     pub fn new() -> Self {

@@ -159,6 +159,23 @@ fn a_peer_that_dies_is_reported() {
 }
 
 #[test]
+fn a_crowded_node_closes_an_idle_connection_and_nobody_counts_as_lost() {
+    let [two, three] = pair();
+    two.runtime.block_on(async {
+        two.asks(3).await;
+        two.peers.open.fetch_add(CONNECTIONS_KEPT, Relaxed);
+        let closed = async {
+            while three.peers.open.load(Relaxed) > 0 {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(PATIENCE, closed).await.unwrap();
+        two.asks(3).await;
+    });
+    assert!(two.lost.try_recv().is_err() && three.lost.try_recv().is_err());
+}
+
+#[test]
 fn garbage_costs_only_its_own_connection() {
     let [two, three] = pair();
     two.runtime.block_on(async {

@@ -94,7 +94,7 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
     let (node, applicant) = (seed.as_node(2), &seed.trust.tls.as_applicant);
     let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
     let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
-    let knock = Greeting::Knock(Knock { shape, profile: profile(9), is_blank: true });
+    let knock = Greeting::Knock(Knock { shape, profile: profile(9), is_blank: true, moved: None });
     assert!(seed.hears(&node, &seed.hello(2)).await && seed.hears(applicant, &knock).await);
     assert!(!seed.hears(&node, &seed.hello(3)).await);
     assert!(!seed.hears(&node, &knock).await);
