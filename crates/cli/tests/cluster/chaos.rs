@@ -11,7 +11,7 @@ fn shortest(replicas: u32) -> Run {
         kernels: 3,
         secure: false,
         moves: false,
-        out: [env!("CARGO_TARGET_TMPDIR"), if secure { "secure" } else { "" }].iter().collect(),
+        out: env!("CARGO_TARGET_TMPDIR").into(),
         workload: Workload { seconds: 0, seed: replicas.into(), desks: 4, rate: 100 },
     }
 }
@@ -33,7 +33,8 @@ fn groups_of_five_keep_every_promise() {
 
 #[test]
 fn a_secure_cluster_keeps_every_promise() {
-    every_fault_once(Run { secure: true, ..shortest(3) });
+    let run = shortest(3);
+    every_fault_once(Run { secure: true, out: run.out.join("secure"), ..run });
 }
 
 #[test]
