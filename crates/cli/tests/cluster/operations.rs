@@ -79,13 +79,15 @@ fn a_destroyed_node_is_healed_with_no_command_even_if_it_led_the_control_plane()
     let victim = at_rest(&mut cluster, "a steward", |_| true).control.unwrap().leader.unwrap();
     cluster.kill(&[victim]).and_then(|()| cluster.wipe(victim)).unwrap();
 
-    let is_whole = |kernel: &api::Kernel| {
-        let serving = kernel.replicas.iter().filter(|it| it.state == ReplicaState::Serving);
-        serving.count() == 3 && kernel.replicas.len() == 3
+    // Twelve replicas on the four nodes that are left.
+    let is_healed = |cluster: &Cluster| {
+        let kernels = cluster.describe().ok()?.kernels;
+        let replicas = || kernels.iter().flat_map(|kernel| &kernel.replicas);
+        let share = |node| replicas().filter(|it| it.node == node).count();
+        let all_serve = replicas().all(|it| it.state == ReplicaState::Serving);
+        (all_serve && cluster.running().into_iter().all(|node| share(node) == 3)).then_some(())
     };
-    let healed =
-        |cluster: &Cluster| cluster.describe().ok()?.kernels.iter().all(is_whole).then_some(());
-    cluster.wait_for("three serving replicas of every kernel", healed).unwrap();
+    cluster.wait_for("the replicas to be rebuilt and even", is_healed).unwrap();
     trading.goes_on(&mut cluster);
 
     // That was no mere show: it can lose another now.
@@ -153,6 +155,7 @@ fn a_kernel_goes_from_three_replicas_to_five_to_one_and_back() {
         at_rest(&mut cluster, "the new size", sizes);
         trading.goes_on(&mut cluster);
     }
+    at_rest(&mut cluster, "five even nodes", |it| is_even(it, 5));
     trading.finish();
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
@@ -176,7 +179,8 @@ fn a_halted_replica_is_rebuilt_if_so_configured_and_its_evidence_kept() {
 fn wiped_seeds_wait_for_the_last_disk_and_come_back_as_themselves() {
     let mut cluster = start(3, 1);
     let ((_, founded), firm) = (identity(&cluster, 3), open_firm_on(&cluster, 0));
-    let replicas = cluster.describe().unwrap().kernels.remove(0).replicas;
+    let replicas =
+        at_rest(&mut cluster, "the control kernel too", |_| true).kernels.remove(0).replicas;
     cluster.hash_at(3, 0, replicas.iter().filter_map(|it| it.committed).max().unwrap()).unwrap();
     cluster.kill(&[1, 2, 3]).unwrap();
     [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
