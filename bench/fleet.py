@@ -4,6 +4,7 @@
     bench/fleet.py --nodes 1000 --kernels 1024 --replicas 3 --lose 50 --dir /dev/shm/fleet
 
 Every node gets the same command but for its ports, its folder and one of three zones. It runs in a network of its own.
+Each node takes nine threads and some 50 MB of memory: see that the machine has as many to spare.
 """
 
 import argparse
@@ -30,7 +31,7 @@ def start(options, number):
         "seeds": seeds, "nodes": options.nodes, "kernels": options.kernels, "replicas": options.replicas,
         "zone": f"zone-{number % 3}", "data-dir": options.dir / str(number),
         "http": f"127.0.0.1:{HTTP + number}", "peer-listen": f"127.0.0.1:{PEER + number}",
-        "io-threads": 1, "node-threads": 1, "archive-threads": 2,
+        "io-threads": 1, "node-threads": 1, "run-threads": 1, "archive-threads": 2,
     }
     with open(options.dir / f"{number}.log", "w") as log:
         return subprocess.Popen([options.crank, "node", *(f"--{name}={value}" for name, value in flags.items())], stderr=log)
