@@ -73,6 +73,7 @@ impl Member {
             threads: Threads::default(),
             trial: Default::default(),
             archiving: Default::default(),
+            explaining: Default::default(),
             allow_faults: false,
             security: Default::default(),
         };
