@@ -56,7 +56,7 @@ enum Command {
     /// app, and again whenever it is saved
     Dev(dev::Options),
     /// Run one node
-    Node(node::Options),
+    Node(Box<node::Options>),
     /// Make the keys of a secure cluster
     #[command(subcommand)]
     Authority(authority::Command),
