@@ -14,7 +14,7 @@ export function advise(words) {
   const missing = /^Cannot find (?:name|module) '(?:node:)?([^']+)'/.exec(words)?.[1];
   const instead = missing && MISSING.find(([pattern]) => pattern.test(missing));
   if (instead) return `actors have no \`${missing}\`; ${instead[1]}`;
-  if (/'number'/.test(words) && /'(bigint|u64|i64)'/.test(words)) {
+  if (/'(number|-?[\d.]+|[ui](8|16|32))'/.test(words) && /'(bigint|u64|i64)'/.test(words)) {
     return `${words}\n  A 64-bit integer is a \`bigint\`: write \`5n\`, or convert with \`BigInt(..)\` or \`Number(..)\`.`;
   }
   if (/'Call<.*>'/.test(words)) return `${words}\n  A call has no result until it is awaited.`;

@@ -43,7 +43,7 @@ fn error(cluster: &Cluster, path: &str, argument: Value) -> Error {
 
 #[track_caller]
 fn expect(error: Error, outcome: crank_client::api::Outcome, words: &str) {
-    assert!(error.outcome() == outcome && error.problem.detail.contains(words), "{error:?}");
+    assert!(error.problem.outcome == outcome && error.problem.detail.contains(words), "{error:?}");
 }
 
 fn cash(cluster: &Cluster, account: &str) -> u64 {

@@ -16,6 +16,7 @@ export class Till {
     await ctx.actor(Till, "other").add(5); // error: write `5n`
     await ctx.actor(Till, "other").subtract(5n); // error: 'subtract' does not exist
     this.cash = ctx.actor(Till, "other").add(5n); // error: no result until it is awaited
+    this.cash += 1; // error: write `5n`
     performance.now(); // error: use `Date.now()`, which is the batch's time
     setTimeout(() => {}, 5); // error: `await ctx.sleep(ms)`
     crypto.randomUUID(); // error: use `Math.random()`
