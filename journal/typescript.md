@@ -21,7 +21,7 @@ text, and `link.rs` merges the two modules. Everything else, postcard and CBOR i
 ## What a delivery costs
 
 `benches/deliveries.rs`: the sandbox alone, the best of 500 rounds, on a machine with a load of 30 to 70 on 32 cores. The fuel
-is exact; trust it more than the times.
+is exact; trust it more than the times. Only the sandbox and the engine were optimised as in a release.
 
 | | us | Fuel | Task, bytes |
 |---|---|---|---|
