@@ -20,6 +20,7 @@ impl Options {
 
     pub fn chaos(self) -> Result<()> {
         build::release()?;
+        crank_forge::build_app("tidewater-next", true)?;
         self.hand_to("crank-chaos", &["run"])
     }
 

@@ -33,10 +33,14 @@ impl Legend {
     /// A key as JSON, or in hex if it is not what the manifest says.
     pub fn key(&self, actor_type: &str, map: &str, key: &[u8]) -> Json {
         let schema = self.0.get(actor_type).and_then(|maps| maps.get(map));
-        let mut rest = key;
-        let read = schema.and_then(|schema| read(schema, &mut rest));
-        read.filter(|_| rest.is_empty()).unwrap_or_else(|| Json::hex(key))
+        read_key(schema.unwrap_or(&Value::Null), key)
     }
+}
+
+/// A row's key as JSON, or in hex if it is not what its schema says.
+pub fn read_key(schema: &Value, key: &[u8]) -> Json {
+    let mut rest = key;
+    read(schema, &mut rest).filter(|_| rest.is_empty()).unwrap_or_else(|| Json::hex(key))
 }
 
 fn read(schema: &Value, rest: &mut &[u8]) -> Option<Json> {

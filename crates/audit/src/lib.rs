@@ -59,6 +59,7 @@ pub use export::{ExportError, Exported, export};
 pub use history::Export;
 pub use index::{Endorsement, IndexError};
 pub use keyring::{Keyring, NodeKey};
+pub use legend::read_key;
 pub use listing::{Page, Paging};
 pub use live::Live;
 pub use progress::Progress;

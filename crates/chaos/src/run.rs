@@ -27,6 +27,9 @@ pub struct Run {
     /// Tidewater's module
     #[arg(long, default_value = "target/apps/tidewater.wasm")]
     pub app: PathBuf,
+    /// A later version, which the run upgrades to and rolls back from
+    #[arg(long, default_value = "target/apps/tidewater-next.wasm")]
+    pub next_app: PathBuf,
     /// Replicas of each kernel: 3 or 5
     #[arg(long, default_value_t = 3)]
     pub replicas: u32,
@@ -70,6 +73,7 @@ impl Run {
         let record = out.join("record.ndjson");
         let mut session =
             Session::begin(&cluster.urls(), cluster.credentials(), workload, &record)?;
+        session.keep_upgrading(fs::read(&self.next_app)?);
         let length = Duration::from_secs(workload.seconds.into());
         let outcome = Nemesis::new(&mut cluster, &network, &session)
             .rage(seed, length, self.moves)

@@ -104,6 +104,12 @@ impl Actors {
         places.filter(|place| *place != Place::Root)
     }
 
+    /// Where it has timers, oldest first.
+    pub fn timers(&self, actor: &ActorName) -> impl Iterator<Item = Place> {
+        let first = Place::Timer(crank_abi::TimerId(0));
+        self.store.range(actor, first, None).map(|(path, _)| path.place())
+    }
+
     /// Writes or removes a value, provisionally. Returns the one that was there, if it differs.
     pub fn write(
         &mut self,

@@ -7,6 +7,7 @@ use crank_abi::Envelope;
 use crank_sandbox::Sandbox;
 
 use crate::checkpoint::{Listing, Part, Saved};
+use crate::obey::Objection;
 use crate::state::State;
 use crate::{
     Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, RULES,
@@ -90,6 +91,11 @@ impl Kernel {
             },
             Query::Parked => Answer::Parked(state.mail.parked()),
             Query::Traffic { most } => Answer::Traffic(state.traffic(*most)?),
+            Query::Actor(actor, framing) => match state.portray(actor, framing) {
+                Ok(portrait) => Answer::Actor(Box::new(portrait)),
+                Err(Objection::Problem(problem)) => Answer::Refused(problem),
+                Err(Objection::Fault(fault)) => return Err(fault),
+            },
             Query::Standing => Answer::Standing(state.mail.standing(state.head.version())),
             Query::Logbook => Answer::Logbook(state.logbook.entries()),
         })

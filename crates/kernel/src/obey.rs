@@ -86,7 +86,8 @@ impl State {
         Ok(())
     }
 
-    fn own<'a>(&self, vat: &'a Vat) -> Result<&'a Vat, Problem> {
+    /// Refuses a vat of another kernel.
+    pub fn own<'a>(&self, vat: &'a Vat) -> Result<&'a Vat, Problem> {
         let is_short = vat.name.len() <= 2 * NAME_BYTES_MAX + 1;
         require(is_short, Code::TooLarge, "no vat has so long a name")?;
         let owner = self.mail.slots.owner(vat.id);

@@ -5,8 +5,8 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Era, Finished, Hash, Incident, KernelId, LogbookEntry, Packet, Problem, Recovery,
-    RequestId, Revision, Standing, StreamPosition, Traffic, Version,
+    ActorId, Era, Finished, Framing, Hash, Incident, KernelId, LogbookEntry, Packet, Portrait,
+    Problem, Recovery, RequestId, Revision, Standing, StreamPosition, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -57,6 +57,8 @@ pub enum Query {
         /// How many vats, lanes and streams to name, of each.
         most: u16,
     },
+    /// What does an actor hold?
+    Actor(ActorId, Framing),
     /// What have operators set?
     Standing,
     /// What have they done lately?
@@ -102,6 +104,8 @@ pub enum Answer {
     },
     /// The busiest vats, lanes and streams.
     Traffic(Traffic),
+    /// The actor.
+    Actor(Box<Portrait>),
     /// The rules, quotas and pauses.
     Standing(Standing),
     /// The last directives that took effect, oldest first.

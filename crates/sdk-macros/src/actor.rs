@@ -148,10 +148,12 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
 
 /// Decodes the argument, lends the state, runs the function and answers.
 fn handler(method: &Method) -> TokenStream {
+    // Named here, since the argument's span may be another macro's, whose hygiene would hide them.
+    let (name, bytes) = (quote!(__argument), quote!(__bytes));
     let (decode, argument) = match &method.argument {
         Some((_, argument)) => (
-            quote_spanned!(argument.span()=> let __argument = __sdk::argument::<#argument>(__bytes);),
-            Some(quote!(__argument)),
+            quote_spanned!(argument.span()=> let #name = __sdk::argument::<#argument>(#bytes);),
+            Some(name),
         ),
         None => (quote!(__sdk::no_argument(__bytes);), None),
     };

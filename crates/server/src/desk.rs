@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use crank_control::{Delta, Version};
 use crank_kernel::KernelId;
 use crank_node::{Event, Intervention, NodeId, ReplicaState};
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
+use crate::compiler::Compiler;
 use crate::control::Control;
 use crate::inbox::Inbox;
 use crate::peer::Peers;
@@ -23,6 +25,10 @@ pub enum Question {
     Squad(Version, Vec<NodeId>, Duration),
     /// What does your map say that mine does not?
     News(Version),
+    /// Begin to compile this module, which has passed its trial and is about to be deployed.
+    Compile(Bytes),
+    /// Say when you have.
+    FinishCompiling,
     /// Do this to one of your replicas.
     Intervene(KernelId, Intervention),
 }
@@ -33,7 +39,7 @@ pub enum Response {
     Status(NodeStatus),
     Squad(Survey),
     News(Delta),
-    /// The node has taken the intervention in. Its effects may still be to come.
+    /// The node has taken the order in. Its effects may still be to come.
     Done,
     /// The node does not run with `--allow-faults`.
     FaultsNotAllowed,
@@ -48,6 +54,7 @@ pub struct Desk {
     pub me: NodeId,
     pub allow_faults: bool,
     pub inbox: Inbox,
+    pub compiler: Compiler,
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
 }
@@ -71,6 +78,14 @@ impl Desk {
                     Response::Squad(self.surveyor.relay(peers, squad, patience).await)
                 }
                 Question::News(theirs) => Response::News(self.control.map().since(theirs)),
+                Question::Compile(module) => {
+                    self.compiler.begin(module).await;
+                    Response::Done
+                }
+                Question::FinishCompiling => {
+                    self.compiler.finish().await;
+                    Response::Done
+                }
                 Question::Intervene(kernel, intervention) => {
                     self.intervene(kernel, intervention).await
                 }

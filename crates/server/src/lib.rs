@@ -22,6 +22,7 @@
 
 mod archives;
 mod catalog;
+mod compiler;
 mod control;
 mod crash;
 mod custody;

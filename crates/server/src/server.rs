@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::archives::Archives;
 use crate::catalog::Catalog;
+use crate::compiler::Compiler;
 use crate::control::{self, Control, Rounds};
 use crate::crash::abort_on_panic;
 use crate::custody::{Custody, carry_history};
@@ -186,6 +187,7 @@ fn start(
         me,
         allow_faults: settings.allow_faults,
         inbox: inbox.clone(),
+        compiler: Compiler::new(sandbox.clone()),
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
     };

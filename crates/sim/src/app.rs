@@ -10,12 +10,14 @@ use crank_kernel::{
 /// Stands for the module in most seeds. A real one outweighs all the rest of a small kernel's state, so
 /// it would take most of a seed's time, and its layer of the checkpoint would never be merged.
 const TOKEN: &[u8] = b"the module under test";
+const NEXT_TOKEN: &[u8] = b"its next version";
 
 /// A module, compiled once for all nodes, seeds and threads.
 #[derive(Clone)]
 pub struct App {
     pub(crate) sandbox: Sandbox,
     module: Bytes,
+    next: Option<Bytes>,
     manifest: Manifest,
 }
 
@@ -38,17 +40,32 @@ impl App {
         let Ok(Answer::Apps(mut apps)) = kernel.query(&Query::Apps) else {
             panic!("a kernel lists its apps");
         };
-        Self { sandbox, module, manifest: apps.remove(0).manifest }
+        Self { sandbox, module, next: None, manifest: apps.remove(0).manifest }
+    }
+
+    /// Adds a later version that behaves alike. Some seeds upgrade to it and roll back, amid their faults.
+    ///
+    /// # Panics
+    /// If it does not compile.
+    pub fn with_next(self, next: Vec<u8>) -> Self {
+        self.sandbox.alias(NEXT_TOKEN, &self.sandbox.load(&next).expect("the next version loads"));
+        Self { next: Some(next.into()), ..self }
     }
 
     /// The same app, with a token in place of its module. Nothing but the sandbox can tell.
     pub(crate) fn abridged(&self) -> Self {
-        Self { module: Bytes::from_static(TOKEN), ..self.clone() }
+        let next = self.next.as_ref().map(|_| Bytes::from_static(NEXT_TOKEN));
+        Self { module: Bytes::from_static(TOKEN), next, ..self.clone() }
     }
 
     /// The two steps of its deploy.
     pub(crate) fn deploy(&self) -> [Command; 2] {
         deploy(&self.module)
+    }
+
+    /// Those of its next version, if it has one.
+    pub(crate) fn upgrade(&self) -> Option<[Command; 2]> {
+        self.next.as_ref().map(deploy)
     }
 
     /// The kernel on which an actor lives, in a cluster of so many.

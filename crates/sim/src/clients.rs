@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, KernelId, Key, Outcome, Query, Request, RequestState,
+    ActorId, Answer, BatchIndex, Code, Directive, KernelId, Key, Outcome, Query, Request,
+    RequestState,
 };
 use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
 
 use crate::agenda::Agenda;
 use crate::judge::Replay;
 use crate::probe::Probe;
+use crate::rollout::Rollout;
 use crate::shape::ms;
 use crate::workload::{decode, encode};
 use crate::world::true_time;
@@ -29,6 +31,7 @@ pub(crate) struct Clients {
     timeouts: Agenda<Ticket>,
     /// The last key that a workload used with each actor.
     keys: BTreeMap<ActorId, Key>,
+    rollout: Rollout,
 }
 
 /// A workload, with every call that it has made.
@@ -58,8 +61,16 @@ impl Clients {
             .into_iter()
             .map(|workload| Activity { workload, calls: Vec::new() })
             .collect();
-        let (sent, keys) = Default::default();
-        Self { chance, workloads, agenda: Agenda::new(), timeouts: Agenda::new(), sent, keys }
+        let (sent, keys, rollout) = Default::default();
+        Self {
+            chance,
+            workloads,
+            agenda: Agenda::new(),
+            timeouts: Agenda::new(),
+            sent,
+            keys,
+            rollout,
+        }
     }
 
     /// Takes one step of the deploy, on every kernel.
@@ -67,6 +78,22 @@ impl Clients {
         for kernel in world.shape.placement.kernels() {
             let job = Job::new(kernel, Operation::Command(world.app.deploy()[step].clone()));
             self.agenda.add(world.now(), Errand::Send(job));
+        }
+    }
+
+    /// Sets an operator to work.
+    pub fn roll_out(&mut self, world: &World, rollout: Rollout) {
+        self.rollout = rollout;
+        self.direct(world);
+    }
+
+    fn direct(&mut self, world: &World) {
+        let Some((wait, commands)) = self.rollout.advance() else { return };
+        for (kernel, command) in commands {
+            let directive =
+                Directive { principal: "operator".into(), note: String::new(), command };
+            let job = Job::new(kernel, Operation::Directive(Box::new(directive)));
+            self.agenda.add(world.now() + wait, Errand::Send(job));
         }
     }
 
@@ -147,6 +174,9 @@ impl Clients {
                     Freshness::Linearizable,
                 );
                 self.send(world, Job { persistent: false, ..Job::new(job.kernel, operation) });
+            }
+            Some(Reply::Done(_)) if matches!(job.operation, Operation::Directive(_)) => {
+                self.direct(world);
             }
             Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}
         }

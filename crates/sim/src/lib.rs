@@ -27,6 +27,7 @@ mod fault;
 mod judge;
 mod nemesis;
 mod probe;
+mod rollout;
 mod shape;
 mod simulator;
 #[cfg(test)]

@@ -88,6 +88,7 @@ impl Arguments {
             crank_forge::app("tidewater"),
             if few { Optimize::None } else { Optimize::Speed },
         );
+        let app = app.with_next(crank_forge::app("tidewater-next"));
         let mut simulator = Simulator::new(app, tidewater::workloads);
         let without: Faults = self.without.iter().copied().collect();
         if let Some(only) = &self.only {

@@ -43,6 +43,7 @@ pub(crate) enum Probe {
     PacketRepeatedInLog,
     WrongClockLed,
     WorkedUnderSiege,
+    TaskOutlivedItsRelease,
     ElectedInJointGroup,
     ChangedUnderStalePlacement,
     ReplacedUnderSiege,

@@ -10,6 +10,7 @@ use crate::failure::catch;
 use crate::judge::Replay;
 use crate::nemesis::Nemesis;
 use crate::probe::Probe;
+use crate::rollout::{Rollout, assert_one_version};
 use crate::shape::ms;
 use crate::{App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
 
@@ -66,6 +67,7 @@ pub struct Report {
 
 struct Run {
     chance: Chance,
+    operator: Chance,
     world: World,
     clients: Clients,
     nemesis: Nemesis,
@@ -88,7 +90,7 @@ impl Simulator {
         let world = World::new(app, shape.clone(), chance.fork(), self.tracing);
         let nemesis = Nemesis::new(chance.fork(), faults.clone(), &world);
         let clients = Clients::new(chance.fork(), (self.workloads)(&mut chance.fork()));
-        let mut run = Run { chance, world, clients, nemesis };
+        let mut run = Run { chance, operator: Chance::new(!seed), world, clients, nemesis };
 
         // What goes wrong in the open often began with a false word, so the audit is held either way.
         let aloud = matches!(self.tracing, Tracing::Story | Tracing::Everything);
@@ -119,6 +121,8 @@ impl Run {
         if self.nemesis.shut.is_empty() {
             self.nemesis.rage(&mut self.world);
             self.clients.plan(&self.world, self.chance.scale(24..=200), storm);
+            let rollout = Rollout::plan(&mut self.operator, &self.world, storm);
+            self.clients.roll_out(&self.world, rollout);
             self.pass(storm, |_| false);
         }
         self.nemesis.relent(&mut self.world);
@@ -202,6 +206,7 @@ impl Run {
         if self.nemesis.shut.is_empty() {
             self.world.assert_histories(replays);
             replays.iter().for_each(Replay::assert_finished);
+            assert_one_version(replays);
             self.clients.check(&self.world.app, replays);
         }
     }

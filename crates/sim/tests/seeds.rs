@@ -6,7 +6,8 @@ use std::sync::LazyLock;
 use crank_sim::{App, Optimize, Simulator, Tracing, tidewater};
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| {
-    Simulator::new(App::new(crank_forge::app("tidewater"), Optimize::None), tidewater::workloads)
+    let app = App::new(crank_forge::app("tidewater"), Optimize::None);
+    Simulator::new(app.with_next(crank_forge::app("tidewater-next")), tidewater::workloads)
 });
 
 fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {

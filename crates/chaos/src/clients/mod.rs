@@ -4,6 +4,7 @@ mod audit;
 mod closing;
 mod desk;
 mod survey;
+mod upgrades;
 mod waiting;
 mod wire;
 
@@ -78,6 +79,18 @@ impl Session {
             desks.spawn_on(desk.work(stopping.clone()), runtime.handle());
         }
         Ok(Self { wire, runtime, stopping, desks, crowd })
+    }
+
+    /// From now on, keeps upgrading Tidewater to this module and rolling it back.
+    pub fn keep_upgrading(&mut self, next: Vec<u8>) {
+        let (wire, stopping) = (self.wire.clone(), self.stopping.clone());
+        let flips = async move {
+            if let Err(error) = upgrades::flip(wire.clone(), next, stopping).await {
+                wire.record.write(&Entry::Trouble(format!("{error:#}")));
+            }
+            Vec::new()
+        };
+        self.desks.spawn_on(flips, self.runtime.handle());
     }
 
     /// Lets the work finish, reads the final books, and audits the history with the given `crank`

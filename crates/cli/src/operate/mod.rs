@@ -1,5 +1,6 @@
 //! Operators' commands. `docs/operations.md` and `docs/incidents.md` are their guides.
 
+mod apps;
 mod incidents;
 mod levers;
 mod nodes;
@@ -16,6 +17,10 @@ use crate::report::Report;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// List the apps, and the versions of each that kernels keep
+    Apps(apps::List),
+    /// Make an app's previous version active again
+    Rollback(apps::Rollback),
     /// List, drain and remove nodes
     #[command(subcommand)]
     Nodes(nodes::Command),
@@ -57,6 +62,8 @@ impl Command {
             Self::Move(command) => command.run(report).await,
             Self::Replicas(replicas) => replicas.run(report).await,
             Self::Policy(policy) => policy.run(report).await,
+            Self::Apps(list) => list.run(report).await,
+            Self::Rollback(rollback) => rollback.run(report).await,
             Self::Top(options) => options.run(report).await,
             Self::Incidents(command) => command.run(report).await,
             Self::Vat(command) => command.run(report).await,

@@ -6,6 +6,7 @@ fn shortest(replicas: u32) -> Run {
     Run {
         crank: env!("CARGO_BIN_EXE_crank").into(),
         app: crank_forge::app_path("tidewater"),
+        next_app: crank_forge::app_path("tidewater-next"),
         replicas,
         nodes: Some(replicas + 1),
         kernels: 3,

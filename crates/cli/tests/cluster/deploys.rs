@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use crank_client::Method;
-use crank_client::api::Outcome::Unknown;
+use crank_client::api::Outcome::{Refused, Unknown};
 use crank_harness::Cluster;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::stage::{body, is_open, open_firm_on, problem, setup};
+use crate::stage::{CALM, Trading, body, crank, is_open, open_firm_on, problem, setup};
 
 /// Tidewater under another hash: it ends in an empty custom section with this name.
 fn version(name: u8) -> Vec<u8> {
@@ -48,4 +48,48 @@ fn two_deploys_at_once_leave_one_version_or_say_that_they_may_not_have() {
         .wait_for("one version", |cluster| Some(active_modules(cluster)).filter(is_one))
         .unwrap();
     assert!(is_open(&cluster, &firm));
+}
+
+fn roles(cluster: &Cluster) -> Value {
+    let listed = crank(cluster, &["apps"]);
+    let rows = listed["versions"].as_array().unwrap().iter();
+    rows.map(|row| json!([row["version"], row["role"], row["kernels"]])).collect()
+}
+
+#[test]
+fn tidewater_is_upgraded_and_rolled_back_under_load_and_the_history_replays() {
+    let mut cluster =
+        setup(3, 3).flags(CALM).flags(["--checkpoint-bytes", "200000"]).start().unwrap();
+    let (trading, next) = (Trading::begin(&mut cluster), crank_forge::app_path("tidewater-next"));
+    crank(&cluster, &["deploy", next.to_str().unwrap()]);
+    assert_eq!(roles(&cluster), json!([["0.2.0", "active", 3], ["0.1.0", "previous", 3]]));
+    trading.goes_on(&mut cluster);
+
+    let first = crank(&cluster, &["rollback", "tidewater"])["module"].as_str().unwrap().to_owned();
+    crank(&cluster, &["rollback", "tidewater", "--to", &first]);
+    assert_eq!(roles(&cluster), json!([["0.1.0", "active", 3], ["0.2.0", "previous", 3]]));
+    trading.goes_on(&mut cluster);
+
+    crank(&cluster, &["deploy", next.to_str().unwrap()]);
+    trading.goes_on(&mut cluster);
+    trading.finish();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_module_that_does_not_fit_and_a_rollback_to_nowhere_are_refused() {
+    let cluster = setup(3, 2).flags(CALM).start().unwrap();
+    // Its state has a field by another name, and no migration.
+    let mut misfit = std::fs::read(crank_forge::app_path("tidewater")).unwrap();
+    while let Some(place) = misfit.windows(8).position(|text| text == b"outgoing") {
+        misfit[place..place + 8].copy_from_slice(b"reserved");
+    }
+    let send = |path, body: Vec<u8>| cluster.http(1, (Method::POST, path), &[], body).unwrap();
+    let refusal = problem(&send("/v1/apps", misfit), 409, Refused);
+    let difference = "firm state at .cash.reserved: was absent, is now required";
+    assert!(refusal.code == "incompatible" && refusal.detail.contains(difference), "{refusal:?}");
+
+    let nowhere = json!({"module": "00".repeat(32)}).to_string();
+    problem(&send("/v1/apps/tidewater/rollback", nowhere.into()), 409, Refused);
+    assert_eq!(roles(&cluster), json!([["0.1.0", "active", 2]]));
 }

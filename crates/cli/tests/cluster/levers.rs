@@ -58,3 +58,28 @@ fn what_an_operator_has_set_is_still_set_after_every_node_was_killed() {
     crank(&cluster, &["vat", "resume", "firm/f1"]);
     body(&try_to_open(&cluster, 1, "f1").unwrap(), 200);
 }
+
+#[test]
+fn an_operator_sees_an_actors_state_tasks_and_timers() {
+    let cluster = setup(3, 2).flags(CALM).start().unwrap();
+    crank(&cluster, &["deploy", crank_forge::app_path("probe").to_str().unwrap()]);
+    let script =
+        json!([{"Add": 7}, {"Fill": [0, 3, 2]}, {"After": [9_000_000, []]}, {"Sleep": 9_000_000}]);
+    crank(&cluster, &["call", "puppet/a", "perform", &script.to_string(), "--async"]);
+    let look =
+        |query: &str| body(&cluster.get(2, &format!("/v1/state/puppet/{query}")).unwrap(), 200);
+
+    let actor = look("a?most=2");
+    assert_eq!((&actor["vat"], &actor["root"]["value"]["count"]), (&json!("puppet/a"), &json!(7)));
+    assert_eq!(column(&actor["maps"][0]["rows"], "key"), [0, 1]);
+    assert_eq!(
+        (&actor["task_count"], &actor["tasks"][0]["invocation"]["args"]),
+        (&json!(1), &script)
+    );
+    assert_eq!(column(&actor["timers"], "due_ms"), column(&actor["tasks"], "wakes_ms"));
+
+    let rest = look(&format!("a?map=rows&from={}", actor["maps"][0]["next"].as_str().unwrap()));
+    let rows = json!([{"key": 2, "shape": 0, "value": "xx"}]);
+    assert_eq!(rest["maps"], json!([{"name": "rows", "rows": rows, "next": null}]));
+    assert_eq!(look("nobody")["root"], Value::Null);
+}

@@ -39,6 +39,11 @@ impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
         self.unordered(0).collect::<BTreeMap<_, _>>().into_iter()
     }
 
+    /// Every value, in an order that differs on every replica.
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.unordered(0).map(|(_, value)| value)
+    }
+
     /// Returns the value that was there.
     pub fn insert(&mut self, key: &K, value: V) -> Option<V> {
         let before = self.remove(key);

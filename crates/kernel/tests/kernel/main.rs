@@ -20,3 +20,4 @@ mod replay;
 mod settlement;
 mod traffic;
 mod undo;
+mod upgrades;

@@ -1,37 +1,55 @@
-//! Listing and deploying apps.
+//! Listing, deploying and rolling back apps.
 //!
-//! A deploy installs the module on every kernel and only then activates it on any, so that no message
-//! meets a kernel that lacks its code. The door keeps no record of how far it got: both commands can be
-//! repeated, so a deploy that was cut short is finished by sending it again.
-//!
-//! Two deploys through different doors may reach the kernels in different orders. So each ends by asking
-//! every kernel what is active: whichever activated last then sees any mixture, and reports `unknown`.
+//! A deploy installs the module on every kernel, so that no message meets a kernel that lacks its code.
+//! Then kernel 0 makes the release, which puts all deploys in one order, whichever doors they came through.
+//! That is the moment of no return: kernels tell each other of an upgrade, so it would spread even if this
+//! door died. The door has them all follow only so as to know when they have.
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use bytes::Bytes;
-use crank_kernel::{Answer, Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem, Query};
-use crank_node::{Freshness, Operation, Reply};
+use crank_kernel::{
+    Answer, Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem, Query, Role, Version,
+};
+use crank_node::Reply;
 use crank_trust::Need;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::answer::turned_away;
+use super::directives::{Answered, InKernel, at_batch, noted};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Shared, body};
+use super::{Door, Pass, Shared, body};
+use crate::compiler::compile_on;
 
 /// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
 const BYTES_AT_ONCE: usize = 8 << 20;
+const KERNELS_AT_ONCE: usize = 64;
 
-/// Each answer carries every app's manifest.
-const CONFIRMATIONS_AT_ONCE: usize = 32;
+/// The kernel that numbers releases.
+const FIRST: KernelId = KernelId(0);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Rollback {
+    /// It is named so that to ask twice is not to roll forward again.
+    module: String,
+    #[serde(default)]
+    note: String,
+}
 
 pub fn routes() -> Vec<Route> {
     let app = object(json!({"module": text(), "manifest": {"type": "object"}}));
     let deployed = object(json!({"name": text(), "version": text(), "module": text()}));
+    let version = object(json!({
+        "name": text(), "version": text(), "module": text(), "release": number(), "time_ms": number(),
+        "role": {"enum": ["active", "previous", "converter", "installed", "draining"]}, "tasks": number(),
+    }));
     vec![
         Route::get("/v1/apps", Need::Token, list)
             .named("apps", "List the deployed apps")
@@ -39,7 +57,14 @@ pub fn routes() -> Vec<Route> {
         Route::post("/v1/apps", Need::Administer, deploy)
             .named("deploy", "Install or upgrade an app")
             .takes_as("application/wasm", json!({}))
+            .answers("It is active on every kernel.", deployed.clone()),
+        Route::post("/v1/apps/{app}/rollback", Need::Administer, roll_back)
+            .named("rollBack", "Make an app's previous module active again")
+            .takes(noted(json!({"module": text()}), &["module"]))
             .answers("It is active on every kernel.", deployed),
+        Route::get("/v1/kernels/{kernel}/versions", Need::Watch, list_versions)
+            .named("versions", "The modules that a kernel keeps, and why")
+            .answers("App by app, latest first.", at_batch(json!({"versions": list_of(version)}))),
     ]
 }
 
@@ -50,7 +75,7 @@ async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({"kernels": door.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
 }
 
-async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiError> {
+async fn deploy(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Value>, ApiError> {
     let deadline = Instant::now() + door.settings.request_timeout;
     let module = Bytes::from(body::read(body, MODULE_BYTES_MAX, deadline).await?);
     if !module.starts_with(b"\0asm") {
@@ -63,67 +88,89 @@ async fn deploy(State(door): Shared, body: Body) -> Result<Json<Value>, ApiError
     let (hash, at_once) = (Hash::of(&module), BYTES_AT_ONCE / module.len());
     if door.catalog.known().apps.iter().all(|app| app.module != hash) {
         door.settings.trial.judge(&module).await?;
+        let nodes = door.control.map().nodes().map(|(node, _)| node).collect();
+        compile_on(&door.peers, nodes, (&module, at_once), door.settings.request_timeout).await;
     }
 
     // One kernel goes first, so that a module that all would refuse is logged by one alone.
-    let (install, activate) = (Command::Install { module }, Command::Activate { module: hash });
-    let (first, rest) = (0..1, 1..door.settings.kernel.kernels);
-    command(&door, first.clone(), &install, 1).await.map_err(turned_away)?;
-    command(&door, rest.clone(), &install, at_once).await.map_err(turned_away)?;
-    command(&door, first, &activate, 1).await.map_err(turned_away)?;
-    command(&door, rest, &activate, usize::MAX).await.map_err(|reply| match reply {
-        Reply::Refused(problem) | Reply::Unknown(problem) => unfinished(problem),
-        other => turned_away(other),
-    })?;
-
-    confirm(&door, hash).await.map_err(unfinished)?;
-    door.catalog.refresh(Instant::now()).await.map_err(unfinished)?;
-    let known = door.catalog.known();
-    let app = known.apps.iter().find(|app| app.module == hash);
-    let app = app.ok_or_else(|| unfinished(overtaken()))?;
-    let (name, version) = (&app.manifest.name, &app.manifest.version);
-    tracing::info!("deployed {name} {version}, module {hash}");
-    Ok(Json(json!({"name": name, "version": version, "module": hash.to_string()})))
+    let install = Command::Install { module };
+    door.direct(FIRST, (&pass, ""), install.clone()).await.map_err(turned_away)?;
+    door.direct_the_rest((&pass, ""), &install, at_once).await.map_err(turned_away)?;
+    release(&door, (&pass, ""), hash).await
 }
 
-/// Has each of the kernels carry out a command. The error is the first reply that is not `Done`.
-async fn command(
-    door: &Door,
-    kernels: std::ops::Range<u32>,
-    command: &Command,
-    at_once: usize,
-) -> Result<(), Reply> {
-    let on_one = |kernel| async move {
-        let operation = Operation::Command(command.clone());
-        match door.inbox.perform(KernelId(kernel), operation, door.settings.request_timeout).await {
-            Reply::Done(_) => Ok(()),
-            other => Err(other),
+async fn roll_back(
+    State(door): Shared,
+    pass: Pass,
+    app: Result<Path<String>, PathRejection>,
+    body: Body,
+) -> Answered {
+    let (Rollback { module, note }, Path(app)) = (door.read_json(body).await?, app?);
+    let module: Hash =
+        module.parse().map_err(|_| ApiError::bad_request("a module is 64 hex digits"))?;
+    let is_it = |kept: &Version| kept.app == app && kept.release.module == module;
+    let is_at_hand = async |kernel| {
+        let versions = versions(&door, KernelId(kernel)).await?;
+        if versions
+            .iter()
+            .any(|kept| is_it(kept) && matches!(kept.role, Role::Active | Role::Previous))
+        {
+            return Ok(());
         }
-    };
-    stream::iter(kernels).map(on_one).buffer_unordered(at_once.max(1)).try_collect().await
-}
-
-/// Sees that a module is still the active one on every kernel.
-async fn confirm(door: &Door, module: Hash) -> Result<(), Problem> {
-    let on_one = |kernel| async move {
-        let read = Operation::Read(Query::Apps, Freshness::Linearizable);
-        match door.inbox.perform(KernelId(kernel), read, door.settings.request_timeout).await {
-            Reply::Read(Answer::Apps(apps), _) if apps.iter().any(|app| app.module == module) => {
-                Ok(())
-            }
-            Reply::Refused(problem) => Err(problem),
-            _ => Err(overtaken()),
-        }
+        let detail =
+            format!("that is not the app's previous module on kernel {kernel}; deploy its file");
+        Err(ApiError::from(Problem::new(Code::Conflict, detail)))
     };
     let kernels = stream::iter(0..door.settings.kernel.kernels);
-    kernels.map(on_one).buffer_unordered(CONFIRMATIONS_AT_ONCE).try_collect().await
+    kernels.map(is_at_hand).buffer_unordered(KERNELS_AT_ONCE).try_collect::<()>().await?;
+    release(&door, (&pass, &note), module).await
 }
 
-fn overtaken() -> Problem {
-    Problem::new(Code::Unavailable, "another deploy overtook it")
+async fn list_versions(State(door): Shared, kernel: InKernel) -> Answered {
+    let kernel = door.kernel_numbered(kernel?.0)?;
+    let (Answer::Versions(versions), batch) = door.ask(kernel, Query::Versions).await? else {
+        unreachable!("the answer to another question")
+    };
+    let versions: Value = versions.iter().map(describe).collect();
+    Ok(Json(json!({"kernel": kernel, "batch": batch, "versions": versions})))
 }
 
-fn unfinished(problem: Problem) -> ApiError {
-    let detail = format!("the app may be active on only some kernels; deploy it again ({problem})");
-    ApiError::unknown(Problem { detail, ..problem })
+/// Makes a module that every kernel has the active one.
+async fn release(door: &Door, by: (&Pass, &str), module: Hash) -> Answered {
+    door.direct(FIRST, by, Command::Activate { module }).await.map_err(turned_away)?;
+    let released = async || {
+        let mut versions =
+            versions(door, FIRST).await.map_err(|_| unfinished("kernel 0 is away"))?;
+        versions.retain(|kept| kept.release.module == module && kept.role == Role::Active);
+        versions.pop().ok_or_else(|| unfinished("another deploy overtook it"))
+    };
+    let Version { app, version, release, .. } = released().await?;
+    let followed = door.direct_the_rest(by, &Command::Follow(release), KERNELS_AT_ONCE).await;
+    followed.map_err(|reply| match reply {
+        Reply::Refused(problem) | Reply::Unknown(problem) => unfinished(&problem.detail),
+        other => turned_away(other),
+    })?;
+    released().await?;
+    door.catalog.refresh(Instant::now()).await.map_err(|problem| unfinished(&problem.detail))?;
+    tracing::info!("released {app} {version}, module {module}");
+    Ok(Json(json!({"name": app, "version": version, "module": module.to_string()})))
+}
+
+async fn versions(door: &Door, kernel: KernelId) -> Result<Vec<Version>, ApiError> {
+    match door.ask(kernel, Query::Versions).await? {
+        (Answer::Versions(versions), _) => Ok(versions),
+        other => unreachable!("the answer to another question: {other:?}"),
+    }
+}
+
+fn describe(Version { app, version, release, time, role, tasks }: &Version) -> Value {
+    json!({
+        "name": app, "version": version, "module": release.module.to_string(),
+        "release": release.number, "time_ms": time, "role": role, "tasks": tasks,
+    })
+}
+
+fn unfinished(why: &str) -> ApiError {
+    let detail = format!("the module may be active on only some kernels; send it again ({why})");
+    ApiError::unknown(Problem::new(Code::Unavailable, detail))
 }

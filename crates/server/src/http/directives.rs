@@ -6,6 +6,8 @@ use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
 use crank_kernel::{Answer, BatchIndex, Command, Directive, Invocation, KernelId, Outcome, Query};
 use crank_node::{Freshness, Operation, Reply};
+use futures_util::TryFutureExt;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -59,7 +61,19 @@ impl Door {
         }
     }
 
-    /// The same, as a route's whole answer.
+    /// The same on every kernel but the first, so many at a time. The error is the first that comes.
+    pub(super) async fn direct_the_rest(
+        &self,
+        by: (&Pass, &str),
+        command: &Command,
+        at_once: usize,
+    ) -> Result<(), Reply> {
+        let on_one = |kernel| self.direct(KernelId(kernel), by, command.clone()).map_ok(drop);
+        let kernels = stream::iter(1..self.settings.kernel.kernels);
+        kernels.map(on_one).buffer_unordered(at_once.max(1)).try_collect().await
+    }
+
+    /// One command on one kernel, as a route's whole answer.
     pub(super) async fn carry_out(
         &self,
         kernel: KernelId,

@@ -11,7 +11,6 @@ use crank_kernel::{
 };
 use crank_node::Reply;
 use crank_trust::Need;
-use futures_util::stream::{self, StreamExt, TryStreamExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -176,11 +175,9 @@ async fn adopt_rules(State(door): Shared, pass: Pass, body: Body) -> Answered {
         Order::Set(Policy { rules: rules.max(policy.rules), ..policy }).facts(map)
     };
     door.control.amend(require).await?;
-    let adopt =
-        |kernel| door.direct(KernelId(kernel), (&pass, &note), Command::AdoptRules { rules });
-    adopt(0).await.map_err(turned_away)?;
-    let rest = stream::iter(1..door.settings.kernel.kernels).map(adopt);
-    rest.buffer_unordered(KERNELS_AT_ONCE).try_collect::<Vec<_>>().await.map_err(|reply| {
+    let (by, adopt) = ((&pass, &*note), Command::AdoptRules { rules });
+    door.direct(KernelId(0), by, adopt.clone()).await.map_err(turned_away)?;
+    door.direct_the_rest(by, &adopt, KERNELS_AT_ONCE).await.map_err(|reply| {
         let (Reply::Refused(problem) | Reply::Unknown(problem)) = reply else {
             return turned_away(reply);
         };

@@ -16,6 +16,7 @@ mod levers;
 mod lines;
 mod nodes;
 mod openapi;
+mod portraits;
 mod probes;
 mod receipt;
 mod route;
@@ -92,6 +93,7 @@ fn routes() -> impl Iterator<Item = Route> {
         levers::routes,
         nodes::routes,
         openapi::routes,
+        portraits::routes,
         probes::routes,
         stream::routes,
         tokens::routes,

@@ -198,8 +198,10 @@ impl Peers {
         let asked = Asked(self, self.next_question.fetch_add(1, Relaxed));
         let (respond, response) = oneshot::channel();
         self.asked.lock().insert(asked.1, respond);
-        self.push(node, Channel::Urgent, &Frame::Question(asked.1, question));
-        self.flush(node, Channel::Urgent);
+        let channel =
+            if let Question::Compile(_) = question { Channel::Bulk } else { Channel::Urgent };
+        self.push(node, channel, &Frame::Question(asked.1, question));
+        self.flush(node, channel);
         timeout(patience, response).await.ok()?.ok()
     }
 

@@ -1,6 +1,7 @@
 use std::sync::mpsc;
 
 use crank_control::{Charter, Profile, Version};
+use crank_kernel::{Optimize, Sandbox};
 use crank_node::{Config, Node, Now};
 use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -8,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::connection::{Connection, Queue};
 use super::*;
 use crate::Threads;
+use crate::compiler::Compiler;
 use crate::control::Control;
 use crate::inbox::{Inbox, Mail};
 use crate::survey::Surveyor;
@@ -108,7 +110,8 @@ impl Member {
             let listener = TcpListener::from_std(listener).unwrap();
             let control = Arc::new(Control::new(map, inbox.clone(), PATIENCE));
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
-            let desk = Desk { me, allow_faults: false, inbox, control, surveyor };
+            let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
+            let desk = Desk { me, allow_faults: false, inbox, compiler, control, surveyor };
             Peers::start(&settings, (String::new(), boot), (listener, None), desk, Arc::default())
         });
         Self { peers, lost, runtime }

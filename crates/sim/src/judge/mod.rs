@@ -275,6 +275,9 @@ impl Judge {
                 (batch, Statement::Read(query, answer))
             }
             (Operation::Command(command), Reply::Done(batch)) => (batch, Statement::Done(command)),
+            (Operation::Directive(directive), Reply::Done(batch)) => {
+                (batch, Statement::Done(directive.command))
+            }
             _ => panic!("n{node} gives #{} an answer of the wrong kind: {reply:?}", ticket.0),
         };
         self.clients.reflected(ticket, batch, probes);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, BatchIndex, Command, Finished, Hash, Input, Kernel, KernelId,
-    Key, Notice, Packet, Query, Request, RequestId, RootSum, Settings, StreamPosition,
+    Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, Settings, StreamPosition,
 };
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
@@ -122,6 +122,12 @@ impl Replay {
             Notice::Refused(attempt, _) => drop(input(attempt)),
             Notice::Done(attempt) => match input(attempt) {
                 (Input::Command(command), _) => self.done.push(command),
+                (Input::Directive(directive), _) => {
+                    self.done.push(directive.command);
+                    let Answer::Versions(kept) = self.query(&Query::Versions) else { return };
+                    let drains = kept.iter().any(|it| it.role == Role::Previous && it.tasks > 0);
+                    probes.reach_if(drains, Probe::TaskOutlivedItsRelease);
+                }
                 _ => panic!("{notice:?} is for no command"),
             },
             &Notice::Saved(ref attempt, id) => {

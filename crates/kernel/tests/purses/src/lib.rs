@@ -1,0 +1,86 @@
+//! Several versions of one app, for the kernel's tests of upgrades.
+//!
+//! They share a module, to be built once. A test picks one by changing a byte of the file.
+
+mod first;
+mod second;
+mod third;
+
+use crankworks::__private::{Registered, run};
+
+/// Found by its text, so nothing else may spell it.
+static MARK: [u8; 16] = *b"purses version ?";
+
+/// Stores its coins as text, with no migration, and has lost and changed methods.
+#[crankworks::state]
+#[derive(Default)]
+struct Misfit {
+    coins: String,
+    pockets: crankworks::Map<String, i64>,
+}
+
+#[crankworks::actor(name = "purse")]
+impl Misfit {
+    #[public]
+    fn add(_coins: u8) -> Option<String> {
+        None
+    }
+}
+
+#[allow(unsafe_code, dead_code, reason = "what `app!` would write")]
+#[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+extern "C" fn crank_run(entry_length: usize) -> i32 {
+    let (version, purse) = match std::hint::black_box(&MARK)[15] {
+        b'1' => ("1", Registered::of::<first::Purse>()),
+        b'2' => ("2", Registered::of::<second::Purse>()),
+        b'3' => ("3", Registered::of::<third::Purse>()),
+        _ => ("misfit", Registered::of::<Misfit>()),
+    };
+    run("purses", version, &[purse], entry_length)
+}
+
+/// The methods that all versions share. They reach the state through `deposit` and `count`.
+#[macro_export]
+macro_rules! purse {
+    ($version:literal, ($($options:tt)*), $($more:tt)*) => {
+        #[crankworks::actor($($options)*)]
+        impl Purse {
+            /// Adds to the purse and to a pocket, and says which version did.
+            #[public]
+            #[grant("probe")]
+            fn add(&mut self, coins: i64) -> Vec<String> {
+                self.deposit(coins);
+                vec![$version.into()]
+            }
+
+            /// The same, after so many milliseconds.
+            #[public]
+            async fn add_later(ctx: Context<Self>, order: (u64, i64)) -> Result<Vec<String>> {
+                ctx.sleep(Duration::from_millis(order.0)).await;
+                ctx.with(|purse| purse.add(order.1))
+            }
+
+            /// The same, by a timer.
+            #[public]
+            fn set_timer(ctx: Context<Self>, order: (u64, i64)) {
+                ctx.after(Duration::from_millis(order.0), |me| me.add(order.1));
+            }
+
+            /// Pays two coins to another purse, one at a time. Says which versions paid and were paid.
+            #[public]
+            async fn pay(ctx: Context<Self>, to: String) -> Result<Vec<String>> {
+                let to = ctx.actor::<Purse>(&to);
+                let (one, other) = crankworks::join(to.add(1), to.add(1)).await;
+                Ok([ctx.with(|purse| purse.add(-2))?, one?, other?].concat())
+            }
+
+            /// The coins in the purse and in its pockets, and the deposits that each has counted.
+            #[view]
+            fn summary(&self) -> [i64; 4] {
+                self.count()
+            }
+
+            $($more)*
+        }
+    };
+}
