@@ -16,6 +16,7 @@ static MARK: [u8; 16] = *b"purses version ?";
 #[derive(Default)]
 struct Misfit {
     coins: String,
+    #[allow(dead_code, reason = "only its schema matters")]
     pockets: crankworks::Map<String, i64>,
 }
 
