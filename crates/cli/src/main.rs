@@ -47,6 +47,7 @@ struct Crank {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
 enum Command {
     /// Start an app, in a new folder
     New(project::New),

@@ -1,6 +1,8 @@
 //! A server's life: starting its parts in order, and stopping in a way that costs clients least.
 
+use std::fs::Permissions;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +32,7 @@ use crate::peer::Peers;
 use crate::restoring::restore;
 use crate::runs::Runs;
 use crate::survey::Surveyor;
-use crate::trust::Trust;
+use crate::trust::{Trust, Vigil};
 use crate::{Settings, listen};
 
 /// A handover takes a few round trips. When the whole cluster stops, no one will take over at all.
@@ -100,6 +102,10 @@ async fn live(settings: Settings) -> Result<(), StartError> {
 
     // The folder comes before the ports: of two copies of one node, it is what the second is told.
     let claim = Claim::new(&settings.data_dir).map_err(StartError::storage)?;
+    if claim.is_blank() && settings.security.join_secret.is_some() {
+        // It will hold all that tokens guard. Whoever widens this later has a reason.
+        std::fs::set_permissions(&settings.data_dir, Permissions::from_mode(0o700))?;
+    }
     let (peer_at, http_at) = (settings.peer_listen.clone(), settings.http_listen.clone());
     let peer_listener = listen::bind(&peer_at).await.and_then(listen::open);
     let peer_listener = peer_listener.map_err(cannot_listen("peers", &peer_at))?;
@@ -192,13 +198,7 @@ fn start(
         surveyor: Arc::clone(&surveyor),
     };
     let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
-    let guard = match &trust {
-        Some(trust) => {
-            trust.follow(control.watch());
-            Guard::closed(trust.secret.tokens(), control.watch(), &settings.security)
-        }
-        None => Guard::Open(settings.security.hosts_with(&profile.url)),
-    };
+    trust.iter().for_each(|trust| trust.follow(control.watch()));
     let port = (peer_listener, trust.clone());
     let peers = Peers::start(&settings, (address, boot), port, desk, counters);
 
@@ -224,6 +224,13 @@ fn start(
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         peers: Arc::clone(&peers),
+    };
+    let guard = match &trust {
+        Some(trust) => {
+            let vigil = Vigil::start(Arc::clone(&control), Arc::clone(&peers), me);
+            Guard::closed(trust.secret.tokens(), (control.watch(), vigil), &settings.security)
+        }
+        None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };
     let door = Door {
         guard,

@@ -1,7 +1,8 @@
 //! Clients' connections: how many there may be, and how long one may dawdle.
 //!
 //! A connection is a stranger's until the guard has accepted a request on it. Until then it has a seat
-//! on the [`Porch`], and ten seconds in all.
+//! on the [`Porch`], and ten seconds in all. Afterwards it lasts a little longer than that request's token,
+//! or a thief could go on holding all of a principal's connections.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::Door;
@@ -94,7 +95,7 @@ impl Host {
         let mut talk = std::pin::pin!(talk);
         let stays = tokio::select! {
             biased;
-            () = visit.known() => true,
+            _ = visit.known() => true,
             _ = &mut talk => return,
             () = seat.lost() => false,
             () = sleep(STRANGER_LIMIT) => false,
@@ -115,12 +116,18 @@ impl Host {
         });
         let connection = self.protocols.serve_connection(TokioIo::new(stream), service);
         let mut connection = std::pin::pin!(connection);
+        let outlived = async {
+            visit.known().await.lapsed().await;
+            sleep(STRANGER_LIMIT).await;
+        };
         tokio::select! {
             biased;
             _ = &mut connection => return,
-            () = self.door.closing() => connection.as_mut().graceful_shutdown(),
+            () = self.door.closing() => {}
+            () = outlived => {}
         }
-        let _ = connection.await;
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(self.door.settings.request_timeout, connection).await;
     }
 }
 

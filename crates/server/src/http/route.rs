@@ -137,6 +137,9 @@ async fn guard<T: 'static>(
     need: Need,
     handler: impl Handler<T, Arc<Door>>,
 ) -> Response {
+    if need != Need::Nothing {
+        door.guard.ready().await;
+    }
     let is_multiplexed = request.version() >= Version::HTTP_2;
     let places = match door.guard.admit(&request, need) {
         Ok(admitted) => admitted.map_or_else(Places::default, |(pass, places)| {

@@ -193,6 +193,7 @@ impl Stream {
 
     /// Starts the next lines.
     async fn submit(&mut self) {
+        self.door.guard.ready().await;
         let (known, mut errands) = (self.door.catalog.known(), Vec::new());
         let (has_lapsed, mut is_penalised) = (self.pass.check().is_err(), false);
         for _ in 0..STRIDE {

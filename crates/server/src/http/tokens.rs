@@ -75,7 +75,7 @@ async fn revoke(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Valu
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
     }
     let at_ms = now_ms();
-    door.control.amend(|map| Ok(vec![revoked.fact(map, at_ms)])).await?;
+    door.control.amend(|map| Ok(Vec::from_iter(revoked.fact(map, at_ms)))).await?;
     tracing::info!("{} revoked {revoked:?}", pass.principal());
     Ok(Json(describe_revocation(&revoked, at_ms)))
 }

@@ -11,6 +11,7 @@ mod revocation;
 mod security;
 #[cfg(test)]
 mod tests;
+mod vigil;
 
 use std::io;
 use std::path::PathBuf;
@@ -29,6 +30,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
+pub use self::vigil::Vigil;
 use crate::peer::Socket;
 
 /// All that a node of a secure cluster knows of who belongs.

@@ -24,10 +24,10 @@ pub struct Triggers {
 const PREFIX: &str = "revoked/";
 
 impl Revoked {
-    /// What revokes it as of now. A clock that is behind cannot shorten an earlier revocation.
-    pub fn fact(&self, map: &Map, now_ms: u64) -> Fact {
-        let at_ms = now_ms.max(map.note(&self.note()).map_or(0, |note| time_in(note)));
-        Fact::Note(self.note(), Some(at_ms.to_le_bytes().to_vec().into()))
+    /// What revokes it as of now, unless the map says so already, or names a later time.
+    pub fn fact(&self, map: &Map, now_ms: u64) -> Option<Fact> {
+        let is_news = map.note(&self.note()).is_none_or(|note| time_in(note) < now_ms);
+        is_news.then(|| Fact::Note(self.note(), Some(now_ms.to_le_bytes().to_vec().into())))
     }
 
     /// All that a map has, each with its time.

@@ -1,6 +1,6 @@
 //! What a node is told about whom to let in.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -60,6 +60,8 @@ impl Security {
     pub(crate) fn hosts_with(&self, url: &str) -> Vec<String> {
         let uri = url.parse::<axum::http::Uri>().unwrap_or_default();
         let own = uri.host().map(|host| host.trim_matches(['[', ']']).to_owned());
-        own.into_iter().chain(self.hosts.iter().cloned()).collect()
+        let is_here = |host: &&String| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let here = own.as_ref().filter(is_here).map(|_| "localhost".to_owned());
+        own.into_iter().chain(here).chain(self.hosts.iter().cloned()).collect()
     }
 }

@@ -1,13 +1,16 @@
 //! What a good token can and cannot do, and how it ends.
 
 use std::fs;
+use std::io::{ErrorKind, Read};
 use std::path::Path;
+use std::time::Instant;
 
 use crank_client::{Client, Config, Credentials, Method, Request};
+use crank_harness::Cluster;
 use serde_json::json;
 
 use super::{Stream, Token, balance_of, open_market, refusal, start};
-use crate::stage::{body, crank};
+use crate::stage::{Act, body, crank};
 
 const SETTLE: (Method, &str) = (Method::POST, "/v1/actors/contract/ab/settle");
 const TRADE: &str = r#"{"qty": 1, "price": 10}"#;
@@ -48,9 +51,12 @@ fn one_principal_cannot_read_replay_or_block_the_requests_of_another() {
     }
 
     // The principal is in the log. No token is anywhere but in the file that is meant to hold one.
-    cluster.audit(&cluster.folder().join("export")).unwrap();
+    let mut export = cluster.crank();
+    export.args(["history", "export"]).arg(cluster.folder().join("export"));
+    assert!(!export.env("CRANK_TOKEN", &a.text).status().unwrap().success());
+    assert!(export.env("CRANK_TOKEN", &auditor.text).status().unwrap().success());
     cluster.terminate(&cluster.all()).unwrap();
-    assert!(holds(&cluster.node(1).data_dir, "firm/a"));
+    assert!(holds(&cluster.node(1).data_dir, "firm/b"));
     let admin = cluster.credentials().token.clone().unwrap();
     fs::remove_file(cluster.folder().join("cluster.json")).unwrap();
     for token in [&a.text, &b.text, &auditor.text, &admin] {
@@ -94,6 +100,8 @@ fn expiry_and_revocation_end_a_stream_that_is_already_open() {
         while let Some(answer) = stream.next() {
             assert_eq!((&answer["status"], &answer["code"]), (&json!(401), &json!(code)));
         }
+        let closed = stream.0.read_to_end(&mut Vec::new());
+        assert!(!closed.is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
     }
     assert_eq!(untouched.ask(&balance_of("b")).unwrap()["status"], 200);
     assert!(open(&cluster, &Token::of_firm(&cluster, "c", ""), "c").is_some());
@@ -113,13 +121,40 @@ fn tokens_are_judged_by_a_node_that_restarts_all_alone() {
 
     // Node 4 cannot sign. With one seed back it has tokens made, though the control plane is still down.
     let terms = r#"{"principal": "night-shift", "role": "operator", "lifetime_s": 1000}"#;
-    let make = |cluster: &crank_harness::Cluster| {
-        cluster.http(4, (Method::POST, "/v1/tokens"), &[], terms).unwrap()
-    };
+    let make =
+        |cluster: &Cluster| cluster.http(4, (Method::POST, "/v1/tokens"), &[], terms).unwrap();
     assert_eq!(refusal(&make(&cluster), 503), "unavailable");
     cluster.restart(&[1]).unwrap();
     let made = cluster.wait_for("a token", |cluster| make(cluster).json().ok()).unwrap();
     assert_eq!(Token::from(made).get(&cluster, 4, "/metrics").status, 200);
+}
+
+#[test]
+fn a_node_that_was_away_during_a_revocation_never_honours_the_token() {
+    let mut cluster = start(4, &[]);
+    let faults: [(Act, Act); 2] =
+        [(Cluster::kill, Cluster::restart), (Cluster::pause, Cluster::resume)];
+    for (leave, come_back) in faults {
+        let token = Token::of_firm(&cluster, "a", "");
+        assert_eq!(token.get(&cluster, 4, "/v1/token").status, 200);
+        leave(&mut cluster, &[4]).unwrap();
+        let (left, revoked) = (Instant::now(), json!({"id": token.id}).to_string());
+        let revoke = |cluster: &Cluster| {
+            let response = cluster.http(1, (Method::POST, "/v1/revocations"), &[], &*revoked);
+            // A shorter pause counts as being present.
+            (response.ok()?.status == 200 && left.elapsed().as_secs() >= 3).then_some(())
+        };
+        cluster.wait_for("the revocation", revoke).unwrap();
+        (1..=3).for_each(|node| token.wait_until(&mut cluster, node, "token_revoked"));
+        come_back(&mut cluster, &[4]).unwrap();
+        let bearer = format!("Bearer {}", token.text);
+        let ask = |cluster: &Cluster| {
+            cluster.http(4, (Method::GET, "/v1/token"), &[("authorization", &bearer)], "").ok()
+        };
+        let first = cluster.wait_for("its first answer", ask).unwrap();
+        let is_excused = cluster.log(4).unwrap().contains("no other node has said");
+        assert!(is_excused || refusal(&first, 401) == "token_revoked");
+    }
 }
 
 #[test]
@@ -132,7 +167,7 @@ fn the_client_says_why_it_is_shut_out_and_goes_on_with_a_new_token() {
     let config = Config::new(&cluster.urls()).unwrap().timeout(crank_harness::PATIENCE);
     let connect = Client::connect(config.credentials(&credentials));
     let client = cluster.with_client(async |_| connect.await).unwrap();
-    let read = |cluster: &crank_harness::Cluster| {
+    let read = |cluster: &Cluster| {
         cluster.with_client(async |_| client.send(&Request::view("firm", "a", "balance")).await)
     };
     read(&cluster).unwrap();

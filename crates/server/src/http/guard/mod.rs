@@ -29,7 +29,7 @@ pub use self::allowance::{Places, weight};
 pub use self::pass::Pass;
 pub use self::visit::Visit;
 use super::error::ApiError;
-use crate::Security;
+use crate::trust::{Security, Vigil};
 
 /// Tokens whose signatures are remembered: several for each of Tidewater's firms.
 const REMEMBERED_MAX: usize = 1 << 17;
@@ -45,6 +45,7 @@ pub enum Guard {
 pub struct Tokens {
     checker: TokenChecker,
     maps: watch::Receiver<Arc<Map>>,
+    vigil: Arc<Vigil>,
     rate: NonZeroU32,
     remembered: RwLock<HashMap<Box<str>, Pass>>,
     /// So that more tokens do not buy a principal more.
@@ -54,11 +55,25 @@ pub struct Tokens {
 impl Guard {
     pub fn closed(
         checker: TokenChecker,
-        maps: watch::Receiver<Arc<Map>>,
+        (maps, vigil): (watch::Receiver<Arc<Map>>, Arc<Vigil>),
         security: &Security,
     ) -> Self {
         let (remembered, accounts) = Default::default();
-        Self::Closed(Tokens { checker, maps, rate: security.principal_rate, remembered, accounts })
+        Self::Closed(Tokens {
+            checker,
+            maps,
+            vigil,
+            rate: security.principal_rate,
+            remembered,
+            accounts,
+        })
+    }
+
+    /// Returns once it can judge, which is at once unless the node has just been down or paused.
+    pub async fn ready(&self) {
+        if let Self::Closed(tokens) = self {
+            tokens.vigil.caught_up().await;
+        }
     }
 
     /// The sender's pass, if it meets a route's need, and the places that the request takes. Where

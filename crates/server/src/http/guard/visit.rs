@@ -18,23 +18,29 @@ const FORGERY_PERIOD: Duration = Duration::from_secs(1);
 /// One connection.
 #[derive(Default)]
 pub struct Visit {
-    /// Its place among the connections of the first principal that it was used for.
-    place: OnceLock<Places>,
+    /// The first good token that it showed, and its place among that principal's connections.
+    first: OnceLock<(Pass, Places)>,
     introduced: Notify,
     /// When the current period began, and the forgeries since.
     forgeries: Mutex<Option<(Instant, u32)>>,
 }
 
 impl Visit {
-    /// Returns once a request on it has shown a good token. Only its own task may wait for that.
-    pub async fn known(&self) {
-        self.introduced.notified().await;
+    /// Returns the first good token that a request on it shows.
+    pub async fn known(&self) -> &Pass {
+        loop {
+            let introduced = self.introduced.notified();
+            match self.first.get() {
+                Some((pass, _)) => return pass,
+                None => introduced.await,
+            }
+        }
     }
 
     pub(super) fn introduce(&self, pass: &Pass) -> Result<(), ApiError> {
-        if self.place.get().is_none() {
-            let _ = self.place.set(pass.allowance().connect()?);
-            self.introduced.notify_one();
+        if self.first.get().is_none() {
+            let _ = self.first.set((pass.clone(), pass.allowance().connect()?));
+            self.introduced.notify_waiters();
         }
         Ok(())
     }
