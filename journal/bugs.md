@@ -145,3 +145,7 @@ now stay queued. Found by the demand that streams end fully acknowledged (seed 1
 **A learner that was wanted alone could wait for ever.** It was blank, the placement named nobody else, and the leader's one
 greeting was lost. It dropped the leader's entries without a word, as any replica does before it has joined. It now asks whoever
 speaks to it and is not among those that it asks anyway. Found by the demand to recover (seed 10126).
+
+**A node took a revoked token again after a crash.** It had refused the token, from a map that was not yet on its disk, and was
+then started with every other node down. Tokens are now judged by the map as saved. Found by the test of a node that restarts
+alone, on its third run.

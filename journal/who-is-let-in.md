@@ -47,6 +47,9 @@ control plane has answered would close that, and stop all trading at the first r
 few others for up to two seconds first (`trust/vigil.rs`), also after a pause. A node that is cut off stays a hole, as wide as the
 token's lifetime; it can commit nothing, but can still answer `min_batch` reads.
 
+A test then killed a node just after it had first refused a revoked token, and started it alone. It took the token again: the
+map is saved in the background. The guard now follows the map as it is on the disk, so what a node has refused stays refused.
+
 ## A request's id is not a secret
 
 Keys were already scoped by principal, so it looked as if requests were too. But an id is a hash of the principal, actor

@@ -228,7 +228,7 @@ fn start(
     let guard = match &trust {
         Some(trust) => {
             let vigil = Vigil::start(Arc::clone(&control), Arc::clone(&peers), me);
-            Guard::closed(trust.secret.tokens(), (control.watch(), vigil), &settings.security)
+            Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings.security)
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };

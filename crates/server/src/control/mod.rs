@@ -19,7 +19,7 @@ use crank_kernel::{Answer, Code, Command, KernelId, Problem, Query};
 use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
 use crank_storage::Memo;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::moves::{Move, Moves};
 pub use self::rounds::Rounds;
@@ -27,12 +27,15 @@ use crate::inbox::Inbox;
 
 /// The longest pause between tries at an amendment that another has overtaken.
 const RETRY_PAUSE_MS: u64 = 100;
+const SAVE_PATIENCE: Duration = Duration::from_secs(5);
 const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The map, as far as this node knows it.
 pub struct Control {
     pub moves: Moves,
     map: watch::Sender<Arc<Map>>,
+    /// The newest that is on the disk, or that the disk would not take in time.
+    kept: watch::Sender<Arc<Map>>,
     inbox: Inbox,
     patience: Duration,
     /// This node's amendments would only overtake each other.
@@ -54,7 +57,8 @@ impl Control {
     /// The node behind `inbox` must start from the same map.
     pub fn new(map: Map, inbox: Inbox, patience: Duration) -> Self {
         let (map, amending) = (watch::Sender::new(Arc::new(map)), Default::default());
-        Self { moves: Moves::default(), map, inbox, patience, amending }
+        let kept = watch::Sender::new(Arc::clone(&map.borrow()));
+        Self { moves: Moves::default(), map, kept, inbox, patience, amending }
     }
 
     /// The newest map that has reached this node.
@@ -65,6 +69,17 @@ impl Control {
     /// Tells of each newer one.
     pub fn watch(&self) -> watch::Receiver<Arc<Map>> {
         self.map.subscribe()
+    }
+
+    /// Tells of each newer one only once a crash would not take it back, as far as the disk allows.
+    pub fn watch_kept(&self) -> watch::Receiver<Arc<Map>> {
+        self.kept.subscribe()
+    }
+
+    /// Returns once [`watch_kept`](Self::watch_kept) has told of the map as it is now.
+    pub async fn until_kept(&self) {
+        let version = self.map().version();
+        let _ = self.watch_kept().wait_for(|kept| kept.version() >= version).await;
     }
 
     /// Takes in news from the registry or a peer, and tells the node which kernels it concerns.
@@ -125,8 +140,21 @@ impl Control {
         loop {
             let newer = maps.wait_for(|map| map.version() > saved).await.map(|it| Arc::clone(&it));
             let (map, memo) = (newer.expect("we hold the sender"), memo.clone());
-            let save = move || memo.write(&(me, &*map)).map(|()| map.version());
-            match tokio::task::spawn_blocking(save).await {
+            let copy = Arc::clone(&map);
+            let save = move || memo.write(&(me, &*copy)).map(|()| copy.version());
+            let mut saving = tokio::task::spawn_blocking(save);
+            let outcome = loop {
+                match timeout(SAVE_PATIENCE, &mut saving).await {
+                    Ok(outcome) => break outcome,
+                    // A disk that hangs must not hold up a revocation.
+                    Err(_) => drop(self.kept.send_replace(self.map())),
+                }
+            };
+            self.kept.send_if_modified(|kept| {
+                let is_newer = kept.version() < map.version();
+                is_newer.then(|| *kept = map).is_some()
+            });
+            match outcome {
                 Ok(Ok(version)) => saved = version,
                 Ok(Err(error)) => {
                     tracing::warn!("cannot save the cluster map: {error}");

@@ -76,6 +76,7 @@ async fn revoke(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Valu
     }
     let at_ms = now_ms();
     door.control.amend(|map| Ok(Vec::from_iter(revoked.fact(map, at_ms)))).await?;
+    door.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", pass.principal());
     Ok(Json(describe_revocation(&revoked, at_ms)))
 }

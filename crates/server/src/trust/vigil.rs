@@ -47,6 +47,7 @@ impl Vigil {
                 let mut now_ms = kept.now_ms();
                 if now_ms >= kept.present_until_ms.load(Relaxed) {
                     ask_around(&control, &peers, me).await;
+                    control.until_kept().await;
                     now_ms = kept.now_ms();
                 }
                 kept.present_until_ms.store(now_ms + ABSENCE.as_millis() as u64, Relaxed);
