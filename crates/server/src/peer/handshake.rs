@@ -147,6 +147,12 @@ pub async fn hear<T: DeserializeOwned>(
 async fn hear_version(stream: &mut (impl AsyncRead + Unpin)) -> Result<u16, PeerError> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
+    // A TLS alert, or the start of a TLS handshake.
+    if let [0x15 | 0x16, 3, ..] = magic {
+        return Err(PeerError::Stranger(
+            "it speaks TLS, and this node has no --join-secret".into(),
+        ));
+    }
     if magic != MAGIC {
         let said = magic.escape_ascii();
         let why = format!("it does not speak the peer protocol (it began \"{said}\")");

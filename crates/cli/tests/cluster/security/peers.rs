@@ -74,7 +74,7 @@ fn a_stranger_can_neither_speak_on_the_peer_port_nor_join() {
         cluster.wait_for("a member to be answered", speaks).unwrap();
     }
 
-    assert!(refusal_of(&mut newcomer(&cluster, None)).contains("cannot join"));
+    assert!(refusal_of(&mut newcomer(&cluster, None)).contains("it speaks TLS"));
     assert!(refusal_of(&mut newcomer(&cluster, Some(&foreign))).contains("UnknownIssuer"));
     let copy = cluster.folder().join("join.secret");
     authority(&cluster, "rotate-secret", &ours);
@@ -159,11 +159,13 @@ fn an_existing_authority_can_be_used() {
     let old_token = cluster.credentials().token.clone().unwrap();
     cluster.reopen().unwrap();
 
-    let status = |token: &str| {
+    let show = |token: &str| {
         let mut command = cluster.crank();
-        command.args(["status", "--token", token, "--ca-cert", "root.pem"]).current_dir(&folder);
+        command
+            .args(["token", "show", "--token", token, "--ca-cert", "root.pem"])
+            .current_dir(&folder);
         command.output().unwrap()
     };
-    assert!(status(cluster.credentials().token.as_ref().unwrap()).status.success());
-    assert!(String::from_utf8_lossy(&status(&old_token).stderr).contains("bad_token"));
+    assert!(show(cluster.credentials().token.as_ref().unwrap()).status.success());
+    assert!(String::from_utf8_lossy(&show(&old_token).stderr).contains("bad_token"));
 }
