@@ -84,4 +84,4 @@ covers the cipher and not the system call.
 
 ## What it costs
 
-COST
+`bench/run secure` measures it.
