@@ -83,6 +83,8 @@ def measure(options, nodes, say):
     time.sleep(options.rest_s)
     say("idle", idle(nodes))
 
+    if not options.lose:
+        return
     crank("policy", "--heal-after-s", str(options.grace_s))
     for node in nodes[2::3][: options.lose]:
         node.kill()

@@ -13,7 +13,7 @@ Only the chosen options were built. The others were reasoned about, unless a fig
 | An actor in an ordinary kernel | The least new machinery. But a plain `cargo build` has no WebAssembly compiler, and the map would share a fate with trades |
 | A second use of raft-rs | A second log, gate, checkpoint and rejoin to get right. The rejoin protocol alone took a model check |
 | The typed map as a kernel's state | The planner would then be under the rules' version, and every improvement to it a new one |
-| **A registry of opaque values in one more kernel** | 75 lines in the kernel. The node crate does not know that there is a control plane |
+| **A registry of opaque values in one more kernel** | One small file in the kernel. The node crate does not know that there is a control plane |
 
 Compare-and-set on the whole map means that the steward needs no lease: of two that think they are it, one is refused. It also means that
 any node can take an order or admit a newcomer, with no protocol for finding the steward. Contention is the price. Each node amends one
@@ -67,4 +67,8 @@ times are therefore rough, and say nothing of real networks or disks. The CPU sh
 
 | Nodes, kernels x replicas | Forms in | Idle, median and busiest | Lost | Healed after the 5 s of grace |
 |---|---|---|---|---|
-| 320, 64 x 5 | 6.6 s | 0.23% and 2.1% of a core | 16 | 13 s |
+| 320, 64 x 5, first version | 6.6 s | 0.23% and 2.1% of a core | 16 | 13 s |
+| 180, 184 x 3 | 3.6 s | 0.32% and 0.9%; 10 and 57 sockets | 9 | 11 s |
+
+A run of 1,000 was begun and abandoned: each node started a run thread for every core, and together they used up the machine's 32,768
+process ids. The script now asks for one. So that size has been run only on the toy cluster, which has the steward but no network.

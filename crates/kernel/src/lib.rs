@@ -96,8 +96,8 @@ pub use remedy::Remedy;
 pub use root::RootSum;
 pub use rules::{
     BATCH_FUEL, CRANK_FUEL, DEAD_LETTERS_MAX, FIRST_RULES, LOST_REPLY_PATIENCE_MS,
-    MODULE_BYTES_MAX, NAME_BYTES_MAX, NOTE_BYTES_MAX, PACKET_BYTES_MAX, REMEDY_BYTES_MAX, RULES,
-    TURN_FUEL, VALUE_BYTES_MAX,
+    MODULE_BYTES_MAX, NAME_BYTES_MAX, NOTE_BYTES_MAX, OFFER_MS, PACKET_BYTES_MAX, REMEDY_BYTES_MAX,
+    RULES, TURN_FUEL, VALUE_BYTES_MAX,
 };
 pub use trace::{Alarm, Content, Delivery, DeliveryId, Sent, Source, Write};
 pub use traffic::{HotVat, LongLane, StreamBacklog, Traffic};

@@ -77,7 +77,7 @@ pub const PACKET_BYTES_MAX: usize = 256 << 10;
 /// How many dead letters a kernel keeps. The oldest make room; replay can find them again.
 pub const DEAD_LETTERS_MAX: usize = 1000;
 /// How long a module that was installed waits for its release: far longer than any deploy takes.
-pub(crate) const OFFER_MS: u64 = 3_600_000;
+pub const OFFER_MS: u64 = 3_600_000;
 /// How many directives its logbook keeps, likewise.
 pub(crate) const LOGBOOK_ENTRIES_MAX: usize = 1000;
 /// The longest note on a directive.

@@ -1,11 +1,13 @@
 //! Upgrading an app on a running cluster.
 
 use std::collections::BTreeSet;
+use std::process::{Child, Stdio};
 use std::thread;
 
 use crank_client::Method;
 use crank_client::api::Outcome::{Refused, Unknown};
 use crank_harness::Cluster;
+use crank_kernel::Hash;
 use serde_json::{Value, json};
 
 use crate::stage::{CALM, Trading, body, crank, is_open, open_firm_on, problem, setup};
@@ -92,4 +94,49 @@ fn a_module_that_does_not_fit_and_a_rollback_to_nowhere_are_refused() {
     let nowhere = json!({"module": "00".repeat(32)}).to_string();
     problem(&send("/v1/apps/tidewater/rollback", nowhere.into()), 409, Refused);
     assert_eq!(roles(&cluster), json!([["0.1.0", "active", 2]]));
+}
+
+/// The role of a module on a kernel, if it has that module.
+fn role(cluster: &Cluster, kernel: u32, module: &[u8]) -> Option<String> {
+    let listed = cluster.get(1, &format!("/v1/kernels/{kernel}/versions")).ok()?;
+    let (listed, hash): (Value, _) = (listed.json().ok()?, Hash::of(module).to_string());
+    let found = listed["versions"].as_array()?.iter().find(|it| it["module"] == hash)?;
+    found["role"].as_str().map(str::to_owned)
+}
+
+/// Starts a deploy, and returns once the first kernel has logged the module.
+fn begin_deploy(cluster: &mut Cluster, module: &[u8]) -> Child {
+    let file = cluster.folder().join("next.wasm");
+    std::fs::write(&file, module).unwrap();
+    let mut deploy = cluster.crank();
+    deploy.args(["deploy", "--timeout-ms", "180000"]).arg(file).stdout(Stdio::null());
+    let deploy = deploy.spawn().unwrap();
+    cluster.wait_for("the first kernel to have it", |it| role(it, 0, module)).unwrap();
+    deploy
+}
+
+#[test]
+fn a_deploy_outlives_its_client_and_can_be_repeated_after_a_crash_of_every_node() {
+    const KERNELS: u32 = 48;
+    let flags = ["--request-timeout-ms", "120000"];
+    let mut cluster = setup(3, KERNELS).flags(flags).start().unwrap();
+    let firm = open_firm_on(&cluster, KERNELS - 1);
+    let is_active = |cluster: &Cluster, module: &[u8]| {
+        (0..KERNELS).all(|kernel| role(cluster, kernel, module).as_deref() == Some("active"))
+    };
+    let end = |mut client: Child| client.kill().and_then(|()| client.wait()).unwrap();
+
+    let (second, third) = (version(b'a'), version(b'b'));
+    end(begin_deploy(&mut cluster, &second));
+    cluster.wait_for("the deploy to end", |it| is_active(it, &second).then_some(())).unwrap();
+
+    let client = begin_deploy(&mut cluster, &third);
+    cluster.kill(&cluster.all()).unwrap();
+    end(client);
+    cluster.restart(&cluster.all()).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(is_open(&cluster, &firm));
+    assert!(begin_deploy(&mut cluster, &third).wait().unwrap().success());
+    cluster.wait_for("every kernel to say so", |it| is_active(it, &third).then_some(())).unwrap();
+    assert!(is_open(&cluster, &firm));
 }

@@ -5,13 +5,16 @@
 //! That is the moment of no return: kernels tell each other of an upgrade, so it would spread even if this
 //! door died. The door has them all follow only so as to know when they have.
 
+use std::time::SystemTime;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use bytes::Bytes;
 use crank_kernel::{
-    Answer, Code, Command, Hash, KernelId, MODULE_BYTES_MAX, Problem, Query, Role, Version,
+    Answer, Code, Command, Hash, KernelId, MODULE_BYTES_MAX, OFFER_MS, Problem, Query, Role,
+    Version,
 };
 use crank_node::Reply;
 use crank_trust::Need;
@@ -82,11 +85,18 @@ async fn deploy(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Valu
         let detail = "the body is not WebAssembly; send an app's .wasm file";
         return Err(Problem::new(Code::BadModule, detail).into());
     }
+    // With a thousand kernels it may take longer than the client waits, and must not end with that.
+    let seen_through = tokio::spawn(async move { install(&door, &pass, module, deadline).await });
+    seen_through.await.map_err(|_| unfinished("this node is stopping"))?
+}
+
+/// Does only what an earlier try has left undone, so that tries which are cut short add up.
+async fn install(door: &Door, pass: &Pass, module: Bytes, deadline: Instant) -> Answered {
     let busy = || Problem::new(Code::Overloaded, "another deploy is under way; try again after it");
     let _deploying = timeout_at(deadline, door.deploying.lock()).await.map_err(|_| busy())?;
 
-    let (hash, at_once) = (Hash::of(&module), BYTES_AT_ONCE / module.len());
-    if door.catalog.known().apps.iter().all(|app| app.module != hash) {
+    let (hash, at_once) = (Hash::of(&module), (BYTES_AT_ONCE / module.len()).max(1));
+    if !holds(door, FIRST, hash).await? {
         door.settings.trial.judge(&module).await?;
         let nodes = door.control.map().nodes().map(|(node, _)| node).collect();
         compile_on(&door.peers, nodes, (&module, at_once), door.settings.request_timeout).await;
@@ -94,9 +104,27 @@ async fn deploy(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Valu
 
     // One kernel goes first, so that a module that all would refuse is logged by one alone.
     let install = Command::Install { module };
-    door.direct(FIRST, (&pass, ""), install.clone()).await.map_err(turned_away)?;
-    door.direct_the_rest((&pass, ""), &install, at_once).await.map_err(turned_away)?;
-    release(&door, (&pass, ""), hash).await
+    door.direct(FIRST, (pass, ""), install.clone()).await.map_err(turned_away)?;
+    let install_on = async |kernel| {
+        if !holds(door, kernel, hash).await? {
+            door.direct(kernel, (pass, ""), install.clone()).await.map_err(turned_away)?;
+        }
+        Ok::<_, ApiError>(())
+    };
+    let rest: Vec<_> = (1..door.settings.kernel.kernels).map(KernelId).map(install_on).collect();
+    stream::iter(rest).buffer_unordered(at_once).try_collect::<()>().await?;
+    release(door, (pass, ""), hash).await
+}
+
+/// Whether a kernel has a module, and will keep it for as long as a deploy takes.
+async fn holds(door: &Door, kernel: KernelId, module: Hash) -> Result<bool, ApiError> {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let is_kept = |kept: &Version| match kept.role {
+        Role::Active | Role::Previous => true,
+        Role::Installed => now_ms.abs_diff(kept.time.0) < OFFER_MS / 2,
+        Role::Converter | Role::Draining => false,
+    };
+    Ok(versions(door, kernel).await?.iter().any(|it| it.release.module == module && is_kept(it)))
 }
 
 async fn roll_back(
