@@ -9,14 +9,16 @@ use crate::changes::{Changes, Tracked};
 use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
 use crate::lookup::Lookup;
 
+/// A checkpoint takes about a tenth of a microsecond for each young entry, so any more are tracked at once.
+const YOUNG_MAX: usize = 2048;
+
 /// Like a [`Table`](super::Table), but it has no order, and an entry costs no tracking unless it lives to
 /// see a checkpoint.
 ///
 /// Invariant: no key is both `young` and `old`.
 pub(crate) struct HashedTable<K, V> {
-    /// What was written since the last checkpoint.
+    /// Written since the last checkpoint, and in no list of changes.
     young: Lookup<K, V>,
-    /// What that checkpoint holds, and is still so.
     old: Lookup<K, Tracked<V>>,
     changes: Changes<K, V>,
     /// How many entries the scrub has passed. One that moves meanwhile may wait for the next round.
@@ -47,7 +49,11 @@ impl<K: Field + Hash + Ord, V: Field> HashedTable<K, V> {
     /// Returns the value that was there.
     pub fn insert(&mut self, key: &K, value: V) -> Option<V> {
         let before = self.remove(key);
-        self.young.add(key.clone(), value);
+        if self.young.len() < YOUNG_MAX {
+            self.young.add(key.clone(), value);
+        } else {
+            self.old.add(key.clone(), self.changes.insert(key.clone(), value));
+        }
         before
     }
 

@@ -46,3 +46,21 @@ fn the_scrub_goes_on_where_it_stopped_and_finds_damage() {
     assert!(!table.scrub(&mut 3, Stored::check).unwrap());
     assert!(matches!(table.scrub(&mut 1, Stored::check), Err(Fault::Damaged(_))));
 }
+
+#[test]
+fn a_hashed_table_is_saved_alike_whether_its_entries_were_young_or_tracked() {
+    let (mut random, mut shadow) = (SmallRng::seed_from_u64(1), Shadow::default());
+    let mut table = HashedTable::<u16, u8>::restore(Section::Tasks, &mut shadow.saved()).unwrap();
+    let mut model = BTreeMap::new();
+    for steps in [10, 20_000, 100, 20_000, 20_000] {
+        for _ in 0..steps {
+            let (key, value) = (random.random_range(0..6000), random.random_range(0..3));
+            match random.random_ratio(2, 3) {
+                true => assert_eq!(table.insert(&key, value), model.insert(key, value)),
+                false => assert_eq!(table.remove(&key), model.remove(&key)),
+            }
+        }
+        assert!(table.sorted().eq(&model));
+        shadow.follow(&mut table);
+    }
+}
