@@ -84,4 +84,14 @@ covers the cipher and not the system call.
 
 ## What it costs
 
-`bench/run secure` measures it.
+`bench/run secure --cores 8 --seconds 8 --contracts 100000`: three nodes and the generator, four alternating runs of each, with a
+client's token so that every check is at work.
+
+| | Settled a second, each run | Median | CPU for each, in us | Median |
+|---|---|---|---|---|
+| Open | 30,649; 16,727; 27,843; 10,805 | 22,285 | 178, 192, 179, 190 | 184 |
+| Secure | 29,591; 22,312; 21,101; 11,240 | 21,707 | 184, 195, 193, 208 | 194 |
+
+The machine was shared, at a load of 80 to 160 on 32 cores, so the throughputs swing threefold and their 2.6% means nothing.
+CPU time is steadier: secure cost 1% to 9% more than the open run beside it, and 5% by the medians. The mark of 10% of
+throughput has yet to be shown on a quiet machine, and between separate ones, where packets are smaller and TLS weighs more.
