@@ -18,8 +18,14 @@ pub const VERSION: u16 = 1;
 /// Nothing unpacks to more than this, whatever its bytes claim.
 const UNPACKED_BYTES_MAX: u64 = 1 << 30;
 
-/// The cheapest ordinary level: this runs on the same cores as the kernels.
-const ZSTD_LEVEL: i32 = 1;
+/// How hard to compress: zstd's level. This runs on the same cores as the kernels.
+#[derive(Clone, Copy)]
+pub(crate) enum Effort {
+    /// For what will soon be written again.
+    Least = 1,
+    /// For what is kept for ever. It looks further back, and so finds more names that it has seen.
+    Some = 3,
+}
 
 /// Four letters that say what a file holds.
 pub(crate) type Kind = [u8; 4];
@@ -60,8 +66,8 @@ pub(crate) fn unwrap<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Result<T,
 }
 
 /// Compresses.
-pub(crate) fn pack(bytes: &[u8]) -> Bytes {
-    zstd::bulk::compress(bytes, ZSTD_LEVEL).expect("compressing to memory cannot fail").into()
+pub(crate) fn pack(bytes: &[u8], effort: Effort) -> Bytes {
+    zstd::bulk::compress(bytes, effort as i32).expect("compressing to memory cannot fail").into()
 }
 
 /// The reverse of [`pack`].

@@ -87,7 +87,8 @@ impl Segment {
         let before = summary.clone();
         batches.iter().for_each(|batch| summary.advance(batch));
         let rows: Vec<_> = batches.iter().map(|batch| (batch.hash, &batch.batch)).collect();
-        let packed = envelope::pack(&postcard::to_allocvec(&rows).expect("batches encode"));
+        let rows = postcard::to_allocvec(&rows).expect("batches encode");
+        let packed = envelope::pack(&rows, envelope::Effort::Some);
         Some(Self { kernel, span, before, digest: summary.digest, packed, attestation: None })
     }
 

@@ -57,7 +57,7 @@ impl Draft {
 
     /// Returns the file, and starts again.
     pub fn finish(&mut self) -> Bytes {
-        let file = envelope::wrap(KIND, &envelope::pack(&self.0));
+        let file = envelope::wrap(KIND, &envelope::pack(&self.0, envelope::Effort::Least));
         self.0.clear();
         file
     }
