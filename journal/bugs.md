@@ -124,6 +124,9 @@ the early roots anyway. Allowing eight checkpoints had only made this rarer. A r
 majority to have archived, so the second try fetches a peer's. Found by the demand to recover, in 25,000 seeds with concentrated
 mixes (40004095, with `--only rollback,diverge,pause,partial-partition,kill,echo,slow-disk`).
 
+**A rotten landmark stayed for ever.** They were left out of the scrub because nothing depends on them. They are now read in turn, and deleted if damaged. Found by the
+demand to recover (seed 10004, about one in twenty).
+
 **The scrub read one segment a second, however small.** With frequent checkpoints it barely outran the history's growth, and a damaged
 segment was still there after two minutes. It now spends its budget of bytes. Found by the independent check of the promises, and
 by the simulator (seed 100020909, one of 25,000).

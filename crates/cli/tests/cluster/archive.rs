@@ -1,13 +1,14 @@
 //! History in S3, signed, exported under load, and used to start a new cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use crank_client::api::Replica;
 use crank_harness::{Bucket, Cluster, Setup};
 use serde_json::{Value, json};
+use tidewater::actors;
 
-use crate::stage::{Trading, body, crank, post, setup};
+use crate::stage::{CALM, Trading, body, crank, post, setup};
 
 pub fn bucket() -> Bucket {
     let programs = crank_forge::pypi_programs(crank_forge::MOTO).unwrap();
@@ -31,6 +32,16 @@ pub fn passes(cluster: &Cluster, words: &[&str]) -> Value {
     let (status, report) = offline(cluster, words);
     assert_eq!(status, 0, "{words:?}: {report}");
     report
+}
+
+/// Exports until a majority has signed with these keys. On a busy machine a node may seem to be away.
+pub fn export_signed(cluster: &mut Cluster, export: &str, keys: &str) -> Value {
+    let signed = |cluster: &Cluster| {
+        let (status, report) = offline(cluster, &["history", "export", export]);
+        let is_signed = || offline(cluster, &["history", "verify", export, "--keys", keys]).0 == 0;
+        (status == 0 && is_signed()).then_some(report)
+    };
+    cluster.wait_for("an export that a majority has signed", signed).unwrap()
 }
 
 pub fn path(cluster: &Cluster, name: &str) -> String {
@@ -85,14 +96,13 @@ fn history_goes_to_s3_once_through_an_outage_and_is_audited_from_there() {
     wait_until_stored(&mut cluster);
 
     // Under load, so that only a consistent cut passes the proof of the streams.
-    let first = crank(&cluster, &["history", "export", &export]);
+    let first = export_signed(&mut cluster, &export, &keys);
     let earlier = path(&cluster, "earlier.json");
     fs::write(&earlier, first.to_string()).unwrap();
     assert!(passes(&cluster, &["replay", &export])["streams"]["messages"].as_u64() > Some(0));
     trading.finish();
-    let answer = post(&cluster, 2, "firm/late/open", &[], r#"{"cash": 1, "holdings": {}}"#);
-    let request = body(&answer, 200)["request"].as_str().unwrap().to_owned();
-    assert_eq!(crank(&cluster, &["history", "export", &export])["unsigned"], json!([]));
+    let request = cluster.send(&actors::open_firm("late", 1, &BTreeMap::new())).unwrap().request;
+    assert_eq!(export_signed(&mut cluster, &export, &keys)["unsigned"], json!([]));
 
     // Node 1 has a key that the auditor was never given, and the other two are a majority.
     cluster.kill(&cluster.all()).unwrap();
@@ -102,7 +112,7 @@ fn history_goes_to_s3_once_through_an_outage_and_is_audited_from_there() {
         (&json!([2, 3]), &json!(3))
     );
     assert!(verdict["signed"][0]["checkpoints"].as_u64() > Some(0), "{verdict}");
-    passes(&cluster, &["trace", &export, &request]);
+    passes(&cluster, &["trace", &export, &request.unwrap()]);
 
     // Neither the three nodes nor the second export have written any segment twice.
     let mut written = bucket.written().unwrap();
@@ -113,8 +123,8 @@ fn history_goes_to_s3_once_through_an_outage_and_is_audited_from_there() {
 
 #[test]
 fn keys_and_receipts_tell_a_true_history_from_another() {
-    let start = || setup(3, 1).start().unwrap();
-    let (mut ours, other) = (start(), start());
+    let start = || setup(3, 1).flags(CALM).start().unwrap();
+    let (mut ours, mut other) = (start(), start());
     let (keys, export, receipts) =
         (path(&ours, "keys"), path(&ours, "export"), path(&ours, "receipts"));
     let open = |cluster: &Cluster, firm: &str, headers, status| {
@@ -126,9 +136,8 @@ fn keys_and_receipts_tell_a_true_history_from_another() {
         open(&ours, "a", &[], 422),
         open(&ours, "b", &[("prefer", "respond-async")], 202),
     ];
-    ours.wait_until_serving().unwrap();
     crank(&ours, &["history", "keys", &keys]);
-    crank(&ours, &["history", "export", &export]);
+    export_signed(&mut ours, &export, &keys);
     let verify = |export: &str, answers: &[Value]| {
         fs::write(&receipts, answers.iter().map(|it| format!("{it}\n")).collect::<String>())
             .unwrap();
@@ -156,7 +165,9 @@ fn keys_and_receipts_tell_a_true_history_from_another() {
 
     // Another cluster's history replays perfectly well, and its own nodes have signed it.
     let theirs = path(&other, "export");
-    crank(&other, &["history", "export", &theirs]);
+    let their_keys = path(&other, "keys");
+    crank(&other, &["history", "keys", &their_keys]);
+    export_signed(&mut other, &theirs, &their_keys);
     passes(&ours, &["replay", &theirs]);
     let (status, verdict) = offline(&ours, &["replay", &theirs, "--keys", &keys]);
     assert_eq!(

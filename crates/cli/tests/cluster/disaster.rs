@@ -6,7 +6,7 @@ use crank_client::api::Kernel;
 use crank_harness::Cluster;
 use tidewater::actors::{self, Balance, Settlement, Status, Summary, Trade};
 
-use crate::archive::{archiving, bucket, passes, path};
+use crate::archive::{archiving, bucket, export_signed, passes, path};
 use crate::stage::{Trading, crank, expect_notices, fresh_id, open_firm_on};
 
 const FIRMS: u64 = 8;
@@ -103,7 +103,7 @@ fn a_new_cluster_finishes_what_was_in_flight_exactly_once_and_goes_on() {
 
     // The old export grows through the join, with the old nodes' signatures and the new ones'.
     crank(&new, &["history", "keys", &keys]);
-    crank(&new, &["history", "export", &export]);
+    export_signed(&mut new, &export, &keys);
     let after = passes(&new, &["replay", &export, "--keys", &keys]);
     let messages = |verdict: &serde_json::Value| verdict["streams"]["messages"].as_u64();
     assert!(messages(&after) > messages(&before), "{after}");
