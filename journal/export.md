@@ -50,4 +50,6 @@ I expected columns to win by far. They gain 3 to 7%, not counting the time to ta
 are the messages (170 to 210 at zstd 1), whose two vat ids are hashes that compress only by having been seen before, which is why a wider window helps. Leaving out the
 chain hashes helps only where batches are tiny and history is small anyway, and it would cost the batch that a failure names, and checking a receipt without a replay.
 
-@@BENCH
+`bench/run history-size --rate 15000 --seconds 40 --contracts 30000` then gave **259 bytes a settlement**, module and openings included, and 141 more for landmarks. That was a
+development build on the same overloaded machine, with 0.11 batches for each settlement. A quiet machine cuts smaller batches, so expect more there: the aim of 300 is met
+by a busy cluster, missed by a lightly loaded one, and missed by any if landmarks are counted.
