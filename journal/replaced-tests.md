@@ -119,5 +119,7 @@ that was allowed to be stale. So is the last tightening of `_is_twin`, which lea
 - **`a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice`** kills each life at its second write, and required the last to be still
   running. History is now fetched at once, so that life dies too, at its first segment. The test requires that it had loaded, with the same count of
   writes, and that the next life loads from the disk.
-- **`_is_twin`** in the independent check leaves free the signatures at a segment's end, as well as the root.
+- **`_is_restored`** in the independent check required a spoilt segment to become what it was, or a peer's copy. It failed once, on a replica that had made the segment anew
+  from its log, and so with only its own signature. Now the batches must be the same bytes, the file must not be the spoilt one, and its root and every other node's signature must
+  be found in a known copy. The checksum of such a new file is not checked.
 - **`a_second_export_adds_to_the_first`** required the very files of a single export. It now keeps the first one's checkpoint as well.

@@ -97,24 +97,32 @@ def _spoil(chance, file, how):
         file.write_bytes(data)
 
 
-def _bodies(file):
-    """What may be left of a segment without its end: a flag, a root and 97 bytes a signature, and the checksum."""
+def _readings(file):
+    """A segment's body, with its root and signatures if it may end with those: see docs/storage.md."""
     content = file[:-16]
-    ends = [(len(content) - 34 - 97 * count, count) for count in range(11)]
-    attested = {content[:end] for end, count in ends if end > 0 and (content[end], content[end + 33]) == (1, count)}
-    return attested | ({content[:-1]} if content[-1:] == b"\0" else set())
+    readings = {content[:-1]: (None, [])} if content[-1:] == b"\0" else {}
+    # A flag, the root, a count, and 97 bytes for each signature. Then comes the checksum.
+    for count in range(11):
+        end = len(content) - 34 - 97 * count
+        if end > 0 and (content[end], content[end + 33]) == (1, count):
+            signatures = [content[at:at + 97] for at in range(end + 34, len(content), 97)]
+            readings[content[:end]] = (content[end + 1:end + 33], signatures)
+    return readings
 
 
-def _is_twin(copy, whole):
-    """The same segment, but for the root and signatures, in which copies may differ: see docs/storage.md."""
-    return bool(_bodies(copy) & _bodies(whole))
-
-
-def _is_restored(stage, node, file, whole):
-    """It is as it was, or is a peer's copy of the same batches."""
+def _is_restored(stage, node, file, whole, spoilt):
+    """It is as it was, or is a peer's copy of the same batches, or was made anew from the log."""
     name = file.relative_to(stage.cluster.disk(node))
     copies = [copy.read_bytes() for peer in stage.others([node]) if (copy := stage.cluster.disk(peer) / name).exists()]
-    return file.exists() and file.read_bytes() in [whole, *(copy for copy in copies if _is_twin(copy, whole))]
+    now, known = file.read_bytes() if file.exists() else b"", [whole, *copies]
+
+    def is_known(root, signatures):
+        """Nothing in its end is new, but for this node's own signature."""
+        parts = [each for each in signatures if each[0] != node] + ([root] if root else [])
+        return all(any(part in copy for copy in known) for part in parts)
+
+    ends = [end for body, end in _readings(now).items() if body in _readings(whole)]
+    return now == whole or (now != spoilt and any(now in copies or is_known(*end) for end in ends))
 
 
 def _damage(stage, patterns):
@@ -126,16 +134,17 @@ def _damage(stage, patterns):
         files = sorted(file for file in disk.glob(pattern) if file.is_file())
         for file in stage.chance.sample(files, min(3, len(files))):
             how = stage.chance.choice(["flip", "flip", "flip", "truncate", "delete"])
-            if file.parent.name == "history" and file.name.replace("-", "").isdigit():
-                segments[file] = file.read_bytes()
+            whole = file.read_bytes()
             stage.record.add("fault", what=how, node=node, file=str(file.relative_to(disk)))
             _spoil(stage.chance, file, how)
+            if file.parent.name == "history" and file.name.replace("-", "").isdigit():
+                segments[file] = (whole, file.read_bytes() if file.exists() else None)
     stage.cluster.start(node)
     stage.recovered("damage")
     # A segment that stays spoilt is in the record as a failure, but need not end the story.
     with contextlib.suppress(Stuck):
-        for file, whole in segments.items():
-            stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: _is_restored(stage, node, file, whole))
+        for file, (whole, spoilt) in segments.items():
+            stage.wait("damage", f"node {node} restores {file.relative_to(disk)}", lambda: _is_restored(stage, node, file, whole, spoilt))
 
 
 def damage_log(stage):

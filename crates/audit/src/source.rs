@@ -111,8 +111,20 @@ impl<'a> Source<'a> {
             Segment::decode_as(self.kernel, span, &file).ok()
         };
         let tails = self.tails.iter().filter(|tail| tail.span().contains(batch));
+        // A replica that sealed late has few signatures in its copy, and another's may have more.
+        let best_copy = |(span, nodes): (Span, &[NodeId])| {
+            let signed = |copy: &Segment| copy.signatures().map_or(0, |(_, all)| all.len());
+            let mut best: Option<Segment> = None;
+            for copy in nodes.iter().filter_map(|&node| fetch(node, span)) {
+                best = [Some(copy), best].into_iter().flatten().max_by_key(signed);
+                if best.as_ref().is_some_and(|best| signed(best) > self.inventories.len() / 2) {
+                    break;
+                }
+            }
+            best
+        };
         self.holding(batch)
-            .find_map(|(span, nodes)| nodes.iter().find_map(|&node| fetch(node, span)))
+            .find_map(best_copy)
             .or_else(|| tails.max_by_key(|tail| tail.span().last).cloned())
             .ok_or(self.missing(batch))
     }
