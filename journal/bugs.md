@@ -152,3 +152,7 @@ speaks to it and is not among those that it asks anyway. Found by the demand to 
 **A node took a revoked token again after a crash.** It had refused the token, from a map that was not yet on its disk, and was
 then started with every other node down. Tokens are now judged by the map as saved. Found by the test of a node that restarts
 alone, on its third run.
+
+**A secure cluster did not find itself again after every address had changed.** Seeds that hold the authority's key knock with their
+node's certificate, and a knock took the join secret, so they could not tell each other where they were. A node may now announce its own
+move. Found by running the test of changed addresses with TLS on.

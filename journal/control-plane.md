@@ -70,5 +70,7 @@ times are therefore rough, and say nothing of real networks or disks. The CPU sh
 | 320, 64 x 5, first version | 6.6 s | 0.23% and 2.1% of a core | 16 | 13 s |
 | 180, 184 x 3 | 3.6 s | 0.32% and 0.9%; 10 and 57 sockets | 9 | 11 s |
 
+On 12 nodes, 1,024 kernels of three form in 2.4 s, and Tidewater is deployed to them in 20 s.
+
 A run of 1,000 was begun and abandoned: each node started a run thread for every core, and together they used up the machine's 32,768
 process ids. The script now asks for one. So that size has been run only on the toy cluster, which has the steward but no network.

@@ -49,7 +49,8 @@ fn identity(cluster: &Cluster, node: u64) -> (Value, Value) {
 
 #[test]
 fn it_grows_from_five_nodes_to_nine_and_shrinks_back() {
-    let mut cluster = start(5, 6);
+    let mut cluster =
+        setup(5, 6).flags(["--secure", "--checkpoint-bytes", "200000"]).start().unwrap();
     let trading = Trading::begin(&mut cluster);
     let newcomers: Vec<_> = (0..4).map(|_| cluster.add_node(&[]).unwrap()).collect();
     assert_eq!(newcomers, [6, 7, 8, 9]);
@@ -225,7 +226,7 @@ fn replicas_spread_over_zones_as_nodes_name_them_and_a_stranger_is_told_why_not(
 #[test]
 fn a_cluster_finds_itself_again_after_every_address_has_changed() {
     // Of the control kernel's five nodes, only one is a seed.
-    let mut cluster = start(8, 1);
+    let mut cluster = setup(8, 1).flags(["--secure"]).start().unwrap();
     let firm = open_firm_on(&cluster, 0);
     cluster.kill(&cluster.all()).unwrap();
     let moved = |node| cluster.node(node).peer.replace("127.0.0.1", "127.0.0.2");

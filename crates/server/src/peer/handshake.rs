@@ -87,7 +87,10 @@ pub async fn open(
         (Greeting::Peer(Hello { node, .. }), _) if !caller.may_be(node) => {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
         }
-        (Greeting::Knock(_), Some(why)) => {
+        // A node may say where it has moved to, which admits nobody.
+        (Greeting::Knock(Knock { moved, .. }), Some(why))
+            if !moved.as_ref().is_some_and(|moved| caller.may_be(moved.node)) =>
+        {
             say(&mut stream, &Reception::Refused(why.to_owned())).await?;
             Err(PeerError::Stranger(why.to_owned()))
         }
