@@ -6,6 +6,7 @@ mod authority;
 mod config_file;
 mod deploy;
 mod dev;
+mod events;
 mod export;
 mod intervene;
 mod node;
@@ -70,6 +71,8 @@ enum Command {
     Call(actors::Call),
     /// Read an actor's view
     Read(actors::Read),
+    /// Show the events that actors have emitted
+    Events(events::Options),
     /// Show the nodes, kernels and replicas
     Status(status::Options),
     #[command(flatten)]
@@ -131,6 +134,7 @@ impl Command {
             Self::Deploy(options) => block_on(options.run(report)),
             Self::Call(call) => block_on(call.run(report)),
             Self::Read(read) => block_on(read.run(report)),
+            Self::Events(options) => block_on(options.run(report)),
             Self::Status(options) => block_on(options.run(report)),
             Self::Operate(command) => block_on(command.run(report)),
             Self::History(History::Export(options)) => options.run(report),

@@ -169,6 +169,10 @@ impl Client {
         Ok(self.retry(self.timeout, attempt).await?.0?)
     }
 
+    pub(crate) fn any_node(&self) -> Endpoint {
+        self.routes.any().endpoint().clone()
+    }
+
     async fn json<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -198,7 +202,7 @@ impl Client {
     }
 
     /// Repeats `attempt`, which is told how many came before it and when it must end.
-    async fn retry<T, F: Future<Output = Result<T, Problem>>>(
+    pub(crate) async fn retry<T, F: Future<Output = Result<T, Problem>>>(
         &self,
         attempt_limit: Duration,
         attempt: impl Fn(u32, Instant) -> F,

@@ -20,13 +20,14 @@
 //!
 //! From the top down: `client` retries; `routes` knows which node leads which kernel; `link` keeps
 //! one `/v1/batch` stream to one node and decides when that node is gone; `pipeline` matches that
-//! stream's answers to its requests; `endpoint` opens connections.
+//! stream's answers to its requests; `endpoint` opens connections. `events` reads what actors emit.
 
 pub mod api;
 mod client;
 mod credentials;
 mod endpoint;
 mod error;
+mod events;
 mod link;
 mod pipeline;
 mod request;
@@ -39,5 +40,6 @@ pub use credentials::CredentialFlags;
 pub use credentials::Credentials;
 pub use endpoint::{Endpoint, Response, TransportError};
 pub use error::{Attempts, Error};
+pub use events::{Event, Events};
 pub use hyper::Method;
 pub use request::{Answer, Request};

@@ -55,6 +55,8 @@ pub(crate) enum Section {
     Pauses = 26,
     LargeValues = 30,
     Registry = 40,
+    Feed = 50,
+    FeedExtent = 51,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

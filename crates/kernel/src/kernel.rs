@@ -97,6 +97,10 @@ impl Kernel {
                 Err(Objection::Fault(fault)) => return Err(fault),
             },
             Query::Standing => Answer::Standing(state.mail.standing(state.head.version())),
+            Query::Events(since) => state
+                .feed
+                .page(*since, state.eras.own)?
+                .map_or_else(Answer::Refused, Answer::Events),
             Query::Logbook => Answer::Logbook(state.logbook.entries()),
         })
     }

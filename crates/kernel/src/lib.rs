@@ -17,6 +17,7 @@ mod door;
 mod effects;
 mod encoding;
 mod era;
+mod feed;
 mod fifo;
 mod floods;
 mod heat;
@@ -76,6 +77,7 @@ pub use candidate::{Candidate, Conduct, Ending, Trial};
 pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};
 pub use era::{Era, Gap, Recovery};
+pub use feed::{Cursor, FeedPage, Published, Since};
 pub use id::{
     ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, NodeId, RequestId, Time, Vat,
 };

@@ -51,6 +51,10 @@ pub enum Code {
     Paused,
     /// There is no such incident, or it is closed.
     UnknownIncident,
+    /// No event of this kernel has that cursor.
+    BadCursor,
+    /// The events after that cursor are no longer all kept.
+    CursorExpired,
 }
 
 impl Problem {

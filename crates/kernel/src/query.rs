@@ -5,8 +5,9 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Era, Finished, Framing, Hash, Incident, KernelId, LogbookEntry, Packet, Portrait,
-    Problem, Recovery, RequestId, Revision, Standing, StreamPosition, Traffic, Version,
+    ActorId, Era, FeedPage, Finished, Framing, Hash, Incident, KernelId, LogbookEntry, Packet,
+    Portrait, Problem, Recovery, RequestId, Revision, Since, Standing, StreamPosition, Traffic,
+    Version,
 };
 
 /// A question about the state after the last batch.
@@ -68,6 +69,8 @@ pub enum Query {
         /// The version that the asker knows.
         after: u64,
     },
+    /// The next page of events.
+    Events(Since),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -110,6 +113,8 @@ pub enum Answer {
     Standing(Standing),
     /// The last directives that took effect, oldest first.
     Logbook(Vec<LogbookEntry>),
+    /// The events.
+    Events(FeedPage),
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
 }

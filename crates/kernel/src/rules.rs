@@ -76,6 +76,9 @@ pub(crate) const ALARMS_PER_BATCH_MAX: u64 = 2048;
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
 /// How many dead letters a kernel keeps. The oldest make room; replay can find them again.
 pub const DEAD_LETTERS_MAX: usize = 1000;
+/// How much of its latest events a kernel keeps for readers, and what each weighs besides its bytes.
+pub(crate) const FEED_BYTES_MAX: u64 = 16 << 20;
+pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
 /// How long a module that was installed waits for its release: far longer than any deploy takes.
 pub const OFFER_MS: u64 = 3_600_000;
 /// How many directives its logbook keeps, likewise.

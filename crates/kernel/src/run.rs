@@ -160,6 +160,7 @@ impl State {
         });
         let packets = self.stamp(packets);
         chain.add(Link::Outputs, &(&notices, &packets, &events));
+        self.feed.publish(&events, (self.eras.own, self.head.batch, self.head.time));
         let (index, transcript) = (self.head.batch, chain.finish());
         let hash = transcript.hash();
         self.head.hash = hash;

@@ -8,6 +8,7 @@ use crate::apps::Apps;
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::era::Eras;
+use crate::feed::Feed;
 use crate::heat::Heat;
 use crate::incident::Incidents;
 use crate::keys::Keys;
@@ -72,6 +73,7 @@ pub(crate) struct State {
     pub logbook: Logbook,
     pub eras: Register<(), Eras>,
     pub registry: Registry,
+    pub feed: Feed,
     /// Where this replica's fuel has gone lately. It decides nothing, and is not saved.
     pub heat: Heat,
     /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
@@ -107,6 +109,7 @@ impl State {
             logbook: Logbook::restore(&mut saved)?,
             eras: Register::new(Section::Eras, (), saved.take::<(), _>(Section::Eras)?.remove(&())),
             registry: Registry::restore(&mut saved)?,
+            feed: Feed::restore(&mut saved)?,
             heat: Heat::default(),
             diverge: None,
             candidate: None,
@@ -118,7 +121,7 @@ impl State {
     /// Checks the next so many values of those that lie still for long. Queued messages do not,
     /// and are checked when they are read.
     pub fn scrub(&mut self, mut budget: usize) -> Result<(), Fault> {
-        const TABLES: u8 = 6;
+        const TABLES: u8 = 7;
         // One more than the tables, to end in the part of the first that came before the start.
         for _ in 0..=TABLES {
             let finished = match self.scrubbing {
@@ -127,6 +130,7 @@ impl State {
                 2 => self.tasks.scrub(&mut budget),
                 3 => self.alarms.scrub(&mut budget, |message| message.letter.check()),
                 4 => self.keys.scrub(&mut budget),
+                5 => self.feed.scrub(&mut budget),
                 _ => self.apps.scrub(&mut budget),
             };
             if !finished? {
@@ -151,6 +155,7 @@ impl Part for State {
         self.logbook.checkpoint(delta);
         self.eras.checkpoint(delta);
         self.registry.checkpoint(delta);
+        self.feed.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -165,5 +170,6 @@ impl Part for State {
         self.logbook.list(listing);
         self.eras.list(listing);
         self.registry.list(listing);
+        self.feed.list(listing);
     }
 }

@@ -38,6 +38,8 @@ pub enum Freshness {
     Linearizable,
     /// It reflects at least this batch. Any replica may answer.
     AtLeast(BatchIndex),
+    /// The same, from the leader, which first waits a while for a later batch to emit an event.
+    News(BatchIndex),
 }
 
 /// The end of an operation.

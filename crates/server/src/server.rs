@@ -237,6 +237,7 @@ fn start(
         trust,
         catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
         phase: watch::Sender::new(Phase::Open),
+        tails: http::Tails::default(),
         deploying: tokio::sync::Mutex::default(),
         settings,
         me,

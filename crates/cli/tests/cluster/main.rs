@@ -14,6 +14,7 @@ mod crashes;
 mod deploys;
 mod disaster;
 mod divergence;
+mod events;
 mod failing_disks;
 mod full_size;
 mod http;

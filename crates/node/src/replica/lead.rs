@@ -11,6 +11,7 @@ use super::Replica;
 use super::executor::Asker;
 use super::intake::Intake;
 use super::jury::{Finding, Juror, Jury};
+use super::listeners::Listeners;
 use super::pace::Pace;
 use super::reads::Reads;
 use super::serve::Register;
@@ -40,6 +41,7 @@ pub struct Lead {
     pub intake: Intake,
     pub pace: Pace,
     pub reads: Reads,
+    pub listeners: Listeners,
     pub jury: Jury,
     pub streams: Streams,
     pub succession: super::succession::Succession,
@@ -95,6 +97,7 @@ impl Replica {
             intake: Intake::default(),
             pace: Pace::default(),
             reads: Reads::default(),
+            listeners: Listeners::new(first),
             jury: Jury::new(cx.config.me, &self.members),
             streams: Streams::new(self.id, term),
             succession: Default::default(),
@@ -120,7 +123,8 @@ impl Replica {
         cx.remark(self.id, Remark::SteppedDown(lead.term));
         cx.routes.ended(self.id, lead.term);
         self.office.heard(cx, cx.config.me);
-        for origin in lead.intake.drop_queued().chain(lead.reads.into_origins()) {
+        let readers = lead.reads.into_origins().chain(lead.listeners.into_origins());
+        for origin in lead.intake.drop_queued().chain(readers) {
             self.respond(cx, origin, Response::NotTaken);
         }
         for origin in lead.intake.into_batched() {
@@ -219,6 +223,9 @@ impl Replica {
         }
         for (origin, reply) in replies {
             self.respond(cx, origin, Response::Reply(reply));
+        }
+        if !outputs.events.is_empty() {
+            self.tell_listeners(outputs.batch);
         }
     }
 
@@ -331,6 +338,7 @@ impl Replica {
                 self.respond(cx, origin, Response::Reply(Reply::Refused(self.unavailable(why))));
             }
         }
+        self.reassure_listeners(now);
         self.agree_on_archive(cx);
         calls
     }

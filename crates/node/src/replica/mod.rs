@@ -5,7 +5,7 @@
 //!                    (committed)   (hashed)   (agreed)
 //! ```
 //!
-//! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `executor`, `gate`, `jury`,
+//! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `listeners`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
 //! (towards its archive), `membership`, `retirement` and `vouch`.
@@ -22,6 +22,7 @@ mod jury;
 mod keeper;
 mod label;
 mod lead;
+mod listeners;
 mod membership;
 mod office;
 mod pace;

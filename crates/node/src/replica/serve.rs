@@ -122,7 +122,10 @@ impl Replica {
             Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {
                 self.executor.ask(batch, query, Asker::Client(origin));
             }
-            Operation::Read(_, Freshness::AtLeast(batch)) => {
+            Operation::Read(query, Freshness::News(seen)) if seen <= last => {
+                self.listen(seen, cx.now.steady + cx.config.timing.election / 2, query, origin);
+            }
+            Operation::Read(_, Freshness::AtLeast(batch) | Freshness::News(batch)) => {
                 return Err(self.unavailable(&format!("it has not reached batch {batch}")));
             }
         }
@@ -151,7 +154,8 @@ impl Replica {
     }
 
     fn has_too_many_reads(&self, cx: &Context) -> bool {
-        let confirming = self.lead.as_ref().map_or(0, |lead| lead.reads.len());
+        let confirming =
+            self.lead.as_ref().map_or(0, |lead| lead.reads.len() + lead.listeners.len());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         waiting >= cx.config.limits.queued_requests
     }

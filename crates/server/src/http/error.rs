@@ -163,6 +163,8 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::MigrationFailed => (StatusCode::SERVICE_UNAVAILABLE, "migration_failed"),
         Code::Paused => (StatusCode::SERVICE_UNAVAILABLE, "paused"),
         Code::UnknownIncident => (StatusCode::NOT_FOUND, "unknown_incident"),
+        Code::BadCursor => (StatusCode::BAD_REQUEST, "bad_cursor"),
+        Code::CursorExpired => (StatusCode::GONE, "cursor_expired"),
         Code::Conflict => (StatusCode::CONFLICT, "conflict"),
         Code::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "timeout"),
     }

@@ -8,6 +8,7 @@ mod cluster;
 mod connections;
 mod directives;
 mod error;
+mod events;
 mod explain;
 mod guard;
 mod history;
@@ -36,6 +37,7 @@ use tokio::sync::watch;
 
 pub use self::connections::serve;
 use self::error::ApiError;
+pub use self::events::Tails;
 pub use self::guard::Guard;
 use self::guard::Pass;
 use self::route::Route;
@@ -62,6 +64,7 @@ pub struct Door {
     pub catalog: Catalog,
     pub peers: Arc<Peers>,
     pub histories: Histories,
+    pub tails: Tails,
     pub custody: crate::custody::Custody,
     pub metrics: Arc<Metrics>,
     /// Held through a deploy.
@@ -87,6 +90,7 @@ fn routes() -> impl Iterator<Item = Route> {
         actors::routes,
         apps::routes,
         cluster::routes,
+        events::routes,
         explain::routes,
         history::routes,
         incidents::routes,

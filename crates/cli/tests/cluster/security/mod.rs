@@ -1,6 +1,7 @@
 //! Clusters with TLS and tokens, and those who should not get in.
 
 mod browsers;
+mod events;
 mod limits;
 mod peers;
 mod routes;

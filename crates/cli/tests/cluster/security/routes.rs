@@ -9,11 +9,12 @@ use crate::stage::crank;
 /// All that answers without a token. Anything that is added here must tell nothing of the cluster.
 const PUBLIC: [&str; 3] = ["/", "/healthz", "/readyz"];
 /// All that a client may use, besides actors.
-const FOR_CLIENTS: [&str; 7] = [
+const FOR_CLIENTS: [&str; 8] = [
     "/openapi.json",
     "/v1/apps",
     "/v1/batch",
     "/v1/cluster",
+    "/v1/events",
     "/v1/requests/{request}",
     "/v1/route/{type}/{id}",
     "/v1/token",

@@ -41,7 +41,8 @@ fn made_up_requests_crash_nothing_and_get_only_documented_answers() {
         .args(["--generation-deterministic", "--suppress-health-check", "all"])
         .args(["--request-timeout", "180"])
         // It is what they are for: a drill keeps the cluster busy for as long as it is asked to.
-        .args(["--exclude-path-regex", "/drill/.*/(flood|rally)"])
+        // And a stream of events has no end to wait for.
+        .args(["--exclude-path-regex", "/drill/.*/(flood|rally)|^/v1/events$"])
         .args([
             "--header",
             &format!("Authorization: Bearer {}", credentials.token.as_ref().unwrap()),

@@ -77,6 +77,8 @@ pub enum Step {
     Caller,
     /// Emit an event with this topic, and log it.
     Emit(String),
+    /// Emit an event of so many bytes.
+    Shout(usize),
     /// Add one to a static, and tell what it was.
     Static,
     /// Allocate so many bytes, and keep them to the script's end.
@@ -185,6 +187,7 @@ impl Puppet {
                 ctx.emit(&topic, &ctx.now_ms());
                 ctx.log(LogLevel::Info, topic);
             }
+            Step::Shout(bytes) => ctx.emit("shout", &"!".repeat(bytes)),
             Step::Refuse => bail!("the puppet refuses"),
             Step::Panic => panic!("the puppet's strings snapped"),
             Step::Spin => loop {

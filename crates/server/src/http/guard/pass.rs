@@ -110,7 +110,6 @@ impl Pass {
     }
 
     /// Whether a scope takes in an actor's events on a topic.
-    #[allow(dead_code, reason = "no route serves events yet")]
     pub fn hears(&self, actor: &ActorId, topic: &str) -> bool {
         self.has_scope(|scope| scope.covers_topic(&actor.actor_type, &actor.id, topic))
     }

@@ -1,0 +1,86 @@
+//! `crank events`.
+
+use std::io::Write;
+
+use anyhow::Result;
+use crank_client::{Event, Events};
+use futures_util::future::try_join_all;
+
+use crate::remote::Remote;
+use crate::report::{Report, Usage};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Only those of one type of actor, or of one actor
+    #[arg(value_name = "TYPE[/ID]")]
+    of: Option<String>,
+    /// Only those of one kernel [default: all, each in its own order]
+    #[arg(long, value_name = "K")]
+    kernel: Option<u32>,
+    /// Only those on one topic
+    #[arg(long)]
+    topic: Option<String>,
+    /// Begin after one kernel's cursor, or `now` [default: with the oldest that is kept]
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    /// Wait for more, until interrupted
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Options {
+    pub async fn run(self, report: Report) -> Result<()> {
+        let client = self.remote.client().await?;
+        let actor = self.of.as_deref().and_then(|of| of.split_once('/'));
+        let kernels = match (self.kernel, actor) {
+            (Some(kernel), _) => vec![kernel],
+            (None, Some((actor_type, id))) => vec![client.kernel_of(actor_type, id).await?],
+            (None, None) => client.cluster().await?.kernels.iter().map(|it| it.id).collect(),
+        };
+        if kernels.len() > 1 && self.after.as_deref().is_some_and(|it| !["0", "now"].contains(&it))
+        {
+            return Err(
+                Usage("a cursor belongs to one kernel; name it with --kernel".into()).into()
+            );
+        }
+        let streams = kernels.into_iter().map(|kernel| self.narrow(client.events(kernel)));
+        match try_join_all(streams.map(|events| print(events, report))).await {
+            // Whoever read our output has gone, as `head` does.
+            Err(error) if error.is::<std::io::Error>() => Ok(()),
+            ended => ended.map(drop),
+        }
+    }
+
+    fn narrow(&self, mut events: Events) -> Events {
+        if let Some(of) = &self.of {
+            events = match of.split_once('/') {
+                Some((actor_type, id)) => events.of_type(actor_type).of_id(id),
+                None => events.of_type(of),
+            };
+        }
+        if let Some(topic) = &self.topic {
+            events = events.on_topic(topic);
+        }
+        if let Some(cursor) = &self.after {
+            events = events.after(cursor);
+        }
+        if self.follow { events } else { events.so_far() }
+    }
+}
+
+async fn print(mut events: Events, report: Report) -> Result<()> {
+    while let Some(event) = events.next().await? {
+        let Event { kernel, cursor, actor_type, id, topic, data, .. } = &event;
+        let (id, topic) = (id.escape_debug(), topic.escape_debug());
+        let line = match report.json {
+            true => serde_json::to_string(&event)?,
+            false => {
+                format!("kernel {kernel}  cursor {cursor}  {actor_type}/{id}  {topic}  {data}")
+            }
+        };
+        writeln!(std::io::stdout(), "{line}")?;
+    }
+    Ok(())
+}

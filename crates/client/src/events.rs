@@ -1,0 +1,204 @@
+//! One kernel's events, in order, through any number of broken connections.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::{BodyExt, Empty};
+use hyper::Method;
+use hyper::body::Incoming;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::api::Problem;
+use crate::{Client, Endpoint, Error, TransportError};
+
+/// A node says something every ten seconds.
+const SILENCE_LIMIT: Duration = Duration::from_secs(25);
+/// A node opens a stream, or says why not, within ten seconds by default.
+const OPENING_LIMIT: Duration = Duration::from_secs(15);
+
+/// Something that an actor emitted.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Event {
+    /// Give this to [`Events::after`] to go on with the next event.
+    pub cursor: String,
+    /// The actor's kernel.
+    pub kernel: u32,
+    /// The batch that emitted it.
+    pub batch: u64,
+    /// That batch's time.
+    pub time_ms: u64,
+    /// The actor's type.
+    #[serde(rename = "type")]
+    pub actor_type: String,
+    /// The actor's id.
+    pub id: String,
+    /// What it is about.
+    pub topic: String,
+    /// Its value.
+    pub data: Box<RawValue>,
+}
+
+/// A kernel's events, from [`Client::events`]. It begins with the oldest that is kept, and never ends.
+///
+/// ```no_run
+/// # async fn example(client: crank_client::Client) -> Result<(), crank_client::Error> {
+/// let mut bids = client.events(0).after("now").on_topic("bid");
+/// while let Some(bid) = bids.next().await? {
+///     println!("{} at {}", bid.data, bid.cursor);
+/// }
+/// # Ok(()) }
+/// ```
+#[derive(Debug)]
+pub struct Events {
+    client: Client,
+    path: String,
+    cursor: Option<String>,
+    stream: Option<Stream>,
+}
+
+#[derive(Debug)]
+struct Stream {
+    body: Incoming,
+    unread: BytesMut,
+    /// The connection, which ends with this.
+    _driver: JoinSet<hyper::Result<()>>,
+}
+
+impl Client {
+    /// The events that one kernel's actors emit, as far as this client's token may hear them.
+    pub fn events(&self, kernel: u32) -> Events {
+        let path = format!("/v1/events?kernel={kernel}");
+        Events { client: self.clone(), path, cursor: None, stream: None }
+    }
+}
+
+impl Events {
+    /// Begins after an event's cursor; or at `0`, the kernel's very first; or `now`.
+    pub fn after(self, cursor: impl Into<String>) -> Self {
+        Self { cursor: Some(cursor.into()), stream: None, ..self }
+    }
+
+    /// Only those of one type of actor.
+    pub fn of_type(self, actor_type: &str) -> Self {
+        self.with("type", actor_type)
+    }
+
+    /// Only those of actors with this id.
+    pub fn of_id(self, id: &str) -> Self {
+        self.with("id", id)
+    }
+
+    /// Only those on one topic.
+    pub fn on_topic(self, topic: &str) -> Self {
+        self.with("topic", topic)
+    }
+
+    /// Ends with the last that has been emitted, instead of waiting for more.
+    pub fn so_far(self) -> Self {
+        self.with("follow", "false")
+    }
+
+    /// How far it has read, which may be beyond the last event that it gave.
+    pub fn cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
+    }
+
+    /// Waits for the next event. Dropping this future loses none.
+    ///
+    /// It fails if no node has served the kernel for the client's timeout, and may then be called again. The
+    /// code `cursor_expired` is final: the next event is no longer kept.
+    pub async fn next(&mut self) -> Result<Option<Event>, Error> {
+        loop {
+            let Some(stream) = &mut self.stream else {
+                let path = match &self.cursor {
+                    Some(cursor) => format!("{}&after={}", self.path, escape(cursor)),
+                    None => self.path.clone(),
+                };
+                let open = |_, deadline| Stream::open(self.client.any_node(), &path, deadline);
+                self.stream = Some(self.client.retry(OPENING_LIMIT, open).await?.0);
+                continue;
+            };
+            match stream.next(&mut self.cursor).await {
+                Ok(event) => return Ok(event),
+                Err(problem) => {
+                    self.stream = None;
+                    if !problem.is_transient() {
+                        return Err(problem.into());
+                    }
+                }
+            }
+        }
+    }
+
+    fn with(self, name: &str, value: &str) -> Self {
+        Self { path: format!("{}&{name}={}", self.path, escape(value)), stream: None, ..self }
+    }
+}
+
+impl Stream {
+    async fn open(node: Endpoint, path: &str, deadline: Instant) -> Result<Self, Problem> {
+        let open = async {
+            let request = node.head(Method::GET, path).body(Empty::<Bytes>::new());
+            let request = request.map_err(|error| TransportError::Malformed(error.to_string()))?;
+            let (mut sender, connection) = node.dial().await?;
+            let mut driver = JoinSet::new();
+            driver.spawn(connection);
+            let response = sender.send_request(request).await.map_err(TransportError::from)?;
+            let (status, body) = (response.status().as_u16(), response.into_body());
+            if status != 200 {
+                let body = body.collect().await.map_err(TransportError::from)?.to_bytes();
+                return Err(Problem::from_body(status, &body));
+            }
+            Ok(Self { body, unread: BytesMut::new(), _driver: driver })
+        };
+        let late = |_| Err(Problem::unanswered(format!("{node} did not answer in time")));
+        timeout_at(deadline, open).await.unwrap_or_else(late)
+    }
+
+    /// The cursor moves only past whole frames, so one that a broken connection cut off comes again.
+    async fn next(&mut self, cursor: &mut Option<String>) -> Result<Option<Event>, Problem> {
+        while let Some(frame) = self.frame().await? {
+            let frame = String::from_utf8_lossy(&frame);
+            let field = |name| frame.lines().find_map(|line| line.strip_prefix(name));
+            let event = match (field("event: "), field("data: ")) {
+                (Some("error"), Some(data)) => {
+                    return Err(Problem::from_body(200, data.as_bytes()));
+                }
+                (None, Some(data)) => Some(serde_json::from_str(data).map_err(|error| {
+                    Problem::from(TransportError::Malformed(format!("a bad event: {error}")))
+                })?),
+                _ => None,
+            };
+            if let Some(id) = field("id: ") {
+                *cursor = Some(id.to_owned());
+            }
+            if event.is_some() {
+                return Ok(event);
+            }
+        }
+        Ok(None)
+    }
+
+    async fn frame(&mut self) -> Result<Option<BytesMut>, Problem> {
+        loop {
+            if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
+                return Ok(Some(self.unread.split_to(end + 2)));
+            }
+            let heard = timeout(SILENCE_LIMIT, self.body.frame()).await;
+            let Some(chunk) = heard.map_err(|_| Problem::unanswered("the node fell silent"))?
+            else {
+                return Ok(None);
+            };
+            let chunk = chunk.map_err(TransportError::from)?.into_data().unwrap_or_default();
+            self.unread.extend_from_slice(&chunk);
+        }
+    }
+}
+
+fn escape(text: &str) -> impl std::fmt::Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}

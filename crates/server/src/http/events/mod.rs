@@ -1,0 +1,206 @@
+//! `GET /v1/events`: what one kernel's actors have emitted, as server-sent events.
+//!
+//! A stream is a cursor and nothing more. It gets its next page only when the client has taken the last, so a slow
+//! reader falls behind in the kernel's feed instead of filling this node. One that is level with the feed shares
+//! the node's [`tail`], so a kernel has one reader for each node, however many clients there are.
+
+mod frame;
+mod tail;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use crank_kernel::{Code, Cursor, KernelId, Problem, Since};
+use crank_node::Freshness;
+use crank_trust::Need;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use self::frame::Frame;
+pub use self::tail::Tails;
+use self::tail::{Page, Tail};
+use super::body::JSON_BYTES_MAX;
+use super::error::ApiError;
+use super::guard::{Places, weight};
+use super::route::{Route, number, text};
+use super::{Door, Pass, Shared};
+
+const EVENT_STREAM: &str = "text/event-stream";
+/// The longest silence, so that clients and proxies can tell a quiet kernel from a dead node.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+// A misspelled `after` must not pass for a wish to hear everything again.
+#[serde(deny_unknown_fields)]
+struct Wish {
+    kernel: u32,
+    after: Option<String>,
+    #[serde(rename = "type")]
+    actor_type: Option<String>,
+    id: Option<String>,
+    topic: Option<String>,
+    follow: Option<bool>,
+}
+
+struct Listener {
+    door: Arc<Door>,
+    pass: Pass,
+    wish: Wish,
+    /// How far it has read, and how far the client knows that it has.
+    cursor: Cursor,
+    told: Option<Cursor>,
+    out: mpsc::Sender<Result<Bytes, Infallible>>,
+    last_sent: Instant,
+    _places: Places,
+}
+
+pub fn routes() -> Vec<Route> {
+    let meaning = "Each event's `id` is its cursor, and its `data` is JSON: `cursor`, `kernel`, \
+                   `batch`, `time_ms`, `type`, `id`, `topic` and `data`.";
+    vec![
+        Route::get("/v1/events", Need::Read, open)
+            .named("events", "Stream the events that one kernel's actors emit")
+            .parameter(
+                json!({"name": "kernel", "in": "query", "required": true, "schema": number()}),
+            )
+            .parameter(json!({"name": "Last-Event-ID", "in": "header", "schema": text()}))
+            .query("after", text())
+            .query("type", text())
+            .query("id", text())
+            .query("topic", text())
+            .query("follow", json!({"type": "boolean", "default": true}))
+            .fails_with(&[410])
+            .answers_as(200, EVENT_STREAM, meaning, json!({})),
+    ]
+}
+
+async fn open(
+    State(door): Shared,
+    pass: Pass,
+    headers: HeaderMap,
+    wish: Result<Query<Wish>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let Query(wish) = wish?;
+    let kernel = door.kernel_numbered(wish.kernel)?;
+    // A browser that reconnects repeats its first URL, and says in this header how far it has got since.
+    let resumed = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
+    let since = match resumed.as_deref().filter(|id| !id.is_empty()).or(wish.after.as_deref()) {
+        None | Some("") => Since::Oldest,
+        Some("now") => Since::Now,
+        Some(cursor) => Since::After(cursor.parse().map_err(|_| {
+            Problem::new(Code::BadCursor, "`after` must be `0`, `now` or the `id` of an event")
+        })?),
+    };
+    let mut places = Places::default();
+    pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
+    let first = Page::read(&door, kernel, since, Freshness::Linearizable).await?;
+
+    let (out, mut chunks) = mpsc::channel(1);
+    let told = match since {
+        Since::After(cursor) => Some(cursor),
+        Since::Oldest => Some(Cursor::default()),
+        Since::Now => None,
+    };
+    let (cursor, last_sent) = (first.after, Instant::now());
+    let listener = Listener { door, pass, wish, cursor, told, out, last_sent, _places: places };
+    tokio::spawn(listener.run(first));
+    let chunks = futures_util::stream::poll_fn(move |context| chunks.poll_recv(context));
+    let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+impl Listener {
+    async fn run(mut self, first: Page) {
+        let (door, pass, out) = (Arc::clone(&self.door), self.pass.clone(), self.out.clone());
+        let problem = tokio::select! {
+            ended = self.relay(first) => ended.err(),
+            () = out.closed() => None,
+            () = door.closing() => Some(ApiError::unavailable("this node is stopping; use another")),
+            lapse = pass.lapsed() => Some(lapse),
+        };
+        if let Some(problem) = problem {
+            let farewell = out.send(Ok(frame::problem(&problem)));
+            let _ = timeout_at(Instant::now() + SILENCE_MAX, farewell).await;
+        }
+    }
+
+    async fn relay(&mut self, first: Page) -> Result<(), ApiError> {
+        let (door, kernel) = (Arc::clone(&self.door), KernelId(self.wish.kernel));
+        self.mark_progress().await;
+        self.pass_on(&first.frames).await?;
+        let mut batch = first.batch;
+        let mut tail = Tail::none();
+        while self.wish.follow != Some(false) || self.cursor.number < first.end.number {
+            let frames = match timeout_at(self.last_sent + SILENCE_MAX, tail.after(self.cursor))
+                .await
+            {
+                Ok(Some(frames)) => frames,
+                Ok(None) => {
+                    let (since, freshness) = (Since::After(self.cursor), Freshness::AtLeast(batch));
+                    let page = Page::read(&door, kernel, since, freshness).await?;
+                    if page.is_level() {
+                        tail = Tails::join(&door, kernel, &page);
+                    }
+                    batch = page.batch;
+                    page.frames
+                }
+                Err(_) => Vec::new(),
+            };
+            batch = batch.max(frames.last().map_or(batch, |frame| frame.batch));
+            self.pass_on(&frames).await?;
+            if self.last_sent.elapsed() >= SILENCE_MAX {
+                self.mark_progress().await;
+            }
+        }
+        self.mark_progress().await;
+        Ok(())
+    }
+
+    async fn pass_on(&mut self, frames: &[Arc<Frame>]) -> Result<(), ApiError> {
+        self.pass.check()?;
+        let mut chunk = Vec::new();
+        for frame in frames {
+            assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
+            self.cursor = frame.cursor;
+            if self.wants(frame) {
+                chunk.extend_from_slice(&frame.text);
+                self.told = Some(frame.cursor);
+            }
+        }
+        if !chunk.is_empty() {
+            self.send(chunk.into()).await;
+        }
+        Ok(())
+    }
+
+    fn wants(&self, Frame { actor, topic, .. }: &Frame) -> bool {
+        let fits =
+            |wanted: &Option<String>, is| wanted.as_deref().is_none_or(|wanted| wanted == is);
+        let Wish { actor_type, id, topic: wanted_topic, .. } = &self.wish;
+        fits(actor_type, &*actor.actor_type)
+            && fits(id, &*actor.id)
+            && fits(wanted_topic, topic)
+            && self.pass.hears(actor, topic)
+    }
+
+    /// Or else the cursor of a client that hears little would expire among other people's events.
+    async fn mark_progress(&mut self) {
+        let is_news = self.told.replace(self.cursor) != Some(self.cursor);
+        self.send(if is_news { frame::progress(self.cursor) } else { frame::STILL_HERE }).await;
+    }
+
+    async fn send(&mut self, chunk: Bytes) {
+        // That the client has gone is seen in `run`.
+        let _ = self.out.send(Ok(chunk)).await;
+        self.last_sent = Instant::now();
+    }
+}
