@@ -89,6 +89,10 @@ pub enum Ask<'a> {
     /// all have ended. The host may then keep the earlier replies, and give them with the last as
     /// [`Cause::ResumeAll`](crate::Cause). A guest need never say this.
     Together(u32),
+
+    /// Have an [`HttpRequest`](crate::HttpRequest) sent to the world outside. Its reply, an
+    /// [`HttpAnswer`](crate::HttpAnswer), resumes this task. Answer: [`CallId`].
+    Fetch(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// A message as its sender writes it.

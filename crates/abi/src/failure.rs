@@ -40,6 +40,8 @@ pub enum FailureKind {
     Stalled,
     /// A stored value could not be brought into the shape that the code needs.
     Migration,
+    /// A request to the world outside certainly never got there.
+    Unsent,
 }
 
 impl Failure {

@@ -21,6 +21,7 @@
 mod ask;
 mod entry;
 mod failure;
+mod fetch;
 mod manifest;
 mod placement;
 pub mod words;
@@ -28,6 +29,7 @@ pub mod words;
 pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use failure::{Failure, FailureKind};
+pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};
 pub use placement::{SLOTS, Slot, VatId, Vats};
 

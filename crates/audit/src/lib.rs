@@ -73,7 +73,7 @@ pub use tables::Tabulated;
 pub use trace::{Branch, Pending, Subject, Trace};
 pub use verdict::{End, Finding, Replayed, Streams, Unproved, Verdict};
 pub use view::{
-    AlarmView, CallView, Change, DeliveryView, EventView, Json, LogView, MessageView, OutcomeView,
-    SentView, WriteView,
+    AlarmView, CallView, Change, DeliveryView, EventView, FetchView, Json, LogView, MessageView,
+    OutcomeView, SentView, WriteView,
 };
 pub use what_if::{ConductView, Difference, WhatIf};

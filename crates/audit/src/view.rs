@@ -46,6 +46,8 @@ pub struct DeliveryView {
     pub alarms: Vec<AlarmView>,
     /// The events that it emitted.
     pub events: Vec<EventView>,
+    /// The calls that it made to the world outside.
+    pub fetches: Vec<FetchView>,
     /// Its log lines.
     pub logs: Vec<LogView>,
     /// What it cost.
@@ -77,6 +79,8 @@ pub enum MessageView {
     Reply(OutcomeView),
     /// A sleep is over, or a call has timed out.
     Wake,
+    /// A server outside has answered. Only an answer that is still awaited is shown so.
+    Fetch(FetchView),
 }
 
 /// How a handler ended.
@@ -136,6 +140,15 @@ pub struct AlarmView {
 pub struct EventView {
     pub topic: String,
     pub data: Json,
+}
+
+/// A call to the world outside.
+#[derive(Debug, Clone, Serialize)]
+pub struct FetchView {
+    /// The idempotency key of every attempt, unless the request has its own.
+    pub key: String,
+    /// What the actor asked for.
+    pub request: Json,
 }
 
 /// A line that an actor logged.
@@ -208,6 +221,7 @@ impl DeliveryView {
             sends: delivery.sends.iter().map(Into::into).collect(),
             alarms: delivery.alarms.iter().map(Into::into).collect(),
             events: delivery.events.iter().map(Into::into).collect(),
+            fetches: delivery.fetches.iter().map(Into::into).collect(),
             logs: delivery.logs.into_iter().map(log).collect(),
             fuel: delivery.fuel,
             failure: delivery.failure,
@@ -278,6 +292,12 @@ impl From<&Alarm> for AlarmView {
 impl From<&Event> for EventView {
     fn from(event: &Event) -> Self {
         Self { topic: event.topic.clone(), data: Json::of(&event.data) }
+    }
+}
+
+impl From<&crank_kernel::Fetch> for FetchView {
+    fn from(fetch: &crank_kernel::Fetch) -> Self {
+        Self { key: fetch.key.to_string(), request: Json::of(&fetch.request) }
     }
 }
 

@@ -49,6 +49,7 @@ pub struct ConductView {
     pub alarms: Vec<AlarmView>,
     pub cancelled: usize,
     pub events: Vec<EventView>,
+    pub fetches: Vec<crate::Json>,
     pub undos: Vec<CallView>,
     pub no_return: bool,
     pub outcome: Option<OutcomeView>,
@@ -139,6 +140,7 @@ impl Difference {
             alarms: conduct.alarms.iter().map(Into::into).collect(),
             cancelled: conduct.cancelled,
             events: conduct.events.iter().map(Into::into).collect(),
+            fetches: conduct.fetches.iter().map(|request| crate::Json::of(request)).collect(),
             undos: conduct.undos.iter().map(Into::into).collect(),
             no_return: conduct.no_return,
             outcome: match &conduct.ending {

@@ -120,6 +120,7 @@ impl Options {
             threads: self.tuning.threads(),
             archiving: self.tuning.archiving(self.signing_key),
             allow_faults: self.allow_faults,
+            outbound: self.limits.outbound()?,
             security: self.security.with(&self.limits),
         };
         settings.shape().check().map_err(Usage)?;

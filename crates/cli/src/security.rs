@@ -1,10 +1,12 @@
-//! The flags of `crank node` that say whom it lets in.
+//! The flags of `crank node` that say whom it lets in, and whom its actors may call.
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crank_server::Security;
+use crank_server::{Allowed, Security};
+
+use crate::report::Usage;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
@@ -34,6 +36,15 @@ pub struct SecurityLimits {
     /// How long the certificates that a seed issues last, such as 12h [default: 30d]
     #[arg(long, env = "CRANK_CERTIFICATE_LIFETIME", value_name = "TIME", value_parser = span)]
     certificate_lifetime: Option<Duration>,
+    /// Servers that actors may call, such as https://api.example.com or shop=http://10.0.0.7:8080. The same on all
+    /// nodes [default: none]
+    #[arg(
+        long,
+        env = "CRANK_ALLOW_OUTBOUND",
+        value_name = "[APP=]ORIGIN,..",
+        value_delimiter = ','
+    )]
+    allow_outbound: Vec<String>,
 }
 
 impl SecurityFlags {
@@ -51,6 +62,13 @@ impl SecurityFlags {
 }
 
 impl SecurityLimits {
+    pub fn outbound(&self) -> Result<Allowed, Usage> {
+        self.allow_outbound
+            .join(",")
+            .parse()
+            .map_err(|why| Usage(format!("--allow-outbound: {why}")))
+    }
+
     /// The same, as a node's flags.
     pub fn flags(&self) -> impl Iterator<Item = String> {
         let lifetime = self.certificate_lifetime.map(|lifetime| format!("{}s", lifetime.as_secs()));
@@ -58,6 +76,7 @@ impl SecurityLimits {
             ("--principal-rate", self.principal_rate.map(|rate| rate.to_string())),
             ("--connections", self.connections.map(|count| count.to_string())),
             ("--certificate-lifetime", lifetime),
+            ("--allow-outbound", Some(self.allow_outbound.join(",")).filter(|it| !it.is_empty())),
         ];
         flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten()
     }

@@ -179,6 +179,7 @@ impl World {
                         events.extend(handled.reports.into_iter().map(event));
                     }
                     Effect::Reply(..) | Effect::Remark(..) => {}
+                    Effect::CallOut(_) | Effect::HangUp(_) => {}
                 }
             }
             if events.is_empty() {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{append, decode_own};
 use crate::rules::ENCODING;
 use crate::{
-    ActorId, Era, Fault, Hash, KernelId, KeyDigest, Members, Packet, Release, Remedy, Revision,
-    Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Packet, Release, Remedy,
+    Revision, Time, Vat,
 };
 
 /// One entry of a kernel's log.
@@ -42,6 +42,8 @@ pub enum Input {
     Command(Command),
     /// From an operator.
     Directive(Box<Directive>),
+    /// From a server outside.
+    Fetched(Box<Fetched>),
 }
 
 /// A client's call.
@@ -172,7 +174,7 @@ impl Input {
         match self {
             Self::Command(command) => Some(command),
             Self::Directive(directive) => Some(&directive.command),
-            Self::Request(_) | Self::Packet(_) => None,
+            Self::Request(_) | Self::Packet(_) | Self::Fetched(_) => None,
         }
     }
 }

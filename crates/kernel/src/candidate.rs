@@ -65,6 +65,8 @@ pub struct Conduct {
     pub cancelled: usize,
     /// Its events.
     pub events: Vec<Event>,
+    /// Its requests to the world outside.
+    pub fetches: Vec<Bytes>,
     /// The undo calls that it registered.
     pub undos: Vec<Invocation>,
     /// Whether it passed the point of no return.
@@ -210,6 +212,7 @@ impl Crank<'_> {
                 None => conduct.cancelled += 1,
             }
         }
+        conduct.fetches.extend(effects.fetches.iter().map(|(fetch, _)| fetch.request.clone()));
         for undo in &effects.undos {
             conduct.undos.push(decode_own::<Envelope<'_>>(undo.read()?)?.into());
         }

@@ -57,6 +57,7 @@ pub(crate) enum Section {
     Registry = 40,
     Feed = 50,
     FeedExtent = 51,
+    Fetches = 52,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

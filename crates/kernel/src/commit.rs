@@ -108,6 +108,7 @@ impl Crank<'_> {
             self.answer(&mut task, run.actor, decode_own(&effects.answer)?, image.is_some())?;
         }
         messages.into_iter().try_for_each(|sent| self.post(sent))?;
+        effects.fetches.drain(..).try_for_each(|(fetch, waiter)| self.open_fetch(fetch, waiter))?;
 
         if let Some(Image(image)) = image {
             let image = Stored::new(image);

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use crate::Event;
-use crate::message::Message;
+use crate::message::{Message, Waiter};
 use crate::stored::Stored;
 use crate::task::{Due, OpenCall};
+use crate::{Event, Fetch};
 
 /// What the crank under way has asked for, apart from its writes, which `Actors` journals.
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub(crate) struct Effects {
     /// Alarms to set or, with no message, to cancel.
     pub alarms: Vec<(Due, Option<Message>)>,
     pub events: Vec<Event>,
+    pub fetches: Vec<(Fetch, Waiter)>,
     pub calls: Vec<OpenCall>,
     /// The ids of the calls that were last said to be awaited together.
     pub party: Range<u32>,
@@ -35,6 +36,7 @@ impl Effects {
         self.messages.clear();
         self.alarms.clear();
         self.events.clear();
+        self.fetches.clear();
         self.calls.clear();
         self.undos.clear();
         self.answer.clear();

@@ -101,6 +101,7 @@ impl Kernel {
                 .feed
                 .page(*since, state.eras.own)?
                 .map_or_else(Answer::Refused, Answer::Events),
+            Query::Fetches => Answer::Fetches(state.fetches.all()?),
             Query::Logbook => Answer::Logbook(state.logbook.entries()),
         })
     }

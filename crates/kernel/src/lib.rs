@@ -18,6 +18,7 @@ mod effects;
 mod encoding;
 mod era;
 mod feed;
+mod fetch;
 mod fifo;
 mod floods;
 mod heat;
@@ -78,6 +79,7 @@ pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};
 pub use era::{Era, Gap, Recovery};
 pub use feed::{Cursor, FeedPage, Published, Since};
+pub use fetch::{Fetch, FetchKey, Fetched};
 pub use id::{
     ActorId, Attempt, BatchIndex, Hash, KernelId, KeyDigest, NodeId, RequestId, Time, Vat,
 };

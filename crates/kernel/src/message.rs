@@ -24,7 +24,7 @@ pub(crate) enum Sender {
     /// All clients of one principal, by its hash.
     Client(u64),
     Vat(VatId),
-    /// The vat's own timers, sleeps and timeouts.
+    /// The vat's own timers, sleeps and timeouts, and answers from the world outside.
     Clock,
 }
 

@@ -5,7 +5,7 @@ use crank_abi::Failure;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Attempt, BatchIndex, Era, Hash, Packet, Problem, RequestId, Time, Transcript,
+    ActorId, Attempt, BatchIndex, Era, Fetch, Hash, Packet, Problem, RequestId, Time, Transcript,
 };
 
 /// Everything that one batch produced.
@@ -21,6 +21,8 @@ pub struct Outputs {
     pub packets: Vec<Packet>,
     /// For the world.
     pub events: Vec<Event>,
+    /// Calls to make to it.
+    pub fetches: Vec<Fetch>,
     /// How many cranks ran.
     pub deliveries: u64,
     /// What they cost.

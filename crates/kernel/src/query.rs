@@ -5,9 +5,9 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Era, FeedPage, Finished, Framing, Hash, Incident, KernelId, LogbookEntry, Packet,
-    Portrait, Problem, Recovery, RequestId, Revision, Since, Standing, StreamPosition, Traffic,
-    Version,
+    ActorId, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident, KernelId, LogbookEntry,
+    Packet, Portrait, Problem, Recovery, RequestId, Revision, Since, Standing, StreamPosition,
+    Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -71,6 +71,8 @@ pub enum Query {
     },
     /// The next page of events.
     Events(Since),
+    /// Which calls to the outside have no answer yet?
+    Fetches,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -115,6 +117,8 @@ pub enum Answer {
     Logbook(Vec<LogbookEntry>),
     /// The events.
     Events(FeedPage),
+    /// The calls.
+    Fetches(Vec<Fetch>),
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
 }

@@ -79,6 +79,9 @@ pub const DEAD_LETTERS_MAX: usize = 1000;
 /// How much of its latest events a kernel keeps for readers, and what each weighs besides its bytes.
 pub(crate) const FEED_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
+/// How much a kernel may have open in calls to the outside, and what each weighs besides its bytes.
+pub(crate) const OPEN_FETCH_BYTES_MAX: u64 = 16 << 20;
+pub(crate) const FETCH_ENTRY_BYTES: u64 = 16 << 10;
 /// How long a module that was installed waits for its release: far longer than any deploy takes.
 pub const OFFER_MS: u64 = 3_600_000;
 /// How many directives its logbook keeps, likewise.

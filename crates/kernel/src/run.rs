@@ -28,6 +28,7 @@ impl State {
             chain: Chain::new(self.head.version(), self.head.hash, self.id, index, batch),
             notices: Vec::with_capacity(batch.inputs.len()),
             events: Vec::new(),
+            fetches: Vec::new(),
             packets: Vec::new(),
             effects: Effects::default(),
             entry: Vec::with_capacity(512),
@@ -91,6 +92,7 @@ impl State {
                 None => self.take_packet(packet, attempt, work),
                 Some(observer) => self.take_observed(packet, attempt, work, *observer),
             },
+            Input::Fetched(fetched) => self.take_fetched(fetched, work),
             Input::Command(command) => self.obey(attempt, command, None, work),
             Input::Directive(given) => self.obey(attempt, &given.command, Some(given), work),
         }
@@ -152,7 +154,15 @@ impl State {
 
     fn finish(&mut self, batch: &Batch, work: Work) -> Result<Outputs, Fault> {
         let Work {
-            mut chain, mut notices, events, mut packets, deliveries, fuel_used, floods, ..
+            mut chain,
+            mut notices,
+            events,
+            fetches,
+            mut packets,
+            deliveries,
+            fuel_used,
+            floods,
+            ..
         } = work;
         packets.extend(match self.eras.is_reconciling() {
             true => self.ask_for_tallies(),
@@ -185,6 +195,7 @@ impl State {
             notices,
             packets,
             events,
+            fetches,
             deliveries,
             fuel_used,
             flood_fuel: floods.fuel(),

@@ -9,6 +9,7 @@ use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::era::Eras;
 use crate::feed::Feed;
+use crate::fetch::Fetches;
 use crate::heat::Heat;
 use crate::incident::Incidents;
 use crate::keys::Keys;
@@ -74,6 +75,7 @@ pub(crate) struct State {
     pub eras: Register<(), Eras>,
     pub registry: Registry,
     pub feed: Feed,
+    pub fetches: Fetches,
     /// Where this replica's fuel has gone lately. It decides nothing, and is not saved.
     pub heat: Heat,
     /// The salt of a pending fault drill. It is this replica's alone, so it is not saved.
@@ -110,6 +112,7 @@ impl State {
             eras: Register::new(Section::Eras, (), saved.take::<(), _>(Section::Eras)?.remove(&())),
             registry: Registry::restore(&mut saved)?,
             feed: Feed::restore(&mut saved)?,
+            fetches: Fetches::restore(&mut saved)?,
             heat: Heat::default(),
             diverge: None,
             candidate: None,
@@ -156,6 +159,7 @@ impl Part for State {
         self.eras.checkpoint(delta);
         self.registry.checkpoint(delta);
         self.feed.checkpoint(delta);
+        self.fetches.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -171,5 +175,6 @@ impl Part for State {
         self.eras.list(listing);
         self.registry.list(listing);
         self.feed.list(listing);
+        self.fetches.list(listing);
     }
 }

@@ -19,7 +19,7 @@ use crate::shape::bare;
 use crate::slots::Slots;
 use crate::task::Due;
 use crate::{
-    Attempt, BatchIndex, Event, Fault, Invocation, KernelId, Outcome, RequestId, Time, Trial,
+    Attempt, BatchIndex, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Time, Trial,
 };
 
 /// Names one crank in the whole cluster. It prints and parses as `kernel.batch.position`.
@@ -117,6 +117,8 @@ pub struct Delivery {
     pub alarms: Vec<Alarm>,
     /// The events that were emitted.
     pub events: Vec<Event>,
+    /// The calls that were made to the world outside.
+    pub fetches: Vec<Fetch>,
     /// The log lines, which are kept even if the crank failed.
     pub logs: Vec<(LogLevel, String)>,
     /// What it cost.
@@ -161,6 +163,7 @@ impl Delivery {
             sends: Vec::new(),
             alarms: Vec::new(),
             events: Vec::new(),
+            fetches: Vec::new(),
             logs: Vec::new(),
             fuel: 0,
             failure: None,

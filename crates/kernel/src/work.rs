@@ -5,7 +5,7 @@ use crate::effects::Effects;
 use crate::floods::Floods;
 use crate::keys::Claim;
 use crate::lookahead::Needs;
-use crate::{Event, Notice, Packet};
+use crate::{Event, Fetch, Notice, Packet};
 
 /// What the batch under way has produced, and the buffers that its cranks share.
 pub(crate) struct Work {
@@ -16,6 +16,7 @@ pub(crate) struct Work {
     pub chain: Chain,
     pub notices: Vec<Notice>,
     pub events: Vec<Event>,
+    pub fetches: Vec<Fetch>,
     /// Packets that were made before the end of the batch.
     pub packets: Vec<Packet>,
     pub effects: Effects,

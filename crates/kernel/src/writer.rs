@@ -1,7 +1,7 @@
 //! The asks that change something. All of it is provisional until the crank is committed.
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, CallId, Caller, Envelope, TimerId};
+use crank_abi::{Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, TimerId};
 
 use crate::actors::{ActorName, Place, RowName};
 use crate::apps::Program;
@@ -14,7 +14,7 @@ use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::shape::Lens;
 use crate::stored::Stored;
 use crate::task::{OpenCall, Task, Wait};
-use crate::{ActorId, Event, Fault, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// A method's side of its crank.
 pub(crate) struct Writer<'a, 'k> {
@@ -57,6 +57,7 @@ impl Answers for Writer<'_, '_> {
             Ask::Sleep { duration_ms } => {
                 append(answer, &self.open_call(Wait::Sleep, Some(duration_ms))?);
             }
+            Ask::Fetch(request) => append(answer, &self.fetch(request)?),
             Ask::Together(count) => {
                 let next = self.task.next_call + self.effects.calls.len() as u32;
                 self.effects.party = next..next.saturating_add(count);
@@ -163,6 +164,16 @@ impl Writer<'_, '_> {
         let party = if party.contains(&id.0) { CallId(party.start) } else { id };
         self.effects.calls.push(OpenCall { id, wait, alarm, covered: false, party });
         Ok(id)
+    }
+
+    fn fetch(&mut self, request: &[u8]) -> Result<CallId, Halt> {
+        check_size("a request to the outside", request, FETCH_BYTES_MAX)?;
+        let call = self.open_call(Wait::Reply, None)?;
+        let waiter = Waiter::Task(self.task.id, call);
+        let (key, delivery) = (self.crank.fetch_key(waiter), self.crank.id);
+        let (app, request) = (self.program.manifest.name.clone(), Bytes::copy_from_slice(request));
+        self.effects.fetches.push((Fetch { key, delivery, app, request }, waiter));
+        Ok(call)
     }
 
     fn register_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {

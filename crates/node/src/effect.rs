@@ -2,7 +2,7 @@
 
 use crank_kernel::KernelId;
 
-use crate::{Message, NodeId, Remark, Reply, Run, Ticket, Write, archive};
+use crate::{Message, NodeId, Outbound, Remark, Reply, Run, Ticket, Write, archive};
 
 /// One thing from [`Node::poll`](crate::Node::poll).
 ///
@@ -21,6 +21,10 @@ pub enum Effect {
     Run(Run),
     /// Pass this to the kernel's archive, in order.
     Archive(KernelId, archive::Order),
+    /// Call a server outside until there is an answer, then report [`Event::Fetched`](crate::Event::Fetched).
+    CallOut(Box<Outbound>),
+    /// Give up the calls that this kernel has asked for so far. They are the next leader's now.
+    HangUp(KernelId),
     /// Something worth a log line or a counter has happened.
     Remark(KernelId, Remark),
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::KernelId;
+use crank_kernel::{Fetched, KernelId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, NodeId, Operation, Ran, Ticket, Wanted, WriteId, archive};
@@ -31,6 +31,15 @@ pub enum Event {
     DiskFull(bool),
     /// A [`Run`](crate::Run) was performed.
     Ran(Ran),
+    /// An [`Outbound`](crate::Outbound) call has ended.
+    Fetched {
+        /// Whose it was.
+        kernel: KernelId,
+        /// The leadership that wanted it.
+        term: u64,
+        /// What came of it.
+        fetched: Box<Fetched>,
+    },
     /// A kernel's archive has news.
     Archive(KernelId, archive::Report),
     /// An operator acts on this node's replica of a kernel.

@@ -37,6 +37,7 @@ pub use message::Message;
 pub use node::Node;
 pub use placement::{Placement, Wanted};
 pub use remark::Remark;
+pub use replica::Outbound;
 pub use run::{Ran, Run};
 pub use shard::{Shard, Shards};
 pub use status::{ReplicaState, ReplicaStatus};

@@ -91,6 +91,9 @@ impl Node {
             }
             Event::DiskFull(full) => self.cx.disk_full = full,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
+            Event::Fetched { kernel, term, fetched } => {
+                self.with(kernel, |replica, _| replica.take_fetched(term, *fetched))
+            }
             Event::Archive(kernel, report) => {
                 self.with(kernel, |replica, cx| replica.hear_archive(cx, report))
             }

@@ -18,7 +18,7 @@ const ADVICE: &[(&[&str], &str)] = &[
     (&["sleep", "timeout", "poll_oneoff"], "use `ctx.sleep()` or a timer"),
     (&["clock", "time", "date", "now"], "use `ctx.now()`, which is the batch's time"),
     (&["fd_write", "print", "console"], "use `ctx.log()` or `ctx.emit()`"),
-    (&["sock", "http", "fetch"], "actors have no network; emit an event for a client to act on"),
+    (&["sock", "http", "fetch"], "actors have no network; use `ctx.fetch()`, or emit an event"),
     (&["path_", "fd_", "file"], "actors have no files; keep data in the actor's state and maps"),
     (&["wasi"], "actors have no operating system; build for wasm32-unknown-unknown, not WASI"),
     (&["wbindgen", "wbg"], "actors have no JavaScript; drop the dependency that uses wasm-bindgen"),

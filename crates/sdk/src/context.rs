@@ -12,7 +12,7 @@ use crate::actor::Handle;
 use crate::call::milliseconds;
 use crate::encoding::encode;
 use crate::task::Reply;
-use crate::{Actor, Call, Data, Result, crank, host, root};
+use crate::{Actor, Call, Data, Fetch, Result, crank, host, root};
 
 /// Everything that a handler of an actor of type `A` can reach. It is free to copy.
 ///
@@ -176,6 +176,11 @@ impl<A: Actor> Context<A> {
     /// Publishes an event to the world outside.
     pub fn emit(self, topic: &str, data: &impl Serialize) {
         host::tell(&Ask::Emit { topic, data: &encode(data) });
+    }
+
+    /// Writes an HTTP request to a server that the operator has allowed: `ctx.fetch("GET", url).await?`.
+    pub fn fetch(self, method: &str, url: &str) -> Fetch {
+        Fetch::new(method, url)
     }
 
     /// Leaves a line for whoever traces this crank.

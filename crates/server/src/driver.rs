@@ -19,6 +19,7 @@ use crate::archives::Archives;
 use crate::inbox::{Errand, Inbox, Mail, ReplyTo};
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
+use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
 use crate::runs::Runs;
 
@@ -32,6 +33,7 @@ pub struct Hands {
     pub log: LogWriter,
     pub runs: Runs,
     pub archives: Archives,
+    pub calls: Calls,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
     pub inbox: Inbox,
@@ -157,6 +159,8 @@ impl Driver {
                 }
                 Effect::Reply(ticket, reply) => self.replies.push((ticket, reply)),
                 Effect::Archive(kernel, order) => self.hands.archives.order(kernel, order),
+                Effect::CallOut(call) => self.hands.calls.begin(*call),
+                Effect::HangUp(kernel) => self.hands.calls.hang_up(kernel),
                 Effect::Remark(kernel, remark) => {
                     self.metrics.remark(kernel, remark.name(), remark.level(), &remark);
                 }

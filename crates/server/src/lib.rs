@@ -34,6 +34,7 @@ mod join;
 mod listen;
 mod log_writer;
 mod metrics;
+mod outbound;
 mod peer;
 mod pool;
 mod porch;
@@ -46,6 +47,7 @@ mod trial;
 mod trust;
 
 pub use custody::Archiving;
+pub use outbound::Allowed;
 #[doc(hidden)]
 pub use peer::reframe;
 pub use server::{StartError, serve};

@@ -28,6 +28,7 @@ use crate::inbox::Inbox;
 use crate::join::{Membership, profile};
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
+use crate::outbound::Calls;
 use crate::peer::Peers;
 use crate::restoring::restore;
 use crate::runs::Runs;
@@ -206,6 +207,7 @@ fn start(
         log: log.clone(),
         runs,
         archives,
+        calls: Calls::new(settings.outbound.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),
     });

@@ -51,6 +51,8 @@ pub struct Settings {
     pub archiving: crate::Archiving,
     /// Whether operators may inject faults.
     pub allow_faults: bool,
+    /// Which servers actors may call.
+    pub outbound: crate::Allowed,
     /// Whom it lets in.
     pub security: crate::Security,
 }

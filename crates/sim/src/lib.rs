@@ -49,4 +49,4 @@ pub use simulator::{Report, Simulator};
 pub use sweep::Sweep;
 pub use trace::Tracing;
 pub use workload::{Action, Aftermath, Call, Workload};
-pub use world::{Death, Disk, World};
+pub use world::{Death, Disk, Server, World};

@@ -5,7 +5,7 @@ const MISSING = [
   [/^(performance|hrtime|perf_hooks)$/, "the system clock differs between replicas: use `Date.now()`, which is the batch's time"],
   [/^(set|clear)(Timeout|Interval|Immediate)$|^timers/, "use `await ctx.sleep(ms)`, or a durable timer: `ctx.after(ms, ctx.me(..).method())`"],
   [/^crypto$/, "use `Math.random()`, which draws from the batch's logged seed"],
-  [/^(fetch|XMLHttpRequest|WebSocket|https?|net)$/, "actors have no sockets: `ctx.emit` an event for a client to act on"],
+  [/^(fetch|XMLHttpRequest|WebSocket|https?|net)$/, "actors have no sockets: use `await ctx.fetch(url, ..)`, or `ctx.emit` an event"],
   [/^(fs|localStorage)/, "actors have no files: keep data in fields and tables"],
   [/^(process|require|Buffer|window|document|os|child_process)$/, "actors run in neither Node.js nor a browser: there is only the language, and `ctx`"],
 ];

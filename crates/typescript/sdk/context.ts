@@ -1,6 +1,7 @@
 // A handler's view of the world.
 
 import { Call, type Class, milliseconds, type Ref, registerUndo } from "./call.ts";
+import { fetch, type FetchOptions, type FetchResponse } from "./fetch.ts";
 import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
@@ -114,6 +115,17 @@ export const ctx = {
     const wasPending = readByte() === 1;
     seek(start);
     return wasPending;
+  },
+
+  /**
+   * Sends an HTTP request to a server that the operator has allowed, and gives its response, whatever the status.
+   *
+   * It leaves the cluster only once this crank is saved and agreed on. It may then be sent more than once, always with
+   * the same `Idempotency-Key`, and the handler gets exactly one answer. A failure of kind `"unsent"` says that the
+   * server never got it. After any other, it may have been carried out.
+   */
+  fetch(url: string, options: FetchOptions = {}): Promise<FetchResponse> {
+    return fetch(url, options);
   },
 
   /** Publishes an event to the world outside. */

@@ -14,6 +14,7 @@ export const FAILURE_KINDS = [
   "timeout",
   "stalled",
   "migration",
+  "unsent",
 ] as const;
 
 /** What went wrong. `"error"` means that a handler said no, on purpose. */

@@ -10,6 +10,7 @@
 export type { Call, Forward, Ref } from "./call.ts";
 export { type Caller, ctx, type Timer } from "./context.ts";
 export { ensure, Failure, type FailureKind } from "./failure.ts";
+export type { FetchOptions, FetchResponse } from "./fetch.ts";
 export type { i32, i64, u16, u32, u64, u8 } from "./integers.ts";
 export { actor, type ActorOptions, foreign, grant, internal, method, view } from "./marks.ts";
 export { type Migration, migrations } from "./migration.ts";

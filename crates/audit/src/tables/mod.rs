@@ -129,6 +129,7 @@ impl Files {
             MessageView::Start(_) => ("start", None),
             MessageView::Reply(outcome) => ("reply", Some(Json::plain(outcome))),
             MessageView::Wake => ("wake", None),
+            MessageView::Fetch(_) => unreachable!("an answer is delivered as a reply"),
         };
         let (status, result, failure) = match &it.outcome {
             Some(OutcomeView::Returned { result }) => (Some("returned"), Some(result), None),

@@ -167,7 +167,7 @@ impl Search<'_> {
             leads.into_iter().map(follow).collect::<Result<Vec<_>, AuditError>>()
         };
         for followed in side_by_side(busy.into_iter().zip(errands.into_values()), follow) {
-            for (wait, Lead { cause, kernel, content, .. }) in followed? {
+            for (wait, lead) in followed? {
                 match wait {
                     Wait::Delivered(found) => {
                         let Found { delivery, leads } = *found;
@@ -176,7 +176,8 @@ impl Search<'_> {
                     }
                     Wait::Cancelled => {}
                     Wait::Pending => {
-                        self.pending.push(Pending { cause, kernel, message: (&content).into() });
+                        let (cause, kernel, message) = (lead.cause, lead.kernel, lead.message());
+                        self.pending.push(Pending { cause, kernel, message });
                     }
                 }
             }

@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::VatId;
 use crank_kernel::{
-    Alarm, Batch, BatchIndex, Content, Delivery, DeliveryId, Input, Kernel, KernelId, Source,
-    StreamPosition, Time,
+    Alarm, Batch, BatchIndex, Content, Delivery, DeliveryId, Fetch, FetchKey, Input, Kernel,
+    KernelId, Outcome, Source, StreamPosition, Time,
 };
 
 use crate::cursor::Cursor;
 use crate::legend::Legend;
-use crate::{Auditor, Finding, Outline};
+use crate::{Auditor, Finding, MessageView, Outline};
 
 /// A window that holds more deliveries than this, some tens of megabytes, is opened afresh.
 const WINDOW_DELIVERIES_MAX: usize = 20_000;
@@ -24,9 +24,15 @@ const WINDOW_DELIVERIES_MAX: usize = 20_000;
 pub(super) struct Lead {
     pub cause: DeliveryId,
     pub kernel: KernelId,
-    pub content: Content,
+    awaited: Awaited,
     vat: VatId,
     way: Way,
+}
+
+enum Awaited {
+    Message(Content),
+    /// What it says is known only from the input that brings it.
+    Answer(Fetch),
 }
 
 enum Way {
@@ -36,6 +42,8 @@ enum Way {
     Stream { from: KernelId, after: u64, time: Time },
     /// It was set in this batch.
     Alarm(BatchIndex, Alarm),
+    /// It was asked for in this batch, and comes as an input.
+    Outside(BatchIndex, FetchKey),
     /// Something may be sent from this time on.
     Rumour(Time),
 }
@@ -120,7 +128,11 @@ impl<'a> Scout<'a> {
 
     pub fn follow(&mut self, lead: &Lead) -> Result<Wait, Finding> {
         let source = Source::Delivery(lead.cause);
-        let is_it = |it: &Delivery| it.vat == lead.vat && it.content == lead.content;
+        let content = match &lead.awaited {
+            Awaited::Message(content) => content,
+            Awaited::Answer(fetch) => return self.follow_answer(lead, fetch),
+        };
+        let is_it = |it: &Delivery| it.vat == lead.vat && it.content == *content;
         // One crank's wakes all look alike, so an alarm is first seen to be still set when it is due.
         if lead.due().is_none()
             && let Some(found) = self.claim(source, is_it)
@@ -137,6 +149,18 @@ impl<'a> Scout<'a> {
             self.window.take_if(|window| window.count > WINDOW_DELIVERIES_MAX);
         }
         Ok(Wait::Pending)
+    }
+
+    /// Runs up to the input that answers a call, and follows the reply that the kernel makes of it.
+    fn follow_answer(&mut self, lead: &Lead, fetch: &Fetch) -> Result<Wait, Finding> {
+        self.approach(&lead.way)?;
+        let cursor = self.cursor.as_mut().expect("it has approached");
+        let way = Way::Local(cursor.batch().next());
+        let Some(answer) = cursor.peek()?.and_then(|next| answer_in(next, fetch.key)) else {
+            return Ok(Wait::Pending);
+        };
+        let awaited = Awaited::Message(Content::Reply(Outcome::Returned(answer.clone())));
+        self.follow(&Lead { awaited, way, ..*lead })
     }
 
     fn claim(&mut self, source: Source, is_it: impl Fn(&Delivery) -> bool) -> Option<Found> {
@@ -186,7 +210,7 @@ impl<'a> Scout<'a> {
             checkpoint = outline.checkpoint_before(checkpoint);
         }
         let cursor = self.cursor.as_mut().expect("every lead lies after batch 0");
-        if self.window.is_some() && !matches!(way, Way::Alarm(..)) {
+        if self.window.is_some() && !matches!(way, Way::Alarm(..) | Way::Outside(..)) {
             return Ok(true);
         }
         loop {
@@ -206,6 +230,7 @@ impl<'a> Scout<'a> {
     fn guess(&mut self, way: &Way, outline: &Outline) -> Result<BatchIndex, Finding> {
         let (time, at_least) = match way {
             Way::Local(batch) => return Ok(outline.checkpoint_before(*batch)),
+            Way::Outside(asked, _) => return Ok(outline.checkpoint_by(*asked)),
             Way::Stream { time, .. } | Way::Rumour(time) => (*time, BatchIndex(0)),
             Way::Alarm(set, alarm) => (alarm.due, outline.checkpoint_by(*set)),
         };
@@ -240,6 +265,13 @@ impl Lead {
         }
     }
 
+    pub fn message(&self) -> MessageView {
+        match &self.awaited {
+            Awaited::Message(content) => content.into(),
+            Awaited::Answer(fetch) => MessageView::Fetch(fetch.into()),
+        }
+    }
+
     fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
         let cause @ DeliveryId { kernel: from, batch, .. } = delivery.id;
         let messages = delivery.sends.iter().map(|sent| {
@@ -248,13 +280,19 @@ impl Lead {
                 true => Way::Local(batch),
                 false => Way::Stream { from, after, time: delivery.time },
             };
-            Self { cause, kernel: sent.kernel, vat: sent.vat, content: sent.content.clone(), way }
+            let awaited = Awaited::Message(sent.content.clone());
+            Self { cause, kernel: sent.kernel, vat: sent.vat, awaited, way }
         });
         let alarms = delivery.alarms.iter().map(|alarm| {
-            let (content, way) = (alarm.content.clone(), Way::Alarm(batch, alarm.clone()));
-            Self { cause, kernel: from, vat: delivery.vat, content, way }
+            let (awaited, way) =
+                (Awaited::Message(alarm.content.clone()), Way::Alarm(batch, alarm.clone()));
+            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
         });
-        messages.chain(alarms).collect()
+        let answers = delivery.fetches.iter().map(|fetch| {
+            let (awaited, way) = (Awaited::Answer(fetch.clone()), Way::Outside(batch, fetch.key));
+            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+        });
+        messages.chain(alarms).chain(answers).collect()
     }
 }
 
@@ -267,6 +305,7 @@ impl Way {
                 place.stream(*from).is_none_or(|stream| stream.received <= *after)
             }
             Self::Alarm(set, alarm) => place.batch <= *set || place.time < alarm.due,
+            Self::Outside(asked, _) => place.batch <= *asked,
             Self::Rumour(_) => true,
         }
     }
@@ -280,6 +319,7 @@ impl Way {
                     && packet.first.saturating_add(packet.count.into()) > after + 1)
             }),
             Self::Alarm(set, alarm) => index > *set && time.max(next.time) >= alarm.due,
+            Self::Outside(_, key) => answer_in(next, *key).is_some(),
             Self::Rumour(from) => next.time >= *from,
         }
     }
@@ -288,6 +328,13 @@ impl Way {
         let Self::Alarm(set, alarm) = self else { return false };
         kernel.batch() >= *set && self.lies_after(&Place::of(kernel)) && !kernel.awaits(alarm)
     }
+}
+
+fn answer_in(batch: &Batch, key: FetchKey) -> Option<&bytes::Bytes> {
+    batch.inputs.iter().find_map(|input| match input {
+        Input::Fetched(fetched) if fetched.key == key => Some(&fetched.answer),
+        _ => None,
+    })
 }
 
 impl Place {

@@ -84,6 +84,7 @@ fn conduct(conduct: &ConductView) -> Vec<String> {
     lines.extend(conduct.alarms.iter().map(words::alarm));
     lines.extend((conduct.cancelled > 0).then(|| format!("cancels {} timers", conduct.cancelled)));
     lines.extend(conduct.events.iter().map(words::event));
+    lines.extend(conduct.fetches.iter().map(|request| format!("fetches {request}")));
     lines.extend(conduct.undos.iter().map(|undo| format!("undo    {}", words::call(undo))));
     lines.extend(conduct.no_return.then(|| "passes the point of no return".into()));
     lines.extend(conduct.outcome.iter().map(words::outcome));

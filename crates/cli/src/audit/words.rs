@@ -35,6 +35,7 @@ pub fn details(delivery: &DeliveryView) -> Vec<String> {
     lines
         .extend(delivery.logs.iter().map(|log| format!("logs    {:?}: {:?}", log.level, log.text)));
     lines.extend(delivery.events.iter().map(event));
+    lines.extend(delivery.fetches.iter().map(|it| format!("fetches {} as {}", it.request, it.key)));
     lines.extend(delivery.alarms.iter().map(alarm));
     // Its reply is shown as its outcome.
     let starts = delivery.sends.iter().filter(|it| matches!(it.message, MessageView::Start(_)));
@@ -56,6 +57,7 @@ pub fn message(message: &MessageView) -> String {
         MessageView::Reply(OutcomeView::Failed { failure } | OutcomeView::Stalled { failure }) => {
             format!("the failure {:?}", failure.message)
         }
+        MessageView::Fetch(fetch) => format!("the answer to {}", fetch.request),
         MessageView::Wake => "the end of a sleep or timeout".into(),
     }
 }

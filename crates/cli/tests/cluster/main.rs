@@ -26,6 +26,7 @@ mod lost_disks;
 mod lost_majority;
 mod mishaps;
 mod operations;
+mod outbound;
 mod security;
 mod stage;
 mod streams;

@@ -5,6 +5,7 @@ mod cluster;
 mod fairness;
 mod fate;
 mod features;
+mod fetches;
 mod isolation;
 mod joins;
 mod keys;

@@ -17,7 +17,7 @@ const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 /// Who wants a query's answer.
 pub enum Asker {
     Client(Origin),
-    /// The streams of the leadership in this term.
+    /// The leadership in this term, for its streams and its calls to the outside.
     Streams {
         term: u64,
     },

@@ -29,7 +29,7 @@ pub struct Waiter {
 /// Invariant: a waiter is in exactly one of the three collections.
 #[derive(Default)]
 pub struct Intake {
-    /// Not yet in a batch. Packets carry on what was admitted before, so they never wait behind clients.
+    /// Not yet in a batch. Packets and answers from outside carry on what was admitted before, so they never wait behind clients.
     packets: VecDeque<Input>,
     queue: VecDeque<(Input, Waiter)>,
     queued_bytes: usize,
@@ -69,7 +69,11 @@ impl Intake {
     }
 
     pub fn push_packet(&mut self, packet: Packet) {
-        let input = Input::Packet(packet);
+        self.push_sequel(Input::Packet(packet));
+    }
+
+    /// Queues what carries on work that was admitted before, and has no door waiting on it.
+    pub fn push_sequel(&mut self, input: Input) {
         self.queued_bytes += size(&input);
         self.packets.push_back(input);
     }
@@ -152,6 +156,7 @@ fn size(input: &Input) -> usize {
         + match input {
             Input::Request(request) => request.argument.len(),
             Input::Packet(packet) => packet.messages.len(),
+            Input::Fetched(fetched) => fetched.answer.len(),
             Input::Command(command) => command.payload_bytes(),
             Input::Directive(directive) => directive.command.payload_bytes(),
         }

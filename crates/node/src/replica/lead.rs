@@ -21,7 +21,7 @@ use crate::door::LONGEST_RETRY;
 use crate::id::era_of;
 use crate::message::{Response, Speech, Verdict};
 use crate::routes::Leader;
-use crate::{Instant, Members, NodeId, Remark, Reply};
+use crate::{Effect, Instant, Members, NodeId, Remark, Reply};
 
 /// Batches without inputs that may wait to be run while the kernel has work left over. Two keep it
 /// busy; more would only stand in the way of new requests.
@@ -57,6 +57,8 @@ pub struct Lead {
     wake: Option<Instant>,
     /// Whether it has cut a batch.
     has_cut: bool,
+    /// Whether it has had a call made to the outside.
+    pub has_called_out: bool,
     has_named_members: bool,
     /// Until then, inputs gather.
     gather_until: Instant,
@@ -107,11 +109,13 @@ impl Replica {
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
+            has_called_out: false,
             has_named_members: false,
             gather_until: now,
         });
         if self.executor.has_kernel() {
             self.executor.ask(first, Query::Streams, Asker::Streams { term });
+            self.executor.ask(first, Query::Fetches, Asker::Streams { term });
             cx.remark(self.id, Remark::Elected(term));
         } else {
             cx.remark(self.id, Remark::Caretaker(term));
@@ -122,6 +126,7 @@ impl Replica {
         let Some(mut lead) = self.lead.take() else { return };
         cx.remark(self.id, Remark::SteppedDown(lead.term));
         cx.routes.ended(self.id, lead.term);
+        cx.effects.extend(lead.has_called_out.then_some(Effect::HangUp(self.id)));
         self.office.heard(cx, cx.config.me);
         let readers = lead.reads.into_origins().chain(lead.listeners.into_origins());
         for origin in lead.intake.drop_queued().chain(readers) {
@@ -224,6 +229,7 @@ impl Replica {
         for (origin, reply) in replies {
             self.respond(cx, origin, Response::Reply(reply));
         }
+        self.call_out(cx, outputs.fetches);
         if !outputs.events.is_empty() {
             self.tell_listeners(outputs.batch);
         }

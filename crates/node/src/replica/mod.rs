@@ -8,7 +8,7 @@
 //! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `listeners`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
-//! (towards its archive), `membership`, `retirement` and `vouch`.
+//! (towards its archive), `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
@@ -25,6 +25,7 @@ mod lead;
 mod listeners;
 mod membership;
 mod office;
+mod outbound;
 mod pace;
 mod reads;
 mod retirement;
@@ -47,6 +48,7 @@ use self::keeper::Keeper;
 use self::label::Label;
 use self::lead::Lead;
 use self::office::Office;
+pub use self::outbound::Outbound;
 use self::serve::Register;
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -338,6 +340,7 @@ impl Replica {
                     };
                     match answer {
                         Answer::Streams(positions) => lead.streams.take_over(cx, positions, batch),
+                        Answer::Fetches(open) => self.inherit_calls(cx, open),
                         Answer::Resend(packets) => {
                             packets.into_iter().for_each(|packet| lead.streams.send(cx, packet))
                         }

@@ -105,6 +105,7 @@ mod tests {
             notices: Vec::new(),
             packets: Vec::new(),
             events: Vec::new(),
+            fetches: Vec::new(),
             deliveries: 1,
             fuel_used: flood_fuel + others_fuel,
             flood_fuel,

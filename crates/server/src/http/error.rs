@@ -184,6 +184,7 @@ pub fn failure_code(kind: FailureKind) -> &'static str {
         FailureKind::Forbidden => "forbidden",
         FailureKind::Timeout => "call_timeout",
         FailureKind::Stalled => "callee_stalled",
+        FailureKind::Unsent => "call_unsent",
         FailureKind::Migration => "migration_failed",
     }
 }

@@ -55,7 +55,8 @@ pub fn routes() -> Vec<Route> {
     let delivery = object(json!({
         "id": text(), "kernel": number(), "batch": number(), "time_ms": number(), "fuel": number(),
         "cause": any, "request": any, "message": any, "caller": any, "handler": any, "state": any,
-        "writes": any, "sends": any, "alarms": any, "events": any, "logs": any, "failure": any,
+        "writes": any, "sends": any, "alarms": any, "events": any, "fetches": any,
+        "logs": any, "failure": any,
         "outcome": any,
     }));
     let deliveries = list_of(delivery);

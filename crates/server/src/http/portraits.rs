@@ -41,7 +41,7 @@ pub fn routes() -> Vec<Route> {
     });
     vec![
         Route::get("/v1/state/{type}/{id}", Need::Watch, portray)
-            .named("actorState", "An actor's stored state, waiting tasks and timers")
+            .named("actorPortrait", "An actor's stored state, waiting tasks and timers")
             .query("map", text())
             .query("from", json!({"type": "string", "pattern": "^([0-9a-f]{2})*$"}))
             .query("most", json!({"type": "integer", "minimum": 0, "maximum": LENGTH_MAX}))

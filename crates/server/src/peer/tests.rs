@@ -76,6 +76,7 @@ impl Member {
             trial: Default::default(),
             archiving: Default::default(),
             explaining: Default::default(),
+            outbound: crate::Allowed::default(),
             allow_faults: false,
             security: Default::default(),
         };

@@ -13,6 +13,7 @@
 mod attempts;
 mod contact;
 mod ledger;
+mod outbound;
 mod replay;
 mod replicas;
 mod twin;
@@ -21,7 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Batch, BatchIndex, Code, Hash, Input, KernelId, Key, Problem};
+use crank_kernel::{Batch, BatchIndex, Code, FetchKey, Hash, Input, KernelId, Key, Problem};
 use crank_node::archive::{Order, Report};
 use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
 
@@ -54,6 +55,8 @@ pub(crate) struct Judge {
     pub last_news: Duration,
     /// An operator has written off part of a true log, so nothing more is held against the ledgers.
     pub adjourned: bool,
+    /// The terms in which each call to the outside was made, and whether as an inherited one.
+    calls: BTreeMap<FetchKey, BTreeMap<u64, bool>>,
 }
 
 /// All that is known and claimed of one kernel.
@@ -91,6 +94,7 @@ impl Judge {
             key_window_ms: shape.settings.key_window_ms,
             last_news: Duration::ZERO,
             adjourned: false,
+            calls: BTreeMap::new(),
         }
     }
 
@@ -203,6 +207,7 @@ impl Judge {
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"
                 ),
+                Input::Fetched(_) => self.last_news = now,
                 // It has left its kernel, so all that it says must be in that one's durable log.
                 Input::Packet(packet) => {
                     assert_eq!(packet.to, kernel, "a packet is in the wrong kernel's log");

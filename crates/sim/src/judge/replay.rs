@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Finished, Hash, Input, Kernel, KernelId,
-    Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, Settings, StreamPosition,
+    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Fetch, Finished, Hash, Input, Kernel,
+    KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, Settings,
+    StreamPosition,
 };
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
@@ -39,6 +40,8 @@ pub(crate) enum Statement {
     Recorded(Recorded),
     /// This packet has left the kernel, by this batch at the latest.
     Sent(Packet),
+    /// This call to the outside was asked for in this batch.
+    CalledOut(Fetch),
 }
 
 /// What makes two calls one request.
@@ -69,6 +72,8 @@ pub(crate) struct Replay {
     done: Vec<Command>,
     /// The messages sent, by receiver, first number and count.
     sent: BTreeMap<(KernelId, u64, u32), Bytes>,
+    /// The calls to the outside that the last batch asked for.
+    fetches: Vec<Fetch>,
     /// The highest message number in the log from each sender.
     offered: BTreeMap<KernelId, u64>,
 }
@@ -88,6 +93,7 @@ impl Replay {
             done: Vec::new(),
             sent: BTreeMap::new(),
             offered: BTreeMap::new(),
+            fetches: Vec::new(),
         }
     }
 
@@ -106,13 +112,14 @@ impl Replay {
                 let offered = self.offered.entry(from).or_default();
                 probes.reach_if(count > 0 && first <= *offered, Probe::PacketRepeatedInLog);
                 *offered = (*offered).max((first + u64::from(count)).saturating_sub(1));
-            } else {
+            } else if !matches!(input, Input::Fetched(_)) {
                 self.waiting.insert(Attempt { batch: index, position }, (input, proposal.cut_at));
             }
         }
         for Packet { to, first, count, messages, .. } in outputs.packets {
             self.sent.insert((to, first, count), messages);
         }
+        self.fetches = outputs.fetches;
         outputs.notices.into_iter().for_each(|notice| self.note(notice, probes));
     }
 
@@ -165,6 +172,7 @@ impl Replay {
             Statement::Root(root) => (2, self.root == Some(*root)),
             Statement::Recorded(recorded) => (2, self.history.last() == Some(recorded)),
             Statement::Sent(packet) => (3, self.could_send(packet)),
+            Statement::CalledOut(fetch) => (2, self.fetches.contains(fetch)),
         };
         assert!(
             holds,
@@ -189,6 +197,7 @@ impl Replay {
         let (id, pressure) = (self.id, self.kernel.pressure());
         assert!(!pressure.runnable, "kernel {id} is at rest with work to do: {pressure:?}");
         assert!(self.waiting.is_empty(), "kernel {id} never decides on {:?}", self.waiting.keys());
+        assert_eq!(self.query(&Query::Fetches), Answer::Fetches(Vec::new()), "never answered");
         for stream in self.streams() {
             assert_eq!(stream.acked, stream.sent, "promise 3: kernel {id} is left with {stream:?}");
         }

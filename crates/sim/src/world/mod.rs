@@ -9,6 +9,7 @@ mod controls;
 mod log;
 mod machine;
 mod network;
+mod outside;
 mod persistence;
 mod placing;
 mod shards;
@@ -33,6 +34,8 @@ pub use controls::{Death, Disk};
 pub(crate) use machine::{Machine, Room};
 pub(crate) use network::Weather;
 use network::{Letter, Network};
+use outside::Outside;
+pub use outside::Server;
 
 /// How long a node usually takes to get to an event. Those that come meanwhile share its poll.
 const REACTION: Duration = Duration::from_micros(60);
@@ -58,6 +61,7 @@ pub struct World {
     now: Duration,
     chance: Chance,
     agenda: Agenda<Step>,
+    outside: Outside,
     replies: VecDeque<(Ticket, Option<Reply>)>,
 }
 
@@ -78,6 +82,8 @@ enum Chore {
     Sync(usize),
     Run(Box<Run>),
     Archive(KernelId),
+    /// A server outside has answered.
+    Hear(Box<Event>),
     Tick,
 }
 
@@ -100,6 +106,7 @@ impl World {
             steps: 0,
             now: Duration::ZERO,
             agenda: Agenda::new(),
+            outside: Outside::default(),
             replies: VecDeque::new(),
             chance,
             shape,
@@ -196,6 +203,7 @@ impl World {
             Chore::Sync(writes) => self.finish_sync(node, writes),
             Chore::Run(run) => self.post(node, Event::Ran(run.perform())),
             Chore::Archive(kernel) => self.work_archive(node, kernel),
+            Chore::Hear(answer) => self.post(node, *answer),
             Chore::Tick => {
                 for kernel in self.kernels_of(node) {
                     self.order(node, kernel, Order::Tick);
@@ -299,6 +307,9 @@ impl World {
                 self.judge.ordered(self.now, node, kernel, &order);
                 self.order(node, kernel, order);
             }
+            Effect::CallOut(call) => self.call_out(node, *call),
+            // An answer may always be on its way already, so the node must bear getting them all.
+            Effect::HangUp(_) => {}
             Effect::Remark(kernel, remark) => {
                 self.tell(format_args!("n{node} k{kernel} {remark}"));
                 assert_ne!(remark.name(), NEVER, "n{node} {remark}, but all its peers are correct");

@@ -27,6 +27,8 @@ export const enum Ask {
   Return,
   Forward,
   Fail,
+  Together,
+  Fetch,
 }
 
 export const CLOCK_READ = 8;

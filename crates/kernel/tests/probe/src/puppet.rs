@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use crankworks::{Answer, Call, Context, LogLevel, Map, Result, Timer, bail, join_all};
+use crankworks::{Answer, Call, Context, LogLevel, Map, Result, Timer, bail, join, join_all};
 
 use crate::Gossip;
 
@@ -61,6 +61,11 @@ pub enum Step {
     Undo(String, Script),
     /// Forget those calls.
     NoReturn,
+
+    /// Send a request with this method to this URL, for so many milliseconds, and tell what comes of it.
+    Fetch(String, String, u64),
+    /// Post to this URL, and panic in the same crank.
+    Abort(String),
 
     /// Sleep for so many milliseconds.
     Sleep(u64),
@@ -119,6 +124,15 @@ impl Puppet {
                 }
                 Step::Forward(id, script) => return Ok(ask(&id, script).forward()),
                 Step::Undo(id, script) => ctx.undo(ask(&id, script)),
+                Step::Fetch(method, url, ms) => {
+                    let response =
+                        ctx.fetch(&method, &url).timeout(Duration::from_millis(ms)).await;
+                    let words = response.map(|it| vec![it.status().to_string(), it.text().into()]);
+                    told.push(describe(words));
+                }
+                Step::Abort(url) => {
+                    _ = join(ctx.fetch("POST", &url), async { panic!("it was aborted") }).await;
+                }
                 Step::Sleep(ms) => ctx.sleep(Duration::from_millis(ms)).await,
                 Step::Hoard(bytes) => hoard.push(black_box(vec![1_u8; bytes])),
                 step => told.extend(Self::take(ctx, step)?),

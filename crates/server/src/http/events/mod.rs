@@ -166,6 +166,7 @@ impl Listener {
     }
 
     async fn pass_on(&mut self, frames: &[Arc<Frame>]) -> Result<(), ApiError> {
+        self.door.guard.ready().await;
         self.pass.check()?;
         let mut chunk = Vec::new();
         for frame in frames {

@@ -1,0 +1,103 @@
+//! Makes the calls that kernels led here want made to the world outside. `docs/outside.md` describes them.
+//!
+//! The kernel bounds how many calls are open. Here each origin has a bound of its own on attempts, so that one slow
+//! server neither takes every socket nor holds up calls to another.
+
+mod allowed;
+mod attempts;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use crank_abi::{Failure, FailureKind, HttpAnswer};
+use crank_kernel::{Fetched, KernelId};
+use crank_node::{Event, Outbound};
+use parking_lot::Mutex;
+use reqwest::{Client, redirect, retry};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+pub use self::allowed::Allowed;
+use self::attempts::{Attempts, Call};
+use crate::inbox::Inbox;
+
+/// Attempts under way from one node to one entry of the list.
+const ATTEMPTS_EACH_ORIGIN: usize = 128;
+
+/// The calls under way, by kernel.
+pub struct Calls {
+    runtime: Handle,
+    caller: Arc<Caller>,
+    running: Mutex<BTreeMap<KernelId, JoinSet<()>>>,
+}
+
+struct Caller {
+    allowed: Allowed,
+    /// One for each entry of `allowed`.
+    turns: Vec<Semaphore>,
+    /// Made at the first call, since it reads the system's certificates.
+    client: OnceLock<Result<Client, String>>,
+    inbox: Inbox,
+}
+
+impl Calls {
+    pub fn new(allowed: Allowed, inbox: Inbox) -> Self {
+        let turns = (0..allowed.len()).map(|_| Semaphore::new(ATTEMPTS_EACH_ORIGIN)).collect();
+        let caller = Arc::new(Caller { allowed, turns, client: OnceLock::new(), inbox });
+        Self { runtime: Handle::current(), caller, running: Mutex::default() }
+    }
+
+    /// Unless it is hung up on first, this ends in exactly one [`Event::Fetched`].
+    pub fn begin(&self, call: Outbound) {
+        let mut running = self.running.lock();
+        let tasks = running.entry(call.kernel).or_default();
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn_on(Arc::clone(&self.caller).make(call), &self.runtime);
+    }
+
+    pub fn hang_up(&self, kernel: KernelId) {
+        self.running.lock().remove(&kernel);
+    }
+}
+
+impl Caller {
+    async fn make(self: Arc<Self>, Outbound { kernel, term, fetch, is_inherited }: Outbound) {
+        let mut attempts = Attempts::new(is_inherited);
+        let (answer, effects) = match Call::prepare(&fetch, &self.allowed) {
+            Ok(call) => {
+                let answer = match self.client.get_or_init(connect) {
+                    Ok(client) => attempts.make(&call, client, &self.turns[call.origin]).await,
+                    Err(why) => attempts.fail(why),
+                };
+                (answer, attempts.may_have_acted() && !call.only_reads())
+            }
+            // Another node's list may have let it through.
+            Err(why) => (attempts.fail(&why), attempts.may_have_acted()),
+        };
+        if let HttpAnswer::Failure(Failure { kind, message }) = &answer {
+            let outcome = if *kind == FailureKind::Unsent { "was not sent" } else { "is in doubt" };
+            tracing::info!(%kernel, app = fetch.app, "call {} {outcome}: {message:?}", fetch.key);
+        }
+        let answer = serde_cbor_2::to_vec(&answer).expect("plain data").into();
+        let fetched = Box::new(Fetched { key: fetch.key, answer, effects });
+        self.inbox.report(kernel, Event::Fetched { kernel, term, fetched });
+    }
+}
+
+/// It goes only where the URL says, and only when we say: no redirect, no proxy, and no retry of its own.
+fn connect() -> Result<Client, String> {
+    // It fails only if another part of this process has done the same.
+    #[allow(deprecated, reason = "it has no post-quantum key exchange: see docs/security.md")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let builder = || {
+        let builder = Client::builder().redirect(redirect::Policy::none()).retry(retry::never());
+        let builder = builder.no_proxy().user_agent("crankworks");
+        builder
+            .connect_timeout(attempts::CONNECT_LIMIT)
+            .pool_max_idle_per_host(ATTEMPTS_EACH_ORIGIN)
+    };
+    // A machine that has no certificates can still speak plain HTTP.
+    let client = builder().build().or_else(|_| builder().tls_certs_only([]).build());
+    client.map_err(|error| format!("this node can make no calls: {error}"))
+}

@@ -1,0 +1,83 @@
+// An HTTP request to the world outside.
+
+import { type Call, milliseconds, registerUndo } from "./call.ts";
+import { Failure, type FailureKind } from "./failure.ts";
+import { ANYTHING, writeValue } from "./runtime/codec.ts";
+import { awaitReply } from "./runtime/task.ts";
+import { Ask, begin } from "./runtime/wire.ts";
+
+/** All of a request but its URL. Like all that an actor does, it can be read from the history. */
+export interface FetchOptions {
+  /** By default `POST` if there is a body, and otherwise `GET`. */
+  method?: "GET" | "HEAD" | "POST" | "PUT" | "PATCH" | "DELETE";
+  headers?: Record<string, string>;
+  body?: string;
+  /** A body to be sent as JSON. A `bigint` in it is written as a number, with every digit. */
+  json?: unknown;
+  /** How long to keep trying: 30 seconds by default, and at most ten minutes. */
+  timeoutMs?: number;
+  /**
+   * The call that takes this request back, should the handler fail in a later crank: usually one to a method of
+   * this actor that makes the opposite request. It is made whether or not this one arrived.
+   */
+  undo?: Call<unknown>;
+}
+
+/** What a server outside said. A redirect is not followed. */
+export class FetchResponse {
+  constructor(readonly status: number, private readonly headers: [string, string][], readonly text: string) {}
+
+  /** Whether the status is from 200 to 299. */
+  get ok(): boolean {
+    return this.status >= 200 && this.status < 300;
+  }
+
+  /** The first header of that name. */
+  header(name: string): string | undefined {
+    return this.headers.find(([known]) => known === name.toLowerCase())?.[1];
+  }
+
+  /** The body, read as JSON, which nothing checks against `T`. An integer that a `number` would round is a `bigint`. */
+  json<T = unknown>(): T {
+    // Strings are matched too, so that digits inside one are left alone.
+    const marked = this.text.replace(
+      /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g,
+      (token) => (/^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `{"\\u0000":"${token}"}` : token),
+    );
+    if (marked === this.text) return JSON.parse(marked);
+    return JSON.parse(marked, (_, value) => (typeof value?.["\0"] === "string" ? BigInt(value["\0"]) : value));
+  }
+}
+
+export function fetch(url: string, options: FetchOptions): Promise<FetchResponse> {
+  const headers = Object.entries(options.headers ?? {});
+  let body = options.body;
+  if (options.json !== undefined) {
+    if (body !== undefined) throw new TypeError("a request has either `body` or `json`");
+    if (!headers.some(([name]) => name.toLowerCase() === "content-type")) headers.push(["content-type", "application/json"]);
+    body = stringify(options.json);
+  }
+  const request = {
+    method: options.method ?? (body === undefined ? "GET" : "POST"),
+    url,
+    headers,
+    body: body ?? "",
+    timeout_ms: options.timeoutMs === undefined ? null : BigInt(milliseconds(options.timeoutMs)),
+  };
+  if (options.undo !== undefined) registerUndo(options.undo);
+  const start = begin(Ask.Fetch);
+  writeValue(ANYTHING, request, "request");
+  return awaitReply(start, ANYTHING).then(({ response, failure }) => {
+    if (failure !== undefined) throw new Failure(failure.message, failure.kind.toLowerCase() as FailureKind);
+    return new FetchResponse(response.status, response.headers, response.body);
+  });
+}
+
+/** `JSON.stringify`, which would throw at a `bigint`. */
+function stringify(value: any): string {
+  if (typeof value === "bigint") return value.toString();
+  if (typeof value !== "object" || value === null || "toJSON" in value) return JSON.stringify(value) ?? "null";
+  if (Array.isArray(value)) return `[${value.map(stringify)}]`;
+  const members = Object.entries(value).filter(([, member]) => member !== undefined);
+  return `{${members.map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`)}}`;
+}
