@@ -54,6 +54,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Threads and wake-ups](threads-and-wake-ups.md): what a batch costs outside the kernel.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
+- [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
 - [Who is let in](who-is-let-in.md): where the keys live, signed tokens, and limits that cannot be turned against others.
 
 ## Evidence

@@ -26,7 +26,7 @@ fn answer(cluster: &mut Cluster, fetch: &Fetch, body: &str) {
 
 #[test]
 fn only_the_first_answer_counts_and_none_is_taken_for_the_next_call() {
-    let (mut cluster, [a, ..]) = stage(Weather::CALM, 1);
+    let (mut cluster, [a, ..]) = stage(Weather::Calm, 1);
     let ticket = cluster.begin(&a, &[post(), post()]);
     cluster.run_until(|cluster| !open(cluster).is_empty());
     let first = open(&cluster).remove(0);
@@ -43,7 +43,7 @@ fn only_the_first_answer_counts_and_none_is_taken_for_the_next_call() {
 
 #[test]
 fn calls_beyond_the_bound_fail_unsent_until_others_are_answered() {
-    let (mut cluster, [a, ..]) = stage(Weather::CALM, 1);
+    let (mut cluster, [a, ..]) = stage(Weather::Calm, 1);
     cluster.tell(&a, &vec![Step::Send(a.clone(), vec![post()]); 1100]);
     cluster.drain();
     let full = open(&cluster);
