@@ -23,6 +23,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
 - [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
+- [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 
 ## Replicas

@@ -103,3 +103,5 @@ The shares are sums by hand over symbols, with much inlined, so take them as rou
   reply of a `join`, and save the image again. If the guest could say which replies it needs together, that would be about a sixth.
 - *Fewer kernels on a node, or larger batches.* The same work costs 35 us warm and local, and the gap is all cold state and packets.
 - *Place a contract with one of its firms*, which would keep half of its messages off the streams.
+
+The first of those was built later, and looking ahead came back with another layout under it: see [cold-state.md](cold-state.md).

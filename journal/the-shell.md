@@ -50,7 +50,7 @@ in the system, zeroing them. Two alternating runs each, at 3,000 requests a seco
 | None | 319 and 312 MB | 0.71 and 0.53 s |
 
 They are off. These runs were short and held 20,000 contracts; with millions, huge pages may win back more in TLB misses.
-`MIMALLOC_ALLOW_THP=1` tries that without a rebuild. The system's allocator was not measured.
+They did, and were [turned on later](cold-state.md); `MIMALLOC_ALLOW_THP=0` turns them off. The system's allocator was not measured.
 
 ## Panics
 

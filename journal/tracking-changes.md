@@ -35,3 +35,5 @@ no longer suffice: the owner must adopt them, and only those tests would notice 
 early when a peer had no outbox, and an empty outbox has no records, so a restored kernel could admit what
 another refused. It needed a kernel limit below the window, which the defaults do not have. Rereading found it,
 and a test now holds it.
+
+Actors' values, tasks and running keys have since left these lists, whose entries and reference counts were cold: see [cold-state.md](cold-state.md).
