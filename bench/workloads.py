@@ -18,9 +18,12 @@ KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settle
 def load(rig, settings):
     """One `tidewater load` on a fresh cluster, with what the measured seconds cost."""
     with rig.cluster(settings) as cluster:
-        report, generator = cluster.tidewater(*load_options(settings))
-        peak_mib = [meter.peak_memory_mib() for meter in cluster.meters]
+        return load_on(cluster, settings)
 
+
+def load_on(cluster, settings):
+    report, generator = cluster.tidewater(*load_options(settings))
+    peak_mib = [meter.peak_memory_mib() for meter in cluster.meters]
     start, seconds = report["started_at_ms"] / 1000, settings["seconds"]
 
     def cores(meter):
@@ -49,7 +52,7 @@ def half_of_saturation(rig, settings):
 
 def relay(rig, settings):
     with rig.cluster(settings) as cluster:
-        report, _ = cluster.tidewater("relay", "--kernels", "12", *flags(settings, "seed"))
+        report, _ = cluster.tidewater("relay", "--kernels", "12", *flags(settings, "calls", "seed"))
     kinds, quantiles = ("plain", "forwarded"), ("p50_ms", "p99_ms")
     waits = {f"{kind}_{name}": report[kind][name] for kind in kinds for name in quantiles}
     return {"ok": report["ok"]} | waits
@@ -69,13 +72,13 @@ WORKLOADS["single"] = Workload(
 WORKLOADS["relay"] = Workload(
     "one client through 12 kernels, plain and forwarded",
     with_floor(relay, RELAY_HOPS),
-    CLUSTER,
+    CLUSTER | {"calls": 300},
     ["plain_p50_ms", "plain_p99_ms", "forwarded_p50_ms", "forwarded_p99_ms", *RELAY_HOPS],
 )
 WORKLOADS["peak"] = Workload(
     "all of Tidewater's peak: 150,000 requests a second for a minute",
     load,
     PEAK | {"seconds": 60},
-    KEY_FIGURES + ["refused", "unknown"],
+    KEY_FIGURES + ["node_cores", "generator_cores", "refused", "unknown"],
 )
 WORKLOADS |= floods.WORKLOADS | faults.WORKLOADS | endurance.WORKLOADS | audits.WORKLOADS
