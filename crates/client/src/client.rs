@@ -1,5 +1,6 @@
 //! Sends a request until it has an answer that is final, or time is up.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 
+/// About half of what a small machine can send.
+pub const PACKETS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
+
 /// How to reach a cluster.
 #[derive(Debug, Clone)]
 #[non_exhaustive]
@@ -28,6 +32,9 @@ pub struct Config {
     pub nodes: Vec<Endpoint>,
     /// How long to keep trying one request: 30 seconds unless changed.
     pub timeout: Duration,
+    /// The most packets that it sends in a second, to all nodes together. Beyond that, requests wait a
+    /// moment to share one.
+    pub packets_per_s: NonZeroU32,
 }
 
 /// A handle on a cluster. Clones share connections, which live on the Tokio runtime that made them.
@@ -43,7 +50,7 @@ impl Config {
     /// Starts from one URL, or several with commas between them.
     pub fn new(urls: &str) -> Result<Self, TransportError> {
         let nodes = urls.split(',').map(str::parse).collect::<Result<_, _>>()?;
-        Ok(Self { nodes, timeout: Duration::from_secs(30) })
+        Ok(Self { nodes, timeout: Duration::from_secs(30), packets_per_s: PACKETS_PER_S })
     }
 
     /// Sets the token to show to every node, and the authority to require of it.
@@ -61,7 +68,7 @@ impl Config {
 impl Client {
     /// Learns the cluster's routes from the first of its nodes to answer. Fails if none does.
     pub async fn connect(config: Config) -> Result<Self, Error> {
-        let routes = Arc::new(Routes::new(&config.nodes));
+        let routes = Arc::new(Routes::new(&config));
         let mut last = Problem::unsent("no node was named");
         // A few at a time: one may be paused, and a list may name hundreds.
         for nodes in config.nodes.chunks(3).cycle().take(config.nodes.len().div_ceil(3) * 3) {

@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
-//! use crank_client::{Client, Config, Request};
+//! use crank_client::{Client, Config, PACKETS_PER_S, Request};
 //! use serde_json::{Value, json};
 //!
 //! let client = Client::connect(Config::new("http://127.0.0.1:7401")?).await?;
@@ -29,11 +29,12 @@ mod endpoint;
 mod error;
 mod events;
 mod link;
+mod metronome;
 mod pipeline;
 mod request;
 mod routes;
 
-pub use client::{Client, Config};
+pub use client::{Client, Config, PACKETS_PER_S};
 pub use crank_abi::Address;
 #[cfg(feature = "clap")]
 pub use credentials::CredentialFlags;

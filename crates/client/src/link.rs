@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,10 +22,11 @@ use hyper::{Method, header};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::api::Problem;
 use crate::endpoint::drive;
+use crate::metronome::Metronome;
 use crate::pipeline::{Pipeline, Told};
 use crate::request::read_line;
 use crate::{Endpoint, Request};
@@ -58,14 +59,22 @@ struct Line {
     silent: AtomicBool,
     /// Whether the other nodes could not reach it, when we last asked.
     stranded: AtomicBool,
-    doubted: Arc<Notify>,
+    shared: Arc<Shared>,
+}
+
+/// What all of a client's links have in common.
+#[derive(Debug)]
+pub(crate) struct Shared {
+    /// Rung to have the routes refreshed.
+    pub doubted: Notify,
+    pub metronome: Metronome,
 }
 
 impl Link {
-    pub fn new(endpoint: Endpoint, doubted: Arc<Notify>) -> Self {
+    pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let pipeline = Mutex::new(Some(Pipeline::default()));
         let (shut_out, heard, silent, stranded) = Default::default();
-        let line = Line { endpoint, pipeline, shut_out, heard, silent, stranded, doubted };
+        let line = Line { endpoint, pipeline, shut_out, heard, silent, stranded, shared };
         Self { line: Arc::new(line), task: OnceLock::new() }
     }
 
@@ -120,7 +129,7 @@ impl Line {
             *self.shut_out.lock() = shut_out.then(|| problem.clone());
             let pipeline = self.pipeline.lock().take();
             pipeline.expect("only this task takes the link down").abandon(&problem);
-            self.doubted.notify_one();
+            self.shared.doubted.notify_one();
 
             let mut pause = Duration::from_millis(if shut_out { 500 } else { 10 });
             loop {
@@ -139,7 +148,9 @@ impl Line {
         let (mut sender, connection) = self.endpoint.dial().await?;
         let head = self.endpoint.head(Method::POST, "/v1/batch");
         let request = head.header(header::CONTENT_TYPE, "application/x-ndjson");
-        let request = request.body(Lines(self.clone())).expect("the head is well formed");
+        let request = request
+            .body(Lines { line: self.clone(), turn: None })
+            .expect("the head is well formed");
         drive(connection, async {
             let response = sender.send_request(request).await.map_err(|error| self.lost(error))?;
             if response.status().is_success() {
@@ -193,7 +204,7 @@ impl Line {
                 return Err(self.lost("its peers cannot reach the node"));
             }
             if silent_ticks > 0 && silent_ticks % SILENT_TICKS == 0 {
-                self.doubted.notify_one();
+                self.shared.doubted.notify_one();
                 if !self.is_healthy().await && !self.heard.load(Relaxed) {
                     return Err(self.lost("the node has fallen silent"));
                 }
@@ -216,17 +227,29 @@ impl Line {
 }
 
 /// The body of the stream's request, which never ends.
-struct Lines(Arc<Line>);
+struct Lines {
+    line: Arc<Line>,
+    /// The turn that the lines so far are waiting for.
+    turn: Option<Pin<Box<Sleep>>>,
+}
 
 impl Body for Lines {
     type Data = Bytes;
     type Error = Infallible;
 
     fn poll_frame(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let lines = self.0.with_pipeline(|pipeline| pipeline.poll_lines(context));
-        lines.map(|lines| Some(Ok(Frame::data(lines))))
+        if self.turn.is_none() {
+            ready!(self.line.with_pipeline(|pipeline| pipeline.poll_unsent(context)));
+            let turn = self.line.shared.metronome.book(Instant::now());
+            self.turn = turn.map(|turn| Box::pin(sleep_until(turn)));
+        }
+        if let Some(turn) = &mut self.turn {
+            ready!(turn.as_mut().poll(context));
+            self.turn = None;
+        }
+        Poll::Ready(Some(Ok(Frame::data(self.line.with_pipeline(Pipeline::take_unsent)))))
     }
 }

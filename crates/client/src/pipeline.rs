@@ -2,7 +2,7 @@
 //!
 //! Requests append their lines to one buffer, and the connection takes whatever has gathered each
 //! time that it can write. So a lone request leaves at once, and under load one system call carries
-//! hundreds, without any timer.
+//! hundreds.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
@@ -56,15 +56,20 @@ impl Pipeline {
         Ok(told)
     }
 
-    /// Hands over the lines that have gathered.
-    pub fn poll_lines(&mut self, context: &Context<'_>) -> Poll<Bytes> {
+    /// Waits until there is a line to send.
+    pub fn poll_unsent(&mut self, context: &Context<'_>) -> Poll<()> {
         if self.unsent.is_empty() {
             self.writer = Some(context.waker().clone());
             return Poll::Pending;
         }
+        Poll::Ready(())
+    }
+
+    /// Hands over the lines that have gathered.
+    pub fn take_unsent(&mut self) -> Bytes {
         self.first_unsent = self.first + self.waiting.len() as u64;
         let room = Vec::with_capacity(self.unsent.len().min(1 << 16));
-        Poll::Ready(std::mem::replace(&mut self.unsent, room).into())
+        std::mem::replace(&mut self.unsent, room).into()
     }
 
     /// Passes on the answer to one line, unless its attempt has expired.
@@ -119,7 +124,7 @@ mod tests {
         let (mut pipeline, request) = (Pipeline::default(), Request::call("firm", "f1", "open"));
         let push = |pipeline: &mut Pipeline| pipeline.push(&request, Instant::now()).unwrap();
         let (answered, sent) = (push(&mut pipeline), push(&mut pipeline));
-        assert!(pipeline.poll_lines(&Context::from_waker(Waker::noop())).is_ready());
+        pipeline.take_unsent();
         let unsent = push(&mut pipeline);
         pipeline.answer(0, Err(Problem { outcome: Outcome::Failed, ..Problem::unsent("") }));
         pipeline.abandon(&Problem::unanswered("the stream was lost"));

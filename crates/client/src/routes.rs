@@ -14,9 +14,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::Endpoint;
 use crate::api::{Apps, Cluster, Problem};
-use crate::link::Link;
+use crate::link::{Link, Shared};
+use crate::metronome::Metronome;
+use crate::{Config, Endpoint};
 
 /// Leaders also move without any error that would tell us, since the old one forwards.
 const REFRESH_PERIOD: Duration = Duration::from_secs(3);
@@ -28,7 +29,7 @@ const REFRESH_LIMIT: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(crate) struct Routes {
     table: RwLock<Table>,
-    doubted: Arc<Notify>,
+    shared: Arc<Shared>,
 }
 
 #[derive(Debug, Default)]
@@ -47,13 +48,14 @@ struct Hosts {
 }
 
 impl Routes {
-    pub fn new(seeds: &[Endpoint]) -> Self {
+    pub fn new(Config { nodes: seeds, packets_per_s, .. }: &Config) -> Self {
         assert!(!seeds.is_empty(), "a client needs a node to start from");
-        let (mut table, doubted) = (Table::default(), Arc::default());
+        let shared = Shared { doubted: Notify::new(), metronome: Metronome::new(*packets_per_s) };
+        let (mut table, shared) = (Table::default(), Arc::new(shared));
         for seed in seeds {
-            table.link_to(seed.clone(), &doubted);
+            table.link_to(seed.clone(), &shared);
         }
-        Self { table: RwLock::new(table), doubted }
+        Self { table: RwLock::new(table), shared }
     }
 
     /// The kernel that hosts an actor, if its type is in the list of apps.
@@ -82,14 +84,14 @@ impl Routes {
 
     /// Has the routes refreshed soon.
     pub fn doubt(&self) {
-        self.doubted.notify_one();
+        self.shared.doubted.notify_one();
     }
 
     pub async fn keep_fresh(self: Arc<Self>) {
         loop {
             sleep(REFRESH_GAP).await;
             if self.table.read().all_leaders_are_up() {
-                let _ = timeout(REFRESH_PERIOD, self.doubted.notified()).await;
+                let _ = timeout(REFRESH_PERIOD, self.shared.doubted.notified()).await;
             }
             let informant = self.table.read().informant();
             if self.refresh(informant.endpoint()).await.is_err() {
@@ -119,7 +121,7 @@ impl Routes {
         for node in cluster.nodes {
             let Some(Ok(endpoint)) = node.url.map(|url| from.sibling(&url)) else { continue };
             let link = if node.up {
-                Some(&*nodes.entry(node.id).or_insert(table.link_to(endpoint, &self.doubted)))
+                Some(&*nodes.entry(node.id).or_insert(table.link_to(endpoint, &self.shared)))
             } else {
                 table.links.iter().find(|link| *link.endpoint() == endpoint)
             };
@@ -156,11 +158,11 @@ impl Table {
         self.kernels.iter().all(|hosts| hosts.leader.as_ref().is_some_and(|link| link.is_up()))
     }
 
-    fn link_to(&mut self, endpoint: Endpoint, doubted: &Arc<Notify>) -> Arc<Link> {
+    fn link_to(&mut self, endpoint: Endpoint, shared: &Arc<Shared>) -> Arc<Link> {
         if let Some(link) = self.links.iter().find(|link| *link.endpoint() == endpoint) {
             return link.clone();
         }
-        let link = Arc::new(Link::new(endpoint, doubted.clone()));
+        let link = Arc::new(Link::new(endpoint, shared.clone()));
         self.links.push(link.clone());
         link
     }

@@ -81,6 +81,9 @@ pub struct Load {
     /// Threads that send [default: as the rate needs].
     #[arg(long)]
     pub threads: Option<usize>,
+    /// The most packets that each of them sends in a second.
+    #[arg(long, default_value_t = crank_client::PACKETS_PER_S)]
+    pub packets: std::num::NonZeroU32,
     /// How many generators share this run. Give them all the same options, but for --copy.
     #[arg(long, default_value_t = 1)]
     pub copies: u32,
@@ -145,7 +148,8 @@ impl Load {
     /// As [`Load::run`].
     pub fn run_watched(&self, watch: &Watch) -> Result<Report> {
         self.validate()?;
-        let config = self.credentials.config(&self.url)?.timeout(self.timeout());
+        let mut config = self.credentials.config(&self.url)?.timeout(self.timeout());
+        config.packets_per_s = self.packets;
         let crew = Crew::connect(&config, self.threads().min(self.in_flight()))?;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let prefix = crew.alone(async |client| self.claim_prefix(client, seed).await)?;
