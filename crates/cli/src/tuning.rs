@@ -39,9 +39,9 @@ pub struct Tuning {
     /// The longest that a busy kernel lets inputs gather between two batches
     #[arg(long, env = "CRANK_GATHER_US", value_name = "US")]
     gather_us: Option<u64>,
-    /// A leader that sends more packets a second to other kernels has its followers carry them
-    #[arg(long, env = "CRANK_DIRECT_PACKETS", value_name = "N")]
-    direct_packets: Option<u64>,
+    /// Packets a second that one replica should send to other kernels
+    #[arg(long, env = "CRANK_PACKETS", value_name = "N")]
+    packets: Option<u64>,
     /// A batch takes no more inputs once it is this large
     #[arg(long, env = "CRANK_BATCH_BYTES", value_name = "BYTES")]
     batch_bytes: Option<NonZeroUsize>,
@@ -132,7 +132,8 @@ impl Tuning {
         set(&mut limits.operations, self.operations);
         set(&mut limits.queued_requests, self.queued_requests);
         set(&mut limits.batches_in_flight, self.batches_in_flight);
-        set(&mut limits.direct_packets, self.direct_packets);
+        set(&mut limits.packets, self.packets);
+        limits.without_couriers = std::env::var_os("CRANK_WITHOUT_COURIERS").is_some();
         set(&mut limits.gather, self.gather_us.map(Duration::from_micros));
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.batch_fuel, self.batch_fuel);

@@ -42,8 +42,11 @@ pub struct Limits {
     pub batches_in_flight: u64,
     /// The longest that a busy kernel lets inputs gather between two batches.
     pub gather: Duration,
-    /// A leader that sends more packets a second to other kernels has its followers carry them.
-    pub direct_packets: u64,
+    /// Packets a second that one replica should send to other kernels. Beyond that, a leader has its
+    /// followers carry them, and then lets inputs gather for longer.
+    pub packets: u64,
+    /// Only let inputs gather, to compare the two designs.
+    pub without_couriers: bool,
     /// A batch takes no more inputs once it is this large.
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
@@ -74,7 +77,8 @@ impl Default for Limits {
             queued_requests: 10_000,
             batches_in_flight: 4,
             gather: Duration::from_millis(2),
-            direct_packets: 12_000,
+            packets: 8_000,
+            without_couriers: false,
             batch_bytes: 1 << 20,
             batch_fuel: crank_kernel::BATCH_FUEL,
             checkpoint_bytes: 8 << 20,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use rand_pcg::Pcg64Mcg;
 
+use crate::lag::LagMeter;
 use crate::message::Body;
 use crate::routes::Routes;
 use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Write, WriteId};
@@ -22,6 +23,7 @@ pub struct Context {
     pub loopback: VecDeque<Message>,
     /// Writes that are not yet durable, oldest first, with whose they are and when they were made.
     pub unsynced: VecDeque<(WriteId, KernelId, Instant)>,
+    pub lag: LagMeter,
     next_write: WriteId,
 }
 
@@ -37,6 +39,7 @@ impl Context {
             effects: Vec::new(),
             loopback: VecDeque::new(),
             unsynced: VecDeque::new(),
+            lag: LagMeter::default(),
             next_write: WriteId(1),
         }
     }

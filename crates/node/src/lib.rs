@@ -13,6 +13,7 @@ mod door;
 mod effect;
 mod event;
 mod id;
+mod lag;
 mod log;
 mod message;
 mod node;

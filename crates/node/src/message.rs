@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
+use crate::lag::Lag;
 use crate::routes::Leader;
 use crate::{Members, NodeId, Operation, Position, Reply, rejoin};
 
@@ -122,6 +123,9 @@ pub(crate) struct Testimony {
     pub disk_full: bool,
     /// It could lead at once.
     pub fit: bool,
+    pub lag: Lag,
+    /// It has lately given up leading for being too slow.
+    pub reluctant: bool,
     /// A read waits at its gate, so it wants the verdict now and not with the next heartbeat.
     pub eager: bool,
 }

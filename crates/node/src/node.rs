@@ -83,9 +83,10 @@ impl Node {
                 }
             }
             Event::Written(synced) => {
-                while let Some((id, kernel, _)) =
+                while let Some((id, kernel, began)) =
                     self.cx.unsynced.pop_front_if(|write| write.0 <= synced)
                 {
+                    self.cx.lag.note(began, now.steady);
                     self.with(kernel, |replica, cx| replica.written(cx, id));
                 }
             }

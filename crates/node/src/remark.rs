@@ -34,6 +34,8 @@ pub enum Remark {
     LostMajority,
     #[error("sends so many packets that its followers now carry them")]
     CouriersEngaged,
+    #[error("gives up the lead, because this machine is much slower than a follower's")]
+    TooSlow,
     #[error("learns from node {0} that this machine has lost time, as a suspended one does")]
     Overslept(NodeId),
     #[error("its leader, node {0}, has gone")]
@@ -109,7 +111,7 @@ impl Remark {
         match self {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
             Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
-            | HandoverFailed | ArchiveBroken(_) => Level::WARN,
+            | HandoverFailed | TooSlow | ArchiveBroken(_) => Level::WARN,
             CouriersEngaged | Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_)
             | Repairing => Level::INFO,
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {

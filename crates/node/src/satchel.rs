@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use crate::context::Context;
 use crate::{Effect, Instant, Message, NodeId};
 
-/// Nothing stays for longer than half the time for which the leader lets its inputs gather.
+/// Nothing stays for longer than a leader usually takes between two batches, and as long again.
 #[derive(Default)]
 pub struct Satchel(BTreeMap<NodeId, (Instant, Vec<Message>)>);
 
 impl Satchel {
     pub fn hold(&mut self, cx: &Context, to: NodeId, message: Message) {
-        let due = cx.now.steady + cx.config.limits.gather / 2;
+        let due = cx.now.steady + cx.config.limits.gather * 2;
         self.0.entry(to).or_insert((due, Vec::new())).1.push(message);
     }
 

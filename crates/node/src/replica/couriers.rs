@@ -3,7 +3,8 @@
 //! On a small machine a packet costs more than the deliveries in it, and a popular kernel has one for
 //! nearly every other kernel after every batch. Its followers have time to spare. So a leader that sends
 //! too many gives each peer kernel one follower as its courier, in both directions, and then talks to a
-//! few machines instead of dozens. That costs a hop, which is why a quiet leader does not.
+//! few machines instead of dozens. That costs a hop, which is why a quiet leader does not. If
+//! that is still too many for each of them, its inputs gather for longer, so that there are fewer batches.
 //!
 //! A courier is trusted with nothing: what it loses is noticed and sent again like any lost packet.
 
@@ -13,15 +14,19 @@ use crank_kernel::KernelId;
 
 use super::jury::Jury;
 use crate::context::Context;
-use crate::{Instant, NodeId};
+use crate::{Instant, Limits, NodeId};
 
 /// A busy follower speaks every few milliseconds. One that is silent for this part of a heartbeat is
 /// passed over.
 const SILENCE_DIVISOR: u32 = 4;
 
+/// Batches are stretched by a quarter at a time, and to at most six times their usual length.
+const STRETCHES_MAX: u32 = 8;
+
 #[derive(Default)]
 pub struct Couriers {
-    /// While they are engaged: every follower, and whether it was heard lately.
+    stretches: u32,
+    /// While they are engaged: every follower, and whether it is there and keeps up.
     followers: Vec<(NodeId, bool)>,
     engaged: bool,
     /// When each node was last sent anything. What is sent at one moment shares a packet.
@@ -51,16 +56,39 @@ impl Couriers {
     pub fn muster(&mut self, cx: &Context, jury: &Jury) {
         let is_recent = |heard| cx.since(heard) < cx.config.timing.heartbeat / SILENCE_DIVISOR;
         self.followers.clear();
-        let followers = jury.jurors().filter(|_| self.engaged);
-        self.followers.extend(followers.map(|(node, it)| (node, it.heard.is_some_and(is_recent))));
+        if self.engaged && !cx.config.limits.without_couriers {
+            let best = jury.jurors().map(|(_, juror)| juror.said.lag).min().unwrap_or_default();
+            self.followers.extend(jury.jurors().map(|(node, juror)| {
+                (
+                    node,
+                    juror.heard.is_some_and(is_recent) && !juror.said.lag.is_much_worse_than(best),
+                )
+            }));
+        }
     }
 
     /// Called once a heartbeat. Says whether couriers have just been engaged.
     pub fn tick(&mut self, cx: &Context) -> bool {
         let (timing, limits) = (cx.config.timing, cx.config.limits);
-        let most = u128::from(limits.direct_packets) * timing.heartbeat.as_micros() / 1_000_000;
-        let most = if self.engaged { most / 2 } else { most };
-        let is_busy = u128::from(std::mem::take(&mut self.packets)) > most;
-        !std::mem::replace(&mut self.engaged, is_busy) && is_busy
+        let most = limits.packets.saturating_mul(timing.heartbeat.as_millis() as u64) / 1000;
+        let (packets, were_engaged) = (std::mem::take(&mut self.packets), self.engaged);
+        let senders = self.followers.iter().filter(|(_, is_there)| *is_there).count().max(1);
+        let each = packets / senders as u64;
+        if each > most && were_engaged {
+            self.stretches = STRETCHES_MAX.min(self.stretches + 1);
+        } else if each < most / 4 * 3 {
+            self.stretches = self.stretches.saturating_sub(1);
+        }
+        self.engaged = self.stretches > 0 || packets > if were_engaged { most / 2 } else { most };
+        self.engaged && !were_engaged
+    }
+
+    /// The limits of the next batch. One that gathers for longer has as much more to do.
+    pub fn stretch(&self, limits: Limits) -> Limits {
+        (0..self.stretches).fold(limits, |limits, _| Limits {
+            gather: limits.gather * 5 / 4,
+            batch_fuel: limits.batch_fuel.saturating_add(limits.batch_fuel / 4),
+            ..limits
+        })
     }
 }

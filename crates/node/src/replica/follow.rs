@@ -80,6 +80,8 @@ impl Replica {
             halted: self.label.halt.is_some(),
             disk_full: cx.disk_full,
             fit: has_kernel && cx.is_fit() && self.rejoin.is_caught_up() && !self.is_behind(),
+            lag: cx.lag.read(cx.now.steady),
+            reluctant: cx.now.steady < self.reluctant_until,
             eager: self.gate.answers_held() > 0,
         };
         self.say(cx, leader, Speech::Testimony(testimony));

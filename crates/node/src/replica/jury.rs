@@ -68,7 +68,7 @@ impl Jury {
         }
     }
 
-    pub fn jurors(&self) -> impl Iterator<Item = (NodeId, &Juror)> {
+    pub fn jurors(&self) -> impl Iterator<Item = (NodeId, &Juror)> + Clone {
         self.jurors.iter().map(|(&node, juror)| (node, juror))
     }
 

@@ -247,7 +247,7 @@ impl Replica {
             return;
         };
 
-        let limits = cx.config.limits;
+        let limits = lead.streams.couriers.stretch(cx.config.limits);
         let pressure = self.executor.pressure();
         let era = era_of(lead.term);
         if !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era {

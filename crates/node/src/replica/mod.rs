@@ -97,6 +97,8 @@ pub struct Replica {
     /// There is one exactly while Raft says that this replica leads.
     lead: Option<Lead>,
     register: Register,
+    /// Until then it is not given the lead back, having been too slow in it.
+    reluctant_until: Instant,
     /// How far the leader's gate was when it last said.
     leader_released: Option<BatchIndex>,
     /// Whether there is news for the leader, and whether it has called the roll.
@@ -139,6 +141,7 @@ impl Replica {
             archived: BatchIndex::default(),
             lead: None,
             register: Register::default(),
+            reluctant_until: Instant::default(),
             leader_released: None,
             owes_testimony: false,
             called: false,

@@ -1,4 +1,4 @@
-//! Handing leadership over: to get it off a node that is unfit or is being removed, and to keep leaders spread evenly.
+//! Handing leadership over: to get it off a node that is unfit, slow or being removed, and to keep leaders spread evenly.
 
 use rand_core::Rng;
 
@@ -10,8 +10,15 @@ use crate::{Instant, NodeId, Remark};
 /// A successor may be this many batches behind the leader's kernel, and no more.
 const NEAR_ENOUGH: u64 = 16;
 
+/// In election timeouts: for how long a leader must be much slower than a follower before it gives way,
+/// and for how long it then stays away. A handover costs its clients a few round trips.
+const SLOW_FOR: u32 = 4;
+const RELUCTANT_FOR: u32 = 30;
+
 #[derive(Default)]
 pub struct Succession {
+    /// Since when a follower has been much quicker.
+    slow_since: Option<Instant>,
     handover: Option<Handover>,
     /// Since when the group's preferred leader has been ready.
     preferred_ready: Option<Instant>,
@@ -64,13 +71,25 @@ impl Replica {
             let can_lead = has_kernel && cx.is_fit() && !is_hemmed_in;
             let stays = |node: &NodeId| members.voters.contains(node);
             let ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
-            let mut ready = ready.filter(|&it| stays(&it) || (members.is_voter(it) && !can_lead));
-            let successor = if can_lead && !stays(&cx.config.me) {
+            let ready = ready.filter(|&it| stays(&it) || (members.is_voter(it) && !can_lead));
+            let (lag, said) = (cx.lag.read(now), |node| &lead.jury.juror(node).said);
+            let willing =
+                |node: &NodeId| !said(*node).reluctant && !said(*node).lag.is_much_worse_than(lag);
+            let quicker = ready.clone().filter(|&node| lag.is_much_worse_than(said(node).lag));
+            let quicker = quicker.filter(willing).min_by_key(|&node| said(node).lag);
+            succession.slow_since = quicker.map(|_| succession.slow_since.unwrap_or(now));
+            let is_slow =
+                succession.slow_since.is_some_and(|since| now - since > timing.election * SLOW_FOR);
+            let successor = if is_slow {
+                self.reluctant_until = now + timing.election * RELUCTANT_FOR;
+                cx.remark(self.id, Remark::TooSlow);
+                quicker
+            } else if can_lead && !stays(&cx.config.me) {
                 ready.min_by_key(|&node| members.all().position(|member| member == node))
             } else if can_lead {
                 // A node that has only just come back may be about to go again.
                 let preferred = members.wanted[0];
-                let is_ready = ready.any(|node| node == preferred);
+                let is_ready = ready.filter(willing).any(|node| node == preferred);
                 succession.preferred_ready =
                     is_ready.then(|| succession.preferred_ready.unwrap_or(now));
                 let settled = |since: &Instant| now - *since > timing.election * 2;
