@@ -18,7 +18,7 @@ use crate::{Instant, Limits, NodeId};
 
 /// A busy follower speaks every few milliseconds. One that is silent for this part of a heartbeat is
 /// passed over.
-const SILENCE_DIVISOR: u32 = 4;
+const SILENCE_DIVISOR: u32 = 2;
 
 /// Batches are stretched by a quarter at a time, and to at most six times their usual length.
 const STRETCHES_MAX: u32 = 8;

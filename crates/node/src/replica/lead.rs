@@ -179,9 +179,7 @@ impl Replica {
         if let Some(missed) = lead.streams.hear(cx, &packet, courier) {
             self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
         }
-        if let Some(packet) = lead.streams.sift(packet) {
-            lead.intake.push_packet(packet);
-        }
+        lead.streams.take_in(cx, packet, |packet| lead.intake.push_packet(packet));
     }
 
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
@@ -242,6 +240,7 @@ impl Replica {
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
+        lead.streams.take_overdue(cx.now.steady, |packet| lead.intake.push_packet(packet));
         lead.pace.committed(self.consensus.committed(), cx.now.steady);
         let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
             return;

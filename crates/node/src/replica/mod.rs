@@ -30,6 +30,7 @@ mod pace;
 mod reads;
 mod retirement;
 mod serve;
+mod siding;
 mod streams;
 mod succession;
 mod upkeep;

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 
 use super::couriers::Couriers;
+use super::siding::Siding;
 use crate::context::Context;
 use crate::id::era_of;
 use crate::message::{Body, Waybill};
@@ -35,6 +36,9 @@ pub struct Streams {
     /// Bare acks from peers, which wait for a batch to ride in.
     idle_acks: BTreeMap<KernelId, Packet>,
     pub couriers: Couriers,
+    sidings: BTreeMap<KernelId, Siding>,
+    /// No siding is due earlier.
+    sidings_due: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -63,7 +67,17 @@ struct Stream {
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
         let (batch, streams, idle_acks) = Default::default();
-        Self { me, term, batch, streams, acks_due: None, idle_acks, couriers: Couriers::default() }
+        Self {
+            me,
+            term,
+            batch,
+            streams,
+            acks_due: None,
+            idle_acks,
+            couriers: Couriers::default(),
+            sidings: BTreeMap::new(),
+            sidings_due: None,
+        }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
@@ -131,8 +145,25 @@ impl Streams {
         Some(Query::Resend { to: packet.from, after: packet.ack })
     }
 
+    /// Passes on the packets that are ready for a batch, now that this one has come.
+    pub fn take_in(&mut self, cx: &Context, packet: Packet, pass: impl FnMut(Packet)) {
+        let Some(packet) = self.sift(packet) else { return };
+        let siding = self.sidings.entry(packet.from).or_default();
+        siding.admit(packet, cx.now.steady + cx.config.timing.heartbeat / 2, pass);
+        self.sidings_due = self.sidings_due.or(siding.due());
+    }
+
+    /// Passes on the packets that have waited long enough for those before them.
+    pub fn take_overdue(&mut self, now: Instant, mut pass: impl FnMut(Packet)) {
+        if self.sidings_due.is_some_and(|due| due <= now) {
+            let overdue = |siding: &&mut Siding| siding.due().is_some_and(|due| due <= now);
+            self.sidings.values_mut().filter(overdue).for_each(|it| it.give_up(&mut pass));
+            self.sidings_due = self.sidings.values().filter_map(Siding::due).min();
+        }
+    }
+
     /// Gives back a packet that is worth a batch. One that only acknowledges a trickle is kept.
-    pub fn sift(&mut self, packet: Packet) -> Option<Packet> {
+    fn sift(&mut self, packet: Packet) -> Option<Packet> {
         let stream = self.streams.entry(packet.from).or_default();
         let asks = packet.probe || packet.resend || packet.is_tally();
         let bare = packet.count == 0 && !asks && packet.era == stream.era;
@@ -167,7 +198,7 @@ impl Streams {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.acks_due
+        self.acks_due.into_iter().chain(self.sidings_due).min()
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
