@@ -26,6 +26,8 @@ const STRETCHES_MAX: u32 = 8;
 #[derive(Default)]
 pub struct Couriers {
     stretches: u32,
+    /// For the peers whose streams have had trouble: how often their courier was changed, and when last.
+    changes: BTreeMap<KernelId, (usize, Instant)>,
     /// While they are engaged: every follower, and whether it is there and keeps up.
     followers: Vec<(NodeId, bool)>,
     engaged: bool,
@@ -47,9 +49,17 @@ impl Couriers {
             return None;
         }
         // A change of courier lets packets overtake each other, so only a silent one's peers get another.
-        let (before, from) =
-            self.followers.split_at((peer.0 as usize).checked_rem(self.followers.len())?);
+        let seat = peer.0 as usize + self.changes.get(&peer).map_or(0, |&(changes, _)| changes);
+        let (before, from) = self.followers.split_at(seat.checked_rem(self.followers.len())?);
         from.iter().chain(before).find(|(_, is_heard)| *is_heard).map(|&(follower, _)| follower)
+    }
+
+    /// Something was lost between us and a peer. Its courier may hear us well, and yet not reach it.
+    pub fn blame(&mut self, cx: &Context, peer: KernelId) {
+        let (changes, last) = self.changes.entry(peer).or_default();
+        if cx.since(*last) > cx.config.timing.heartbeat {
+            (*changes, *last) = (*changes + 1, cx.now.steady);
+        }
     }
 
     /// Finds out which followers are there.

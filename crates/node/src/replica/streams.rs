@@ -129,6 +129,9 @@ impl Streams {
         if packet.era < stream.era {
             return None;
         }
+        if packet.probe || packet.resend {
+            self.couriers.blame(cx, packet.from);
+        }
         stream.courier = courier.map(|node| (node, cx.now.steady));
         // A peer that was reopened may have forgotten what it acknowledged.
         if packet.ack > stream.acked || packet.era > stream.era {
@@ -217,6 +220,7 @@ impl Streams {
         for peer in self.peers(|stream| stream.acked < stream.sent && stream.probe_at <= now) {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
+            self.couriers.blame(cx, peer);
             self.probe(cx, peer);
         }
     }
