@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::compiler::Compiler;
 use crate::control::Control;
 use crate::inbox::Inbox;
+use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::survey::{NodeStatus, Survey, Surveyor};
 
@@ -57,6 +58,7 @@ pub struct Desk {
     pub compiler: Compiler,
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
+    pub metrics: Arc<Metrics>,
 }
 
 impl Desk {
@@ -102,7 +104,8 @@ impl Desk {
             let (surveyor, peers) = (Arc::clone(&self.surveyor), Arc::clone(peers));
             tokio::spawn(async move { surveyor.catch_up(&peers, asker, theirs).await });
         }
-        NodeStatus { version, replicas: self.inbox.status().await }
+        let replicas = self.inbox.status().await;
+        NodeStatus { version, replicas, reading: self.metrics.pulse.latest() }
     }
 
     async fn intervene(&self, kernel: KernelId, intervention: Intervention) -> Response {

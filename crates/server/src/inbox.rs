@@ -49,12 +49,14 @@ pub enum ReplyTo {
     /// One request.
     Caller(oneshot::Sender<Reply>),
     /// A line of a `/v1/batch` stream, whose window bounds the channel.
-    Line(UnboundedSender<LineReply>, u64),
+    Line(UnboundedSender<LineReply>, u64, tokio::time::Instant),
 }
 
 /// The reply to one line of a stream.
 pub struct LineReply {
     pub index: u64,
+    /// When the line was read.
+    pub came: tokio::time::Instant,
     pub kernel: KernelId,
     pub reply: Reply,
 }
@@ -201,7 +203,9 @@ impl ReplyTo {
     pub fn send(self, kernel: KernelId, reply: Reply) {
         match self {
             Self::Caller(caller) => drop(caller.send(reply)),
-            Self::Line(stream, index) => drop(stream.send(LineReply { index, kernel, reply })),
+            Self::Line(stream, index, came) => {
+                drop(stream.send(LineReply { index, came, kernel, reply }))
+            }
         }
     }
 }

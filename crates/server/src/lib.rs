@@ -38,6 +38,7 @@ mod outbound;
 mod peer;
 mod pool;
 mod porch;
+mod pulse;
 mod restoring;
 mod runs;
 mod server;
@@ -47,6 +48,7 @@ mod trial;
 mod trust;
 
 pub use custody::Archiving;
+pub use http::Offline;
 pub use outbound::Allowed;
 #[doc(hidden)]
 pub use peer::reframe;

@@ -10,6 +10,8 @@ use crank_node::{NodeId, ReplicaState, ReplicaStatus};
 use parking_lot::Mutex;
 use tracing::Level;
 
+use crate::pulse::Pulse;
+
 /// A number that only grows.
 #[derive(Default)]
 pub struct Counter(AtomicU64);
@@ -17,6 +19,7 @@ pub struct Counter(AtomicU64);
 /// Counts since the process started.
 #[derive(Default)]
 pub struct Metrics {
+    pub pulse: Pulse,
     pub rounds: Counter,
     pub log_syncs: Counter,
     pub log_writes: Counter,

@@ -197,7 +197,10 @@ fn start(
         compiler: Compiler::new(sandbox.clone()),
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
+        metrics: Arc::clone(&metrics),
     };
+    let counted = Arc::clone(&metrics);
+    tokio::spawn(async move { counted.pulse.beat().await });
     let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
     trust.iter().for_each(|trust| trust.follow(control.watch()));
     let port = (peer_listener, trust.clone());

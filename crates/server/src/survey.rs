@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use crate::control::Control;
 use crate::desk::{Question, Response};
 use crate::peer::Peers;
+use crate::pulse::Reading;
 
 /// The most nodes in a squad. A cluster of one squad is asked directly.
 pub const SQUAD: usize = 32;
@@ -38,6 +39,7 @@ pub struct Survey(BTreeMap<NodeId, NodeStatus>);
 pub struct NodeStatus {
     pub version: Version,
     pub replicas: Vec<ReplicaStatus>,
+    pub reading: Reading,
 }
 
 /// Asks, and asks for others.
@@ -158,6 +160,10 @@ impl Survey {
 
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &[ReplicaStatus])> {
         self.0.iter().map(|(&node, status)| (node, &*status.replicas))
+    }
+
+    pub fn reading(&self, node: NodeId) -> Option<&Reading> {
+        self.0.get(&node).map(|status| &status.reading)
     }
 
     pub fn replica(&self, node: NodeId, kernel: KernelId) -> Option<&ReplicaStatus> {

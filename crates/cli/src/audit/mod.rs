@@ -1,6 +1,7 @@
 //! The commands that replay and explain a history. `docs/auditing.md` is their guide.
 
 mod actor;
+mod console;
 mod divergence;
 mod proof;
 mod replay;
@@ -32,6 +33,8 @@ pub enum Audit {
     WhatIf(what_if::Options),
     /// Show the first crank in which an outvoted replica differs from the majority, and how
     Divergence(divergence::Options),
+    /// Browse an export's requests and actors in the web console. A cluster's is at any node's URL
+    Console(console::Options),
 }
 
 impl Audit {
@@ -43,6 +46,7 @@ impl Audit {
             Self::Changes(changes) => changes.run(report),
             Self::Deliveries(deliveries) => deliveries.run(report),
             Self::Divergence(options) => options.run(report),
+            Self::Console(options) => options.run(report),
             Self::WhatIf(options) => options.run(report),
         }
     }

@@ -103,15 +103,18 @@ impl Machine {
         Ok(())
     }
 
+    pub fn budget(&self) -> Budget {
+        let jobs = self.jobs.unwrap_or(Budget::default().jobs);
+        Budget { jobs, memory_bytes: self.memory_mib.saturating_mul(1 << 20) }
+    }
+
     pub fn ask<T>(
         &self,
         history: &dyn History,
         doing: &str,
         question: impl FnOnce(Auditor<'_>) -> T,
     ) -> Result<T> {
-        let sandbox = &Sandbox::new(Optimize::Speed)?;
-        let jobs = self.jobs.unwrap_or(Budget::default().jobs);
-        let budget = Budget { jobs, memory_bytes: self.memory_mib.saturating_mul(1 << 20) };
+        let (sandbox, budget) = (&Sandbox::new(Optimize::Speed)?, self.budget());
         Ok(showing_progress(doing, |progress| {
             question(Auditor { history, sandbox, progress, budget })
         }))

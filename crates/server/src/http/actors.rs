@@ -122,7 +122,9 @@ async fn grant(door: &Door, pass: &Pass, wish: Wish, came: Instant) -> Result<Su
     let vats = door.catalog.vats(&wish.actor.actor_type, came).await?;
     let kernel = door.kernel_of(&wish.actor, vats);
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
-    interpret(kernel, door.inbox.perform(kernel, wish.into_operation(pass), patience).await)
+    let reply = door.inbox.perform(kernel, wish.into_operation(pass), patience).await;
+    door.metrics.pulse.count(&reply, came.elapsed());
+    interpret(kernel, reply)
 }
 
 /// The key that a client gave or, if it gave none, a fresh one.

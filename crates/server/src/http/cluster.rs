@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use crank_control::{Group, Member, is_outage};
+use crank_control::{Group, Map, Member, is_outage};
 use crank_kernel::{ActorId, Code, KernelId, Problem};
 use crank_node::{Intervention, NodeId};
 use crank_trust::Need;
@@ -25,7 +25,8 @@ use crate::survey::Survey;
 /// Clients look for a new leader here, so a paused node must not hold up the answer for long.
 const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
 
-pub fn routes() -> Vec<Route> {
+/// Of the description of a cluster.
+pub fn schema() -> Value {
     let leader = json!({"type": ["integer", "null"]});
     let (switch, nodes) = (json!({"type": "boolean"}), list_of(number()));
     let node = object(json!({
@@ -35,17 +36,21 @@ pub fn routes() -> Vec<Route> {
         "id": number(), "leader": leader, "replicas": list_of(shared("Replica")), "size": number(),
         "wanted": nodes, "joining": nodes, "leaving": nodes, "pinned": switch,
     }));
-    let cluster = object(json!({
+    object(json!({
         "name": text(), "version": number(), "outage": switch,
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
-    }));
+    }))
+}
+
+pub fn routes() -> Vec<Route> {
+    let leader = json!({"type": ["integer", "null"]});
     let home = object(json!({"vat": text(), "kernel": number(), "leader": leader}));
     let orders = json!({"enum": ["repair", "vouch", "diverge"]});
     let replica = object(json!({"node": number(), "kernel": number()}));
     vec![
         Route::get("/v1/cluster", Need::Token, describe)
             .named("cluster", "Describe nodes, kernels and replicas")
-            .answers("As this node sees them now.", cluster),
+            .answers("As this node sees them now.", schema()),
         Route::get("/v1/route/{type}/{id}", Need::Token, route)
             .named("route", "Find an actor")
             .answers("Where it lives.", home),
@@ -57,22 +62,26 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn describe(State(door): Shared) -> Json<Value> {
-    let (survey, map) = (door.survey_all().await, door.control.map());
+    let survey = door.survey_all().await;
+    Json(describe_surveyed(&survey, &door.control.map()))
+}
+
+pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
     let node = |(id, Member { profile, standing }): (_, &Member)| {
         let (url, zone) = (&profile.url, &profile.zone);
         json!({"id": id, "url": url, "up": survey.is_up(id), "zone": zone, "standing": standing})
     };
     let mut kernels: Vec<_> =
-        map.groups().map(|(kernel, group)| describe_kernel(&survey, kernel, group)).collect();
+        map.groups().map(|(kernel, group)| describe_kernel(survey, kernel, group)).collect();
     let control = kernels.pop();
-    Json(json!({
+    json!({
         "name": map.charter().name,
         "version": map.version(),
-        "outage": is_outage(&map, |node| survey.is_up(node)),
+        "outage": is_outage(map, |node| survey.is_up(node)),
         "nodes": map.nodes().map(node).collect::<Value>(),
         "kernels": kernels,
         "control": control,
-    }))
+    })
 }
 
 async fn route(

@@ -37,18 +37,18 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const ANSWER_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(Deserialize)]
-struct Bounds {
-    limit: Option<u32>,
-    batch: Option<u64>,
-    after: Option<u64>,
-    until: Option<u64>,
+pub struct Bounds {
+    pub limit: Option<u32>,
+    pub batch: Option<u64>,
+    pub after: Option<u64>,
+    pub until: Option<u64>,
     #[serde(default)]
-    latest: bool,
+    pub latest: bool,
 }
 
-type Given = Result<Query<Bounds>, QueryRejection>;
-type Actor = Result<Path<(String, String)>, PathRejection>;
-type Answered = Result<Response, ApiError>;
+pub type Given = Result<Query<Bounds>, QueryRejection>;
+pub type Actor = Result<Path<(String, String)>, PathRejection>;
+pub type Answered = Result<Response, ApiError>;
 
 pub fn routes() -> Vec<Route> {
     let (any, flag) = (json!({}), json!({"type": "boolean"}));

@@ -6,6 +6,7 @@ mod apps;
 mod body;
 mod cluster;
 mod connections;
+mod console;
 mod directives;
 mod error;
 mod events;
@@ -16,7 +17,9 @@ mod incidents;
 mod levers;
 mod lines;
 mod nodes;
+mod offline;
 mod openapi;
+mod overview;
 mod portraits;
 mod probes;
 mod receipt;
@@ -40,6 +43,7 @@ use self::error::ApiError;
 pub use self::events::Tails;
 pub use self::guard::Guard;
 use self::guard::Pass;
+pub use self::offline::Offline;
 use self::route::Route;
 use crate::Settings;
 use crate::archives::Histories;
@@ -90,6 +94,7 @@ fn routes() -> impl Iterator<Item = Route> {
         actors::routes,
         apps::routes,
         cluster::routes,
+        console::routes,
         events::routes,
         explain::routes,
         history::routes,
@@ -97,6 +102,7 @@ fn routes() -> impl Iterator<Item = Route> {
         levers::routes,
         nodes::routes,
         openapi::routes,
+        overview::routes,
         portraits::routes,
         probes::routes,
         stream::routes,

@@ -1,4 +1,4 @@
-//! For monitors, load balancers and passers-by.
+//! For monitors and load balancers.
 
 use std::time::Duration;
 
@@ -28,9 +28,6 @@ pub fn routes() -> Vec<Route> {
         Route::get("/metrics", Need::Watch, metrics)
             .named("metrics", "Counters and gauges")
             .answers_as(200, "text/plain", "In Prometheus's text format.", text()),
-        Route::get("/", Need::Nothing, front_page)
-            .named("frontPage", "Where to go from here")
-            .answers_as(200, "text/plain", "A few lines for people.", text()),
     ]
 }
 
@@ -82,11 +79,4 @@ async fn metrics(State(door): Shared) -> impl IntoResponse {
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
     let certificate_expires_s = door.trust.as_ref().map(|trust| trust.expires_s());
     (content_type, door.metrics.render(door.me, &replicas, certificate_expires_s))
-}
-
-async fn front_page() -> &'static str {
-    "Crankworks\n\n\
-     /openapi.json  the API and the deployed apps\n\
-     /v1/cluster    nodes, kernels and replicas\n\
-     /metrics       for Prometheus\n"
 }

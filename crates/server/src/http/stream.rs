@@ -156,7 +156,9 @@ impl Stream {
                 _ = replies.recv_many(&mut ready, STRIDE) => {
                     self.settle(&ready);
                     self.unread.reserve(ready.len() * 256);
-                    for LineReply { index, kernel, reply } in ready.drain(..) {
+                    let now = Instant::now();
+                    for LineReply { index, came, kernel, reply } in ready.drain(..) {
+                        door.metrics.pulse.count(&reply, now - came);
                         self.answer(index, &interpret(kernel, reply));
                     }
                 }
@@ -231,7 +233,7 @@ impl Stream {
                     kernel,
                     operation: wish.into_operation(&self.pass),
                     patience: self.door.settings.request_timeout,
-                    reply_to: ReplyTo::Line(self.reply_to.clone(), index),
+                    reply_to: ReplyTo::Line(self.reply_to.clone(), index, self.came),
                 }),
                 Err(error) => self.answer(index, &Err(error)),
             }

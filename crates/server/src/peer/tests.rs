@@ -112,7 +112,8 @@ impl Member {
             let control = Arc::new(Control::new(map, inbox.clone(), PATIENCE));
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
-            let desk = Desk { me, allow_faults: false, inbox, compiler, control, surveyor };
+            let (allow_faults, metrics) = (false, Arc::default());
+            let desk = Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics };
             Peers::start(&settings, (String::new(), boot), (listener, None), desk, Arc::default())
         });
         Self { peers, lost, runtime }

@@ -9,7 +9,7 @@
 //! and at the node's own copy of the cluster map, and so need nothing of any other machine.
 
 mod allowance;
-mod browser;
+pub mod browser;
 mod pass;
 mod visit;
 

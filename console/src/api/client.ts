@@ -1,0 +1,72 @@
+// The console's only way to the server. The token lives in this tab alone, and travels in a header.
+
+const TOKEN = "token";
+/** A node gives a replay 30 seconds, but an export has no limit. */
+const PATIENCE_MS = 600_000;
+
+/** Why a request has no answer. Status 0 means that nothing was heard at all. */
+export class Problem extends Error {
+  constructor(
+    readonly status: number,
+    readonly code: string,
+    detail: string,
+    readonly outcome = "refused",
+    readonly request?: string,
+  ) {
+    super(detail);
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN),
+  set: (text: string) => sessionStorage.setItem(TOKEN, text),
+  forget: () => sessionStorage.removeItem(TOKEN),
+};
+
+/** Hears whenever the server turns the token away. */
+export const lapses = new EventTarget();
+
+/** A path, in which each part that is put in stays one part whatever it holds. */
+export function path(fixed: TemplateStringsArray, ...parts: (string | number | bigint)[]): string {
+  return String.raw(fixed, ...parts.map((part) => encodeURIComponent(String(part))));
+}
+
+export function get<T>(to: string, signal?: AbortSignal, patienceMs = PATIENCE_MS): Promise<T> {
+  const limit = AbortSignal.timeout(patienceMs);
+  return exchange(to, { signal: signal ? AbortSignal.any([signal, limit]) : limit }, {});
+}
+
+/** The body is JSON text, so that no integer passes through a float. */
+export function post<T>(to: string, body: string, key?: string): Promise<T> {
+  return exchange(to, { method: "POST", body }, key ? { "Idempotency-Key": key } : {});
+}
+
+export function freshKey(): string {
+  return `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+}
+
+async function exchange<T>(to: string, init: RequestInit, headers: Record<string, string>) {
+  // A browser resolves these even when they are escaped, and would reach another route.
+  if (/\/\.\.?(\/|\?|$)/.test(to)) {
+    throw new Problem(400, "bad_request", "a browser cannot ask for . or ..; use crank");
+  }
+  if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
+  let response, answer;
+  try {
+    response = await fetch(to, { ...init, headers, credentials: "omit", cache: "no-store" });
+    answer = JSON.parse(await response.text(), keepDigits);
+  } catch {
+    throw new Problem(0, "no_answer", "the node did not answer", "unknown");
+  }
+  if (response.ok) return answer as T;
+  const { code, detail, outcome, request } = answer;
+  const problem = new Problem(response.status, code, detail, outcome, request);
+  if (response.status === 401) lapses.dispatchEvent(new CustomEvent("lapse", { detail: problem }));
+  throw problem;
+}
+
+/** Amounts have up to 64 bits, and a number holds 53. */
+function keepDigits(_name: string, value: unknown, context?: { source?: string }) {
+  if (typeof value !== "number" || Number.isSafeInteger(value)) return value;
+  return /^-?\d+$/.test(context?.source ?? "") ? BigInt(context!.source!) : value;
+}

@@ -1,0 +1,140 @@
+// An actor: what it holds and waits for now, what changed it, and a form to call it.
+
+import { useState } from "preact/hooks";
+import type { Portrait } from "../api/answers";
+import { path } from "../api/client";
+import { useGet } from "../api/query";
+import { Empty, Heading, Loaded, Needs, Panel, Table } from "../parts/Panel";
+import { Line, Value } from "../parts/Value";
+import { to } from "../places";
+import { useExport, useMay } from "../session";
+import { count, moment, plain } from "../words";
+import { CallForm } from "./CallForm";
+import { Past } from "./Past";
+
+const ROWS = 10;
+
+export interface Address {
+  type: string;
+  id: string;
+}
+
+/** `at` is a delivery in its past, at which to begin. */
+export function ActorPage({ type, id, at }: Address & { at?: string }) {
+  const isLive = !useExport();
+  const state = path`/v1/state/${type}/${id}?most=${ROWS}`;
+  // To find an actor's tasks, its kernel passes over all of them. So this is never polled.
+  const portrait = useGet<Portrait>(useMay("watch") ? state : null);
+  const past = (
+    <Panel title="History" aside="Each delivery that changed it. ↑ ↓ step">
+      <Needs need="audit">
+        <Past type={type} id={id} at={at} />
+      </Needs>
+    </Panel>
+  );
+  return (
+    <>
+      <Heading kind="Actor" name={<bdi class="name">{plain(`${type}/${id}`)}</bdi>}>
+        {portrait.data && (
+          <span class="quiet">
+            vat <bdi class="name">{plain(portrait.data.vat)}</bdi> on{" "}
+            <a href={to.kernel(portrait.data.kernel)}>kernel {portrait.data.kernel}</a>
+          </span>
+        )}
+      </Heading>
+      {at && past}
+      {isLive && (
+        <div class="columns">
+          <Panel title="State" aside={portrait.data && (<>as of batch {count(portrait.data.batch)}<button onClick={portrait.again}>Refresh</button></>)}>
+            <Needs need="watch">
+              <Loaded query={portrait}>{(it) => <Stored of={it} from={state} />}</Loaded>
+            </Needs>
+          </Panel>
+          <div class="stack">
+            <CallForm type={type} id={id} done={portrait.again} />
+            {portrait.data && <Waiting of={portrait.data} />}
+          </div>
+        </div>
+      )}
+      {!at && past}
+    </>
+  );
+}
+
+function Stored({ of, from }: { of: Portrait; from: string }) {
+  if (!of.root && of.maps.every((map) => !map.rows[0])) {
+    return <Empty>It has stored nothing. An actor comes to be with its first write.</Empty>;
+  }
+  return (
+    <>
+      <div class="padded">
+        <Value of={of.root?.value} />
+      </div>
+      {of.maps.map((map) => (
+        <Rows key={map.name} first={map} from={from} />
+      ))}
+    </>
+  );
+}
+
+function Rows({ first, from }: { first: Portrait["maps"][number]; from: string }) {
+  const [start, setStart] = useState<string | null>(null);
+  const later = useGet<Portrait>(start && from + path`&map=${first.name}&from=${start}`);
+  const show = ({ rows, next }: typeof first) => (
+    <>
+      <Table
+        columns={[`Map ${plain(first.name)}`, "Value"]}
+        rows={rows}
+        empty={`Map ${plain(first.name)} has no rows.`}
+      >
+        {(row) => [<Line of={row.key} />, <Value of={row.value} open={false} />]}
+      </Table>
+      {(start || next) && (
+        <div class="buttons padded">
+          {start && <button onClick={() => setStart(null)}>First rows</button>}
+          {next && <button onClick={() => setStart(next)}>Next rows →</button>}
+        </div>
+      )}
+    </>
+  );
+  if (!start) return show(first);
+  return (
+    <Loaded query={later}>
+      {({ maps }) => maps.filter((it) => it.name === first.name).map(show)}
+    </Loaded>
+  );
+}
+
+function Waiting({ of: { tasks, task_count, timers } }: { of: Portrait }) {
+  const method = ({ method, args }: Portrait["tasks"][number]["invocation"]) => (
+    <>
+      <b class="name">{plain(method)}</b> {args != null && <Value of={args} open={false} />}
+    </>
+  );
+  return (
+    <>
+      <Panel
+        title="Waiting tasks"
+        aside={task_count > 0 && `${tasks.length} of ${count(task_count)}`}
+      >
+        <Table
+          columns={["Handler", "#Open calls", "#Undos", "Wakes (UTC)"]}
+          rows={tasks}
+          empty="No handler is waiting."
+        >
+          {(task) => [
+            method(task.invocation),
+            task.calls,
+            task.undos,
+            task.wakes_ms === null ? "–" : moment(task.wakes_ms),
+          ]}
+        </Table>
+      </Panel>
+      <Panel title="Timers">
+        <Table columns={["Due (UTC)", "Runs"]} rows={timers} empty="No timer is set.">
+          {({ due_ms, invocation }) => [moment(due_ms), invocation ? method(invocation) : "–"]}
+        </Table>
+      </Panel>
+    </>
+  );
+}

@@ -1,0 +1,158 @@
+// Calling an actor's public methods, and reading its views.
+
+import { useRef, useState } from "preact/hooks";
+import type { Apps, Json, Method } from "../api/answers";
+import { freshKey, get, path, post, Problem } from "../api/client";
+import { useGet } from "../api/query";
+import { fieldsOf } from "../parts/Order";
+import { Empty, Loaded, Needs, Panel, Trouble } from "../parts/Panel";
+import { Value } from "../parts/Value";
+import { to } from "../places";
+import { useMay } from "../session";
+import { count, plain } from "../words";
+import type { Address } from "./Actor";
+import { formOf, type Input, jsonOf } from "./form";
+
+type Props = Address & { done: () => void };
+type Answer = { result: Json; request?: string; batch: number };
+
+export function CallForm(props: Props) {
+  const [apps, mayCall] = [useGet<Apps>("/v1/apps"), useMay("call")];
+  const [name, setName] = useState("");
+  const show = ({ apps }: Apps) => {
+    const type = apps.flatMap((app) => app.manifest.types).find((it) => it.name === props.type);
+    const methods = (type?.methods ?? []).filter(
+      (it) => it.access === "Public" && (mayCall || it.kind === "View"),
+    );
+    // The one that is chosen at first should change nothing.
+    const method =
+      methods.find((it) => it.name === name) ??
+      methods.find((it) => it.kind === "View") ??
+      methods[0];
+    if (!method) return <Empty>{type ? "It has nothing to call." : "No app has this type."}</Empty>;
+    return (
+      <div class="padded form">
+        <label>
+          <span>Method</span>
+          <select value={method.name} onChange={(event) => setName(event.currentTarget.value)}>
+            {methods.map((it) => (
+              <option value={it.name}>
+                {plain(it.name) + (it.kind === "View" ? " (view)" : "")}
+              </option>
+            ))}
+          </select>
+        </label>
+        <Arguments {...props} method={method} key={method.name} />
+      </div>
+    );
+  };
+  return (
+    <Panel title="Call">
+      <Needs need="read">
+        <Loaded query={apps}>{show}</Loaded>
+      </Needs>
+    </Panel>
+  );
+}
+
+function Arguments({ type, id, method, done }: Props & { method: Method }) {
+  const form = formOf(method.argument_schema);
+  const [state, setState] = useState<"sending" | Answer | Problem | null>(null);
+  // A call whose outcome is unknown keeps its key, so that to send it again cannot apply it twice.
+  const unsure = useRef(new Map<string, string>());
+  const submit = async (event: Event) => {
+    event.preventDefault();
+    setState("sending");
+    const target = path`/v1/actors/${type}/${id}/${method.name}`;
+    let json = "";
+    try {
+      json = jsonOf(form, fieldsOf(event))!;
+      if (method.kind === "View") return setState(await get<Answer>(target + path`?args=${json}`));
+      if (!unsure.current.has(json)) unsure.current.set(json, freshKey());
+      setState(await post<Answer>(target, json, unsure.current.get(json)));
+      unsure.current.delete(json);
+      done();
+    } catch (problem) {
+      // A refusal says nothing of earlier attempts.
+      if ((problem as Problem).request) unsure.current.delete(json);
+      setState(problem as Problem);
+    }
+  };
+  const ended = state === "sending" ? null : state;
+  return (
+    <form class="form" onSubmit={submit}>
+      {method.docs && <p class="quiet docs">{method.docs}</p>}
+      {(form.members ?? [form]).map((input) => (
+        <Entry of={input} />
+      ))}
+      <div class="buttons">
+        <button class="primary" disabled={state === "sending"}>
+          {method.kind === "View" ? "Read" : "Call"} {plain(method.name)}
+        </button>
+        {ended?.request && <a href={to.request(ended.request)}>Trace this request →</a>}
+      </div>
+      {ended instanceof Problem && (
+        <>
+          <Trouble problem={ended} />
+          <p class="quiet">{MEANINGS[ended.outcome]}</p>
+        </>
+      )}
+      {ended && !(ended instanceof Problem) && (
+        <output>
+          <Value of={ended.result} />
+          <span class="quiet">as of batch {count(ended.batch)}</span>
+        </output>
+      )}
+    </form>
+  );
+}
+
+const MEANINGS: Record<string, string> = {
+  refused: "Refused: this attempt had no effect.",
+  failed: "Failed: it ran, and left no effect.",
+  stalled: "Stalled: it failed midway, and waits for an operator under Incidents.",
+  unknown: "Unknown: it may have been saved. Sent again from here unchanged, it is applied once.",
+};
+
+const PATTERNS: Record<string, string> = {
+  integer: String.raw`-?(0|[1-9]\d*)`,
+  number: String.raw`-?(0|[1-9]\d*)(\.\d+)?([eE][+\-]?\d+)?`,
+};
+
+function Entry({ of }: { of: Input }) {
+  if (of.kind === "nothing") return null;
+  if (of.members) {
+    return (
+      <fieldset class="form">
+        <legend>{plain(of.name)}</legend>
+        {of.members.map((member) => (
+          <Entry of={member} />
+        ))}
+      </fieldset>
+    );
+  }
+  const hint = of.kind === "json" ? `JSON ${of.example ?? ""}` : of.kind;
+  return (
+    <label>
+      <span class="name">{plain(of.name)}</span>
+      {of.choices ? (
+        <select name={of.id}>
+          {!of.isRequired && <option value="" />}
+          {of.choices.map((choice) => (
+            <option value={choice}>{plain(choice)}</option>
+          ))}
+        </select>
+      ) : (
+        <input
+          name={of.id}
+          placeholder={hint + (of.isRequired ? "" : ", optional")}
+          pattern={PATTERNS[of.kind]}
+          required={of.isRequired && of.kind in PATTERNS}
+          autocomplete="off"
+          spellcheck={false}
+        />
+      )}
+      {of.docs && <small>{String(of.docs)}</small>}
+    </label>
+  );
+}

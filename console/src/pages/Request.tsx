@@ -1,0 +1,128 @@
+// A request: every delivery that it caused, across kernels, as a waterfall.
+
+import { useState } from "preact/hooks";
+import type { Delivery, Trace } from "../api/answers";
+import { path } from "../api/client";
+import { useGet } from "../api/query";
+import { gist } from "../parts/changes";
+import { Crank, Ending, Headline, hueOf, Said, Stepper } from "../parts/Delivery";
+import { Facts, Heading, Loaded, Needs, Panel, Table } from "../parts/Panel";
+import { to } from "../places";
+import { count, moment, plain, plural } from "../words";
+
+const INDENT_MAX = 10;
+
+export function RequestPage({ subject }: { subject: string }) {
+  return (
+    <Needs need="audit">
+      <Traced subject={subject} />
+    </Needs>
+  );
+}
+
+function Traced({ subject }: { subject: string }) {
+  const trace = useGet<Trace>(path`/v1/history/traces/${subject}`);
+  return (
+    <>
+      <Heading kind="Request" name={<code>{plain(trace.data?.request ?? subject)}</code>} />
+      <Loaded query={trace} doing="Replaying the history to follow it">
+        {(trace) => <Waterfall trace={trace} subject={subject} />}
+      </Loaded>
+    </>
+  );
+}
+
+function Waterfall({ trace, subject }: { trace: Trace; subject: string }) {
+  const { deliveries, outcome, pending } = trace;
+  const [first] = deliveries;
+  const [chosen, choose] = useState(deliveries.find((it) => it.id === subject) ?? first);
+  const kernels = [...new Set(deliveries.map((it) => it.kernel))];
+  const times = deliveries.map((it) => it.time_ms);
+  const [start, end] = [Math.min(...times), Math.max(...times)];
+  const across = (ms: number) => (100 * (ms - start)) / Math.max(1, end - start);
+  const byId = new Map(deliveries.map((it) => [it.id, it]));
+  const indents = indentsOf(deliveries);
+
+  const row = (delivery: Delivery) => {
+    // Each kernel has its own clock, so a delivery can seem to come a little before its cause.
+    const sent = Math.min(delivery.time_ms, (byId.get(delivery.cause!) ?? delivery).time_ms);
+    const after = delivery.time_ms - first.time_ms;
+    const [left, right] = [across(sent), across(delivery.time_ms)];
+    return (
+      <div class={`fall ${hueOf(delivery.kernel, kernels)}`}>
+        <span class="kernel-tag">kernel {delivery.kernel}</span>
+        <div class="what" style={{ paddingLeft: `${indents.get(delivery.id)}rem` }}>
+          <Headline of={delivery} />
+          <span class="gist">{gist(delivery) || "no change"}</span>
+        </div>
+        <div class="track">
+          <i style={{ left: `${left}%`, width: `${right - left}%` }} />
+        </div>
+        <span class="number quiet">
+          {after < 0 ? "−" : "+"}
+          {count(Math.abs(after))} ms
+        </span>
+      </div>
+    );
+  };
+  return (
+    <>
+      <div class="panel strip">
+        <Facts
+          of={{
+            Outcome: outcome ? <Ending of={outcome} /> : "None yet in this history",
+            Admitted: `${moment(first.time_ms)} UTC`,
+            "First to last": `${count(end - start)} ms`,
+            Work: `${plural(deliveries.length, "delivery", "deliveries")} on ${plural(kernels.length, "kernel")}`,
+          }}
+        />
+      </div>
+      <div class="columns wide-first">
+        <div class="stack">
+          <Panel
+            title="Deliveries"
+            aside="A bar runs from a message’s batch to its delivery’s. ↑ ↓ step"
+          >
+            <Stepper label="Deliveries" deliveries={deliveries} chosen={chosen} choose={choose}>
+              {row}
+            </Stepper>
+            {trace.truncated && (
+              <p class="empty">
+                There are more. <code>crank trace --limit</code> shows them all.
+              </p>
+            )}
+          </Panel>
+          {pending[0] && (
+            <Panel title="Still on their way when the history ends">
+              <Table columns={["From", "To kernel", "Message"]} rows={pending}>
+                {(it) => [<code>{it.cause}</code>, it.kernel, <Said of={it} />]}
+              </Table>
+            </Panel>
+          )}
+        </div>
+        <Panel
+          title={`Delivery ${chosen.id}`}
+          aside={
+            chosen.handler && (
+              <a href={to.actor(chosen.handler.actor, chosen.id)}>Step through this actor →</a>
+            )
+          }
+        >
+          <Crank of={chosen} key={chosen.id} />
+        </Panel>
+      </div>
+    </>
+  );
+}
+
+/** Only a fork indents, or a long task would drift off the page. */
+function indentsOf(deliveries: Delivery[]): Map<string, number> {
+  const children = new Map<string | null, number>();
+  for (const { cause } of deliveries) children.set(cause, (children.get(cause) ?? 0) + 1);
+  const indents = new Map<string | null, number>();
+  for (const { id, cause } of deliveries) {
+    const isFork = children.get(cause)! > 1;
+    indents.set(id, Math.min(INDENT_MAX, (indents.get(cause) ?? 0) + Number(isFork)));
+  }
+  return indents as Map<string, number>;
+}

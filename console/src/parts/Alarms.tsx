@@ -1,0 +1,87 @@
+// What must not be missed, above every page and in the tab's title.
+
+import { useEffect } from "preact/hooks";
+import { post } from "../api/client";
+import { haltedIn } from "../cluster/health";
+import { useWatched } from "../cluster/watch";
+import { to } from "../places";
+import { clock, count, named, plain, sentence } from "../words";
+import { Order } from "./Order";
+
+const SHOWN_MAX = 3;
+
+export function Alarms() {
+  const { data, problem } = useWatched();
+  const cluster = data?.cluster;
+  const halted = cluster ? haltedIn(cluster) : [];
+  const lost = cluster?.groups.filter((kernel) => kernel.condition === "lost") ?? [];
+  const words = [problem && "NO CONTACT", halted[0] && "HALTED", lost[0] && "NO MAJORITY"];
+  const title = [...words.filter(Boolean), "Crankworks"].join(" · ");
+  useEffect(() => void (document.title = title), [title]);
+  if (!cluster) return null;
+
+  const others = cluster.nodes.filter(
+    (node) => node.up && node.id !== cluster.node && /^https?:\/\//.test(node.url),
+  );
+  const labels = lost.map((kernel) => kernel.label);
+  return (
+    <>
+      {problem && (
+        <div class="alarm contact" role="alert">
+          <strong>No contact</strong>
+          <p>
+            Nothing from node {cluster.node} since {clock(cluster.time_ms)} UTC (
+            {plain(problem.message)}). All below is as it was then.
+          </p>
+          {others.slice(0, SHOWN_MAX).map((node) => (
+            <a href={`${node.url}/${location.hash}`}>Use node {node.id}</a>
+          ))}
+        </div>
+      )}
+      {halted.slice(0, SHOWN_MAX).map(({ kernel, replica }, place) => (
+        <div class="alarm" role="alert" key={`${kernel.id} ${replica.node}`}>
+          <strong>Halted</strong>
+          <p>
+            <b>
+              {sentence(kernel.name)} on node {replica.node}
+            </b>{" "}
+            {replica.diverged_at != null
+              ? `diverged from the majority at batch ${count(replica.diverged_at)}.`
+              : `has stopped: ${plain(replica.reason ?? "no reason is given")}.`}{" "}
+            It is not served.
+            {place === SHOWN_MAX - 1 && halted[SHOWN_MAX] && (
+              <b> {halted.length - SHOWN_MAX} more have halted.</b>
+            )}
+          </p>
+          <a href={to.kernel(kernel.id)}>Inspect</a>
+        </div>
+      ))}
+      {lost[0] && (
+        <div class="alarm" role="alert">
+          <strong>No majority</strong>
+          <p>
+            <b>{sentence(lost[1] ? named("kernel", labels) : lost[0].name)}</b> cannot take new
+            input. Messages that are bound there wait.
+          </p>
+          <a href={to.kernel(lost[0].id)}>Inspect</a>
+        </div>
+      )}
+    </>
+  );
+}
+
+export function Repair({ kernel, node }: { kernel: number; node: number }) {
+  return (
+    <Order
+      need="operate"
+      verb="Repair"
+      title={`Repair kernel ${kernel} on node ${node}`}
+      send={() => post(`/v1/nodes/${node}/kernels/${kernel}/repair`, "")}
+    >
+      <p>
+        The replica is rebuilt from its peers. If it was outvoted, <code>crank divergence</code>{" "}
+        shows the first crank that differed: find out why before you trust this machine again.
+      </p>
+    </Order>
+  );
+}

@@ -1,0 +1,85 @@
+// A button that changes something, and the dialog in which its user confirms that.
+
+import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { freshKey, type Problem } from "../api/client";
+import { type Need, useMay } from "../session";
+import { Trouble } from "./Panel";
+
+interface Props {
+  need: Need;
+  verb: string;
+  title: string;
+  /** What it does, and any fields that it needs. */
+  children: ComponentChildren;
+  /** The key stays the same if the user tries again. */
+  send: (fields: Record<string, string>, key: string) => Promise<unknown>;
+  done?: () => void;
+}
+
+export function Order(props: Props) {
+  // The page moves on behind the dialog, but what is confirmed must be what was first shown.
+  const [shown, setShown] = useState<Props | null>(null);
+  if (!useMay(props.need)) return null;
+  return (
+    <>
+      <button onClick={() => setShown(props)}>{props.verb}</button>
+      {shown && <Dialog {...shown} closed={() => setShown(null)} />}
+    </>
+  );
+}
+
+function Dialog({ verb, title, children, send, done, closed }: Props & { closed: () => void }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  const [key] = useState(freshKey);
+  const [state, setState] = useState<"open" | "sending" | Problem>("open");
+  useLayoutEffect(() => dialog.current!.showModal(), []);
+  const submit = async (event: Event) => {
+    event.preventDefault();
+    setState("sending");
+    try {
+      await send(fieldsOf(event), key);
+      dialog.current?.close();
+      done?.();
+    } catch (problem) {
+      setState(problem as Problem);
+    }
+  };
+  return (
+    <dialog ref={dialog} onClose={closed} aria-label={title}>
+      <form onSubmit={submit}>
+        <h2>{title}</h2>
+        {children}
+        {typeof state === "object" && <Trouble problem={state} />}
+        <div class="buttons">
+          <button type="button" onClick={() => dialog.current!.close()}>
+            Cancel
+          </button>
+          <button class="primary" disabled={state === "sending"}>
+            {verb}
+          </button>
+        </div>
+      </form>
+    </dialog>
+  );
+}
+
+export const fieldsOf = (submitted: Event) =>
+  Object.fromEntries(new FormData(submitted.target as HTMLFormElement)) as Record<string, string>;
+
+export function Field(props: { name: string; label: string; hint?: string; required?: boolean }) {
+  return (
+    <label>
+      <span>{props.label}</span>
+      <input
+        name={props.name}
+        placeholder={props.hint}
+        required={props.required}
+        autocomplete="off"
+        spellcheck={false}
+      />
+    </label>
+  );
+}
+
+export const Note = () => <Field name="note" label="Note for the logbook" />;

@@ -1,0 +1,148 @@
+//! The console on an exported history, for an auditor with no cluster.
+//!
+//! It answers the questions that [`explain`](super::explain) does, at the same paths, but in this
+//! process: there is no settlement here to keep out of the way of. It has no tokens, so it is for
+//! loopback alone, and turns away other sites' pages as an open cluster does.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, Request, State};
+use axum::middleware::map_request;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use crank_audit::{
+    AuditError, Auditor, Budget, Export, History, Paging, Period, Progress, Subject,
+};
+use crank_kernel::{ActorId, BatchIndex, KernelId, Sandbox};
+use crank_trust::Need;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+
+use super::console;
+use super::error::ApiError;
+use super::explain::{Actor, Answered, Bounds, Given};
+use super::guard::browser;
+use crate::listen::accept;
+
+/// As many deliveries or rows as the commands give, unless they are told otherwise.
+const USUAL_LIMIT: u32 = 1000;
+const USUAL_PAGE: u32 = 100;
+
+/// An export, and all that it takes to question it.
+pub struct Offline {
+    /// Where it lies, for people.
+    pub location: String,
+    /// The history.
+    pub export: Export,
+    /// Where its modules run.
+    pub sandbox: Sandbox,
+    /// What one question may use. They take turns.
+    pub budget: Budget,
+}
+
+#[derive(Clone)]
+struct Turns(Arc<Mutex<Offline>>);
+
+impl Offline {
+    /// Serves the console for ever.
+    pub async fn serve(self, listener: TcpListener) -> Result<(), AuditError> {
+        let bearer = Json(self.bearer()?);
+        let router = Router::new()
+            .route("/", get(console::page))
+            .route("/console.js", get(console::script))
+            .route("/console.css", get(console::style))
+            .route("/v1/token", get(async move || bearer))
+            .route("/v1/history/traces/{request}", get(trace))
+            .route("/v1/history/actors/{type}/{id}", get(state))
+            .route("/v1/history/actors/{type}/{id}/changes", get(changes))
+            .route("/v1/history/kernels/{kernel}/deliveries", get(deliveries))
+            .fallback(async || ApiError::not_found("only a cluster has that; this is an export"))
+            .layer(map_request(admit))
+            .with_state(Turns(Arc::new(Mutex::new(self))));
+        loop {
+            let socket = TokioIo::new(accept(&listener).await.0);
+            let service = TowerToHyperService::new(router.clone());
+            tokio::spawn(async move {
+                auto::Builder::new(TokioExecutor::new()).serve_connection(socket, service).await
+            });
+        }
+    }
+
+    /// The console's first question is who its user is. The answer also tells it that this is an export.
+    fn bearer(&self) -> Result<Value, AuditError> {
+        let describe = |id| {
+            let outline = self.export.outline(KernelId(id))?;
+            Ok(json!({"id": id, "end": outline.end(), "checkpoints": outline.checkpoints.len()}))
+        };
+        let kernels: Result<Value, AuditError> =
+            (0..self.export.settings().kernels).map(describe).collect();
+        let export = json!({"location": self.location, "kernels": kernels?});
+        Ok(json!({"principal": "", "role": "auditor", "export": export}))
+    }
+}
+
+async fn admit(request: Request) -> Result<Request, ApiError> {
+    let need = if request.uri().path() == "/" { Need::Nothing } else { Need::Audit };
+    browser::check(&request, &[], need).map(|()| request)
+}
+
+async fn trace(
+    State(turns): State<Turns>,
+    subject: Result<Path<String>, PathRejection>,
+    bounds: Given,
+) -> Answered {
+    let subject: Subject = subject?.parse().map_err(ApiError::bad_request)?;
+    let limit = bounds?.limit.unwrap_or(USUAL_LIMIT) as usize;
+    turns.ask(move |auditor| auditor.trace(subject, limit)).await
+}
+
+async fn state(State(turns): State<Turns>, actor: Actor, bounds: Given) -> Answered {
+    let (Path((actor_type, id)), Bounds { batch, limit, .. }) = (actor?, bounds?.0);
+    let (actor, limit) = (ActorId { actor_type, id }, limit.unwrap_or(USUAL_LIMIT) as usize);
+    turns.ask(move |auditor| auditor.state(&actor, batch.map(BatchIndex), limit)).await
+}
+
+async fn changes(State(turns): State<Turns>, actor: Actor, bounds: Given) -> Answered {
+    let (Path((actor_type, id)), paging) = (actor?, paging(bounds?.0));
+    turns.ask(move |auditor| auditor.changes(&ActorId { actor_type, id }, paging)).await
+}
+
+async fn deliveries(
+    State(turns): State<Turns>,
+    kernel: Result<Path<u32>, PathRejection>,
+    bounds: Given,
+) -> Answered {
+    let (kernel, paging) = (KernelId(kernel?.0), paging(bounds?.0));
+    turns.ask(move |auditor| auditor.deliveries(kernel, paging)).await
+}
+
+fn paging(Bounds { limit, after, until, latest, .. }: Bounds) -> Paging {
+    let period = Period { after: BatchIndex(after.unwrap_or(0)), until: until.map(BatchIndex) };
+    Paging { period, limit: limit.unwrap_or(USUAL_PAGE) as usize, latest }
+}
+
+impl Turns {
+    async fn ask<T: Serialize>(
+        self,
+        question: impl FnOnce(Auditor<'_>) -> Result<T, AuditError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let turn = self.0.lock_owned().await;
+        let replay = tokio::task::spawn_blocking(move || {
+            let (Offline { export, sandbox, budget, .. }, progress) =
+                (&*turn, &Progress::default());
+            match question(Auditor { history: export, sandbox, progress, budget: *budget }) {
+                Ok(answer) => Ok(Json(answer).into_response()),
+                Err(AuditError::Absent(words)) => Err(ApiError::not_found(words)),
+                Err(unsound) => Err(ApiError::unavailable(unsound.to_string())),
+            }
+        });
+        replay.await.map_err(|panic| ApiError::unavailable(panic.to_string()))?
+    }
+}
