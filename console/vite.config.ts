@@ -9,5 +9,5 @@ export default defineConfig({
       output: { entryFileNames: "console.js", assetFileNames: "console[extname]" },
     },
   },
-  server: { proxy: { "/v1": { target: process.env.CRANK_URL ?? "http://127.0.0.1:7400" } } },
+  server: { proxy: { "/v1": { target: process.env.CRANK_URL ?? "http://127.0.0.1:7401" } } },
 });

@@ -26,9 +26,10 @@ impl Options {
     }
 }
 
-/// Builds the two programs and Tidewater's module, unless they are up to date.
+/// Builds the console, the two programs and Tidewater's module, unless they are up to date.
 pub fn release() -> Result<Built> {
     let tidewater_wasm = crank_forge::build_app("tidewater", true)?;
+    crate::console::build_if_possible()?;
     // Scripts rely on these paths, so they do not follow CARGO_TARGET_DIR.
     let programs = ["--package", "crank", "--package", "tidewater", "--target-dir", "target"];
     run(cargo(&["build", "--release", "--locked"]).args(programs))?;

@@ -22,6 +22,9 @@ pub struct Options {
     /// Requests a second [default: 500 a core, and at most 10,000]
     #[arg(long)]
     rate: Option<usize>,
+    /// Afterwards keep the cluster up and trading, to be looked at in the console, until interrupted
+    #[arg(long)]
+    stay: bool,
 }
 
 impl Options {
@@ -33,10 +36,13 @@ impl Options {
             "Starting {NODES} nodes, with three replicas of each of {KERNELS} kernels"
         ));
         let setup = Setup::new(&built.crank).inside(root().join("target")).shape(NODES, KERNELS, 3);
-        let mut cluster = setup.app(&built.tidewater_wasm).start()?;
+        let mut cluster = setup.app(&built.tidewater_wasm).flags(["--allow-faults"]).start()?;
         for node in cluster.all().into_iter().map(|id| cluster.node(id)) {
             println!("node {}  {}  pid {}", node.id, node.url, node.pid);
         }
+        // Node 1 is about to be killed, and its console with it.
+        let console = format!("{}/", cluster.node(NODES.into()).url);
+        println!("\nWatch it in the console: {console}");
 
         heading(&format!("Trading at {rate} requests a second, and checking every answer"));
         let report = trade_through_a_crash(&mut cluster, &built, rate)?;
@@ -53,10 +59,13 @@ impl Options {
             );
         }
 
+        if self.stay {
+            return stay(&cluster, &built, &console);
+        }
         drop(cluster);
         heading(&format!(
             "{} trades settled through a crash. The books and the hashes agree, and the cluster is \
-             cleared away.",
+             cleared away. With --stay it is kept, for the console.",
             report.settled
         ));
         Ok(())
@@ -98,6 +107,25 @@ fn trade_through_a_crash(cluster: &mut Cluster, built: &Built, rate: usize) -> R
     let report = serde_json::from_slice(&json).context("the load ended without a report")?;
     ensure!(victim.is_some() && cluster.running() == cluster.all(), "the crash missed its cue");
     Ok(report)
+}
+
+/// Trades gently until this process is ended, which clears the cluster away.
+fn stay(cluster: &Cluster, built: &Built, console: &str) -> Result<()> {
+    heading(&format!(
+        "The books and the hashes agree. The console stays at {console} until Ctrl-C"
+    ));
+    println!(
+        "To see its alarm:\n  {} fault diverge --url {} --node 1 --kernel 0",
+        built.crank.display(),
+        cluster.node(1).url
+    );
+    loop {
+        let mut load = Command::new(&built.tidewater);
+        load.args(["load", "--skew", "clearing", "--url", &cluster.urls()]);
+        load.args("--firms 100 --contracts 2000 --rate 200 --seconds 3600".split(' '));
+        let output = cluster.enclose(&mut load).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    }
 }
 
 fn heading(text: &str) {

@@ -1,6 +1,7 @@
 //! The repository's own commands. Each has a file, with its `Options`.
 
 mod build;
+mod console;
 mod demo;
 mod dependencies;
 mod fuzz;

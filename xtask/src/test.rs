@@ -26,6 +26,8 @@ impl Options {
         install("fmt", "rustfmt")?;
         install("clippy", "clippy")?;
         run(&mut cargo(&["fmt", "--all", "--check"]))?;
+        crate::console::lint()?;
+        crate::console::build()?;
         let mut clippy = cargo(&["clippy", "--all-targets", "--keep-going"]);
         run(clippy.args(EVERYTHING).args(["--", "-D", "warnings"]))?;
         if self.lints_only {
@@ -37,7 +39,8 @@ impl Options {
         crank_forge::pypi_programs(crank_forge::MOTO)?;
         crank_forge::pypi_programs(crank_forge::DUCKDB)?;
         run_tests()?;
-        check_promises()
+        check_promises()?;
+        crate::console::test()
     }
 }
 

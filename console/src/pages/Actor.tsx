@@ -45,7 +45,17 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
       {at && past}
       {isLive && (
         <div class="columns">
-          <Panel title="State" aside={portrait.data && (<>as of batch {count(portrait.data.batch)}<button onClick={portrait.again}>Refresh</button></>)}>
+          <Panel
+            title="State"
+            aside={
+              portrait.data && (
+                <>
+                  as of batch {count(portrait.data.batch)}
+                  <button onClick={portrait.again}>Refresh</button>
+                </>
+              )
+            }
+          >
             <Needs need="watch">
               <Loaded query={portrait}>{(it) => <Stored of={it} from={state} />}</Loaded>
             </Needs>

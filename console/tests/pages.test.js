@@ -1,0 +1,159 @@
+// What an operator and an auditor do in the console, on one cluster that trades all the while.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { pretend } from "./large.js";
+import { app, Cluster, launch, panel, search, shows, until, visit } from "./stage.js";
+
+// No election may come between a call and its answer, however busy the machine is.
+const [browser, cluster] = await Promise.all([launch(), Cluster.start("--election-ms", "20000")]);
+after(() => (cluster.stop(), browser.close()));
+await cluster.crank(["deploy", app("probe")]);
+const { buyer, seller, contract, kernels } = await cluster.openMarket();
+await cluster.trade();
+
+/** From a settlement's waterfall to the buyer's past, and back and forth in that, by keyboard. */
+async function follow(page) {
+  const deliveries = page.getByRole("listbox", { name: "Deliveries" });
+  const rows = deliveries.getByRole("option");
+  await rows.first().waitFor();
+  await shows(page.locator(".strip"), /"settled".*on 3 kernels/);
+  for (const [place, actor] of [buyer, seller, contract].entries()) {
+    for (const method of actor === contract ? ["settle"] : ["hold", "commit"]) {
+      await shows(rows, `kernel ${kernels[place]}${actor} ${method}`);
+    }
+  }
+  const commit = (await rows.allTextContents()).findIndex((it) => it.includes(`${buyer} commit`));
+  for (let step = 0; step < commit; step++) {
+    await deliveries.press("ArrowDown");
+    await rows
+      .nth(step + 1)
+      .and(page.locator("[aria-selected=true]"))
+      .waitFor();
+  }
+  await shows(page.locator(".crank tr"), /cash\.owned1000000998750 −1250/);
+
+  await page.getByRole("link", { name: "Step through this actor" }).click();
+  const [changes, chosen] = [
+    page.getByRole("listbox", { name: "Changes" }),
+    panel(page, "Chosen delivery"),
+  ];
+  await shows(chosen, /State after it.*owned: 998750/);
+  await changes.press("ArrowLeft");
+  await shows(chosen, /hold.*State after it.*owned: 1000000/);
+  await changes.press("ArrowRight");
+  await chosen
+    .filter({ hasText: /owned: 998750/ })
+    .getByRole("button", { name: "Show its maps" })
+    .click();
+  await shows(chosen.locator("tr"), /^shares"ACME".*owned: 50\b/);
+}
+
+test("a settlement is made from a form, and followed across three kernels, live and offline", async () => {
+  let trace;
+  await visit(browser, cluster.url(1), async (page) => {
+    await search(page, contract);
+    await page.getByLabel("Method").selectOption("settle");
+    await page.getByLabel("qty").fill("50");
+    await page.getByLabel("price").fill("25");
+    await page.keyboard.press("Enter");
+    await shows(page.locator("output"), "settled");
+    await page.getByRole("link", { name: "Trace this request" }).click();
+    trace = await until("its address", () => /#\/requests\/.*/.exec(page.url())?.[0]);
+    await follow(page);
+  });
+
+  const offline = await cluster.openExport();
+  await visit(browser, offline + trace, async (page) => {
+    await follow(page);
+    await search(page, `kernel ${kernels[0]}`);
+    await panel(page, "Deliveries").getByRole("link").first().click();
+    await page.getByRole("listbox", { name: "Deliveries" }).waitFor();
+    assert.deepEqual(
+      page.asked.filter((url) => /\/v1\/(?!token|history)/.test(url)),
+      [],
+    );
+  });
+  const headers = { Origin: "http://elsewhere.example" };
+  assert.equal((await fetch(`${offline}v1/token`, { headers })).status, 403);
+});
+
+test("an actor's data is only ever text, and its integers keep every digit", async () => {
+  const markup = `<img src=x onerror="document.title='owned'">`;
+  const name = `puppet/${markup}/?#\u202e`;
+  const script = `[{"Put": [18446744073709551615, ${JSON.stringify(markup)}]}, {"After": [3600000, []]}]`;
+  await cluster.call(name, "perform", script);
+  await visit(browser, cluster.url(2), async (page) => {
+    await search(page, name);
+    await shows(page.getByRole("heading"), `puppet/${markup}/?#\\u{202e}`);
+    await shows(panel(page, "State").locator("tr"), /^18446744073709551615"<img src=x/);
+    await shows(panel(page, "History"), "<img src=x");
+    await shows(panel(page, "Timers").locator("td"), /^20\d\d-/);
+    assert.equal(await page.locator("img").count(), 0);
+
+    await page.getByLabel("Method").selectOption("perform");
+    await page.getByLabel("argument").fill(`[{"Add": 9007199254740993}, "Count"]`);
+    await page.keyboard.press("Enter");
+    await shows(page.locator("output"), "9007199254740993");
+  });
+});
+
+test("a call whose answer is lost is applied once when it is sent again", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/once`, async (page) => {
+    const lose = async (route) => (await route.fetch({ timeout: 0 }), route.abort());
+    await page.route("**/perform", lose, { times: 1 });
+    await page.getByLabel("Method").selectOption("perform");
+    await page.getByLabel("argument").fill(`[{"Add": 7}, "Count"]`);
+    const call = page.getByRole("button", { name: "Call perform" });
+    await call.click();
+    await shows(panel(page, "Call"), "it may have been saved");
+    for (const count of ["7", "14"]) {
+      await call.click();
+      await shows(page.locator("output"), `["${count}"]`);
+    }
+  });
+});
+
+test("a dead letter is discarded, and a stalled task is mended and closed", async () => {
+  await cluster.call("puppet/a", "perform", [{ Send: ["b", ["Panic"]] }]);
+  const half = [{ Call: ["b", [{ Add: -5 }]] }, "Panic"];
+  await cluster.call("puppet/a", "perform", half, { mayFail: true });
+  await visit(browser, `${cluster.url(1)}/#/incidents`, async (page) => {
+    const [stalled, letters] = [panel(page, "Stalled tasks"), panel(page, "Dead letters")];
+    const remedy = async (list, name, fields) => {
+      await list.getByRole("button", { name }).click();
+      const dialog = page.getByRole("dialog");
+      for (const [label, text] of Object.entries(fields)) await dialog.getByLabel(label).fill(text);
+      await dialog.getByRole("button", { name }).click();
+      await dialog.waitFor({ state: "detached" });
+    };
+    await shows(page.getByRole("navigation"), "Incidents 2");
+    await remedy(letters, "Discard", {});
+    await shows(letters, "There are no dead letters");
+    await remedy(stalled, "Make a call", {
+      Actor: "puppet/c",
+      Method: "perform",
+      Argument: `[{"Add": 5}]`,
+    });
+    await shows(stalled, /puppet\/c perform.*returned/);
+    await remedy(stalled, "Succeed", { Result: `["by hand"]`, Note: "ticket 41" });
+    await shows(stalled, "No task has stalled");
+  });
+  assert.deepEqual((await cluster.crank(["read", "puppet/c", "peek", `["Count"]`])).result, ["5"]);
+  const { logbook } = await cluster.crank(["logbook"]);
+  assert(logbook.some((it) => it.command === "decide" && it.note === "ticket 41"));
+});
+
+test("320 nodes fit one screen, and one halted replica among them is an alarm", async () => {
+  const troubles = {};
+  const steps = async (page) => {
+    await shows(panel(page, "Health"), /All is well.*64 of 64.*320 of 320/);
+    Object.assign(troubles, { halted: [158], down: [11, 12, 13] });
+    await shows(page.getByRole("alert"), "Kernel 31 on node 158 diverged");
+    await shows(page.getByRole("alert"), /No majority.*Kernel 2 /);
+    await shows(page.locator('[data-kernel="31"] .halted'), "158");
+    assert(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight));
+  };
+  const prepare = (page) => pretend(page, troubles);
+  await visit(browser, cluster.url(1), steps, { viewport: { width: 1920, height: 1080 }, prepare });
+});
