@@ -28,6 +28,17 @@ would think it lost. Finding the leader, following it and holding the answer at 
 Such a read runs on the kernel's thread, so a thousand browsers must not make a thousand of them. Each node makes one for each kernel and shares the
 result. The shared tail is only a cache: whoever it cannot serve asks the kernel, so it has no errors of its own to get right.
 
+At first such a listener asked its node's own replica where it could. That was wrong: on a node that is cut off, the replica truthfully has no news, and the
+stream would have sent keep-alives for as long as the cut lasted. Those reads are now linearizable, so the stream ends and the client goes elsewhere.
+
+One run of 400 events, one every 20 ms, on three nodes of a development build on a crowded machine, so only roughly:
+
+| Listeners, all on one follower | The leader's CPU | That follower's | From the caller's answer to the event: p50, p99 |
+|---|---|---|---|
+| 0 | 510 ms | 310 ms | |
+| 1 | 580 ms | 430 ms | 0.2 ms, 2.4 ms |
+| 500 | 650 ms | 3,110 ms, or 14 us an event and listener | 14 ms, 23 ms, with one Python thread reading all 500 |
+
 ## Who makes a call
 
 The first plan was a task in the server that polls its kernels for open calls and submits answers through the door, like a client. It fell over one word.

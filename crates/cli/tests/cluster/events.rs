@@ -1,5 +1,7 @@
 //! `/v1/events`: every event once and in order, whichever node is asked and whatever happens meanwhile.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::sync::mpsc;
 use std::thread;
 
@@ -150,4 +152,18 @@ fn a_stream_is_narrowed_as_asked_and_a_cursor_that_would_skip_is_refused() {
         panic!("the node kept everything for a reader that took nothing")
     });
     assert_eq!(ending, "cursor_expired");
+}
+
+#[test]
+fn a_node_that_has_lost_the_others_ends_its_streams_instead_of_keeping_quiet() {
+    let mut cluster = puppets(3, 1).flags(["--election-ms", "4000"]).start().unwrap();
+    let mut socket = TcpStream::connect(&cluster.node(3).url["http://".len()..]).unwrap();
+    write!(socket, "GET /v1/events?kernel=0 HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+    // A stream that is kept alive has a line every ten seconds, so these last for minutes.
+    let lines = BufReader::new(socket).lines().take(100).map(Result::unwrap);
+    let mut data = lines.flat_map(|line| frames(line.as_bytes()));
+    emit(&cluster, "p", "last");
+    assert_eq!(data.next().unwrap()["topic"], "last");
+    cluster.kill(&[1, 2]).unwrap();
+    assert_eq!(data.next().unwrap()["status"], 503);
 }

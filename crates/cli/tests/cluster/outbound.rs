@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
@@ -80,6 +81,11 @@ fn during(
     cluster.send(&request).map(|answer| answer.decode().unwrap()).map_err(|error| error.outcome())
 }
 
+fn traced(cluster: &Cluster, export: &Path, request: &str) -> Value {
+    let trace = cluster.crank().arg("trace").arg(export).args([request, "--json"]).output();
+    serde_json::from_slice(&trace.unwrap().stdout).unwrap()
+}
+
 #[test]
 fn a_call_outlives_its_leaders_under_one_key_and_is_not_made_again_by_a_replay() {
     let server = Server::start();
@@ -118,16 +124,18 @@ fn a_call_outlives_its_leaders_under_one_key_and_is_not_made_again_by_a_replay()
     let export = cluster.folder().join("export");
     cluster.audit(&export).unwrap();
     assert_eq!(cluster.result::<Vec<String>>(&perform("p", json!(["Count"]))).unwrap(), ["1"]);
-    let trace = cluster.crank().arg("trace").arg(&export).args([&id, "--json"]).output().unwrap();
-    let trace: Value = serde_json::from_slice(&trace.stdout).unwrap();
+    let trace = traced(&cluster, &export, &id);
     let [asked, answered] = &trace["deliveries"].as_array().unwrap()[..] else { panic!("{trace}") };
     assert_eq!(keys, BTreeSet::from([asked["fetches"][0]["key"].as_str().unwrap().to_owned()]));
     assert_eq!(answered["message"]["result"]["response"]["body"], told[0][4..]);
 
     let later = perform("p", json!([server.fetch("POST", "/later")]));
-    cluster.send(&later.until_saved()).unwrap();
+    let id = cluster.send(&later.until_saved()).unwrap().request.unwrap();
     let next = server.next();
     assert!(next.line == "POST /later" && !keys.contains(&next.key), "{}", next.line);
+    let export = cluster.folder().join("unanswered");
+    cluster.audit(&export).unwrap();
+    assert_eq!(traced(&cluster, &export, &id)["pending"][0]["key"], next.key);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use crank_json::{write_json, write_string};
-use crank_kernel::{ActorId, BatchIndex, Cursor, Event, KernelId, Published};
+use crank_kernel::{ActorId, Cursor, Event, KernelId, Published};
 
 use crate::http::error::ApiError;
 
@@ -14,7 +14,6 @@ pub const STILL_HERE: Bytes = Bytes::from_static(b":\n\n");
 /// One event, written once for all who listen.
 pub struct Frame {
     pub cursor: Cursor,
-    pub batch: BatchIndex,
     pub actor: ActorId,
     pub topic: String,
     pub text: Vec<u8>,
@@ -43,7 +42,7 @@ impl Frame {
             text.push(b'"');
         }
         text.extend_from_slice(b"}\n\n");
-        Self { cursor, batch, actor, topic, text }
+        Self { cursor, actor, topic, text }
     }
 }
 

@@ -137,7 +137,6 @@ impl Listener {
         let (door, kernel) = (Arc::clone(&self.door), KernelId(self.wish.kernel));
         self.mark_progress().await;
         self.pass_on(&first.frames).await?;
-        let mut batch = first.batch;
         let mut tail = Tail::none();
         while self.wish.follow != Some(false) || self.cursor.number < first.end.number {
             let frames = match timeout_at(self.last_sent + SILENCE_MAX, tail.after(self.cursor))
@@ -145,17 +144,16 @@ impl Listener {
             {
                 Ok(Some(frames)) => frames,
                 Ok(None) => {
-                    let (since, freshness) = (Since::After(self.cursor), Freshness::AtLeast(batch));
+                    // Not from this node's own replica: one that is cut off would say for ever that there is no news.
+                    let (since, freshness) = (Since::After(self.cursor), Freshness::Linearizable);
                     let page = Page::read(&door, kernel, since, freshness).await?;
                     if page.is_level() {
                         tail = Tails::join(&door, kernel, &page);
                     }
-                    batch = page.batch;
                     page.frames
                 }
                 Err(_) => Vec::new(),
             };
-            batch = batch.max(frames.last().map_or(batch, |frame| frame.batch));
             self.pass_on(&frames).await?;
             if self.last_sent.elapsed() >= SILENCE_MAX {
                 self.mark_progress().await;
