@@ -2,5 +2,6 @@
 
 fn main() {
     println!("cargo::rerun-if-changed=compiler");
+    println!("cargo::rerun-if-changed=kit");
     println!("cargo::rerun-if-changed=sdk");
 }

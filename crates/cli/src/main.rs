@@ -17,6 +17,7 @@ mod remote;
 mod report;
 mod security;
 mod status;
+mod test;
 mod token;
 mod tuning;
 mod vouch;
@@ -54,6 +55,8 @@ enum Command {
     New(project::New),
     /// Compile the app in this folder to one .wasm file
     Build(project::Build),
+    /// Run the tests of the app in this folder, in the simulator
+    Test(test::Options),
     /// Run a local cluster, one process a node, until interrupted. In an app's folder, deploy the
     /// app, and again whenever it is saved
     Dev(dev::Options),
@@ -89,6 +92,9 @@ enum Command {
     /// Inject a fault, on nodes that run with --allow-faults
     #[command(subcommand)]
     Fault(Fault),
+    /// What an app's test runs for its simulator
+    #[command(hide = true)]
+    Simulate,
     /// What a node runs to try a module before it is deployed
     #[command(name = Trial::SUBCOMMAND, hide = true)]
     Trial { memory_bytes: u64, cpu_seconds: u64 },
@@ -127,6 +133,8 @@ impl Command {
         match self {
             Self::New(new) => new.run(report),
             Self::Build(build) => build.run(report),
+            Self::Test(options) => options.run(report),
+            Self::Simulate => test::simulate(),
             Self::Dev(options) => block_on(options.run(report)),
             Self::Node(options) => options.run(),
             Self::Authority(command) => command.run(report),

@@ -44,7 +44,7 @@ impl New {
             _ => error.into(),
         })?;
         let words = format!(
-            "Started {name}. Its one actor is in {name}/{source}. Next:\n\n  \
+            "Started {name}. Its one actor is in {name}/{source}, and `crank test` tests it. Next:\n\n  \
              cd {name} && crank dev\n  \
              curl -d 5 localhost:7401/v1/actors/counter/visits/add",
             name = self.name.display()

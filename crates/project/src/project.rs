@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use crank_forge::At;
 
@@ -86,6 +87,18 @@ impl Project {
             Language::TypeScript => {
                 Ok(Built { module: crank_typescript::build(&self.folder)?, warnings: Vec::new() })
             }
+        }
+    }
+
+    /// The command that runs its tests, or those whose names contain a filter. Build it first.
+    pub fn tests(&self, filter: Option<&str>) -> Result<Command, Error> {
+        match self.language {
+            Language::Rust => {
+                let mut cargo = Command::new("cargo");
+                cargo.arg("test").args(filter).current_dir(&self.folder);
+                Ok(cargo)
+            }
+            Language::TypeScript => Ok(crank_typescript::tests(&self.folder, filter)?),
         }
     }
 }

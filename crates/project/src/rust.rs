@@ -13,13 +13,18 @@ use crate::{Built, Error};
 const SDK_FOLDER: &str = ".crankworks/rust";
 
 /// Each crate's folder, manifest and source.
-static CRATES: [(&str, &str, Dir<'_>); 3] = [
+static CRATES: [(&str, &str, Dir<'_>); 4] = [
     ("abi", include_str!("../../abi/Cargo.toml"), include_dir!("$CARGO_MANIFEST_DIR/../abi/src")),
     ("sdk", include_str!("../../sdk/Cargo.toml"), include_dir!("$CARGO_MANIFEST_DIR/../sdk/src")),
     (
         "sdk-macros",
         include_str!("../../sdk-macros/Cargo.toml"),
         include_dir!("$CARGO_MANIFEST_DIR/../sdk-macros/src"),
+    ),
+    (
+        "test-kit",
+        include_str!("../../test-kit/Cargo.toml"),
+        include_dir!("$CARGO_MANIFEST_DIR/../test-kit/src"),
     ),
 ];
 

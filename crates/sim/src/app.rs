@@ -28,19 +28,31 @@ impl App {
     /// If a kernel would not take it.
     pub fn new(module: Vec<u8>, optimize: Optimize) -> Self {
         let sandbox = Sandbox::new(optimize).expect("this machine can run WebAssembly");
-        sandbox.alias(TOKEN, &sandbox.load(&module).expect("the module loads"));
+        Self::load(module, sandbox).expect("the module deploys")
+    }
+
+    /// The same for a module that may be unfit. The error says why it is.
+    pub fn load(module: Vec<u8>, sandbox: Sandbox) -> Result<Self, String> {
+        sandbox.alias(TOKEN, &sandbox.load(&module).map_err(|why| why.to_string())?);
         let module = Bytes::from(module);
 
         let mut kernel = Kernel::new(KernelId(0), Settings::new(1), sandbox.clone());
         let inputs = deploy(&module).map(Input::Command).into();
         let batch = Batch { inputs, fuel: u64::from(u32::MAX), ..Batch::default() };
         for notice in kernel.run(&batch).expect("a new kernel is sound").notices {
-            assert!(matches!(notice, Notice::Done(_)), "the module does not deploy: {notice:?}");
+            if let Notice::Refused(_, problem) = notice {
+                return Err(problem.detail);
+            }
         }
         let Ok(Answer::Apps(mut apps)) = kernel.query(&Query::Apps) else {
             panic!("a kernel lists its apps");
         };
-        Self { sandbox, module, next: None, manifest: apps.remove(0).manifest }
+        Ok(Self { sandbox, module, next: None, manifest: apps.remove(0).manifest })
+    }
+
+    /// What it says about itself.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
     }
 
     /// Adds a later version that behaves alike. Some seeds upgrade to it and roll back, amid their faults.

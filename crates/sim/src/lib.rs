@@ -27,6 +27,7 @@ mod fault;
 mod judge;
 mod nemesis;
 mod probe;
+pub mod rehearsal;
 mod rollout;
 mod shape;
 mod simulator;

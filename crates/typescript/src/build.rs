@@ -15,6 +15,7 @@ use crate::tools;
 const FOLDER: &str = ".crankworks/typescript";
 
 static SDK: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/sdk");
+static KIT: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/kit");
 static COMPILER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/compiler");
 
 /// Why there is no module.
@@ -34,8 +35,9 @@ pub enum Error {
     Forge(#[from] crank_forge::Error),
 }
 
-/// Writes the SDK into a project.
+/// Writes the SDK and the test kit into a project.
 pub fn lay_sdk(project: &Path) -> Result<(), Error> {
+    lay::folder(&project.join(FOLDER).join("kit"), &KIT)?;
     Ok(lay::folder(&project.join(FOLDER).join("sdk"), &SDK)?)
 }
 
@@ -69,6 +71,17 @@ pub fn build(project: &Path) -> Result<PathBuf, Error> {
     let module = project.join(format!("target/apps/{}.wasm", manifest.name));
     lay::file(&module, &engine.booted(&read(scratch.join("memory"))?))?;
     Ok(module)
+}
+
+/// Bundles the tests of a project that has been built. Returns the command that runs them, or those whose
+/// names contain a filter.
+pub fn tests(project: &Path, filter: Option<&str>) -> Result<Command, Error> {
+    let scratch = project.join("target/typescript");
+    node(&project.join(FOLDER).join("compiler/tests.mjs"), project, &scratch)?;
+    let mut node = Command::new("node");
+    node.args(["--enable-source-maps", "--test-reporter=spec"]).arg(scratch.join("tests.mjs"));
+    node.args(filter).current_dir(project);
+    Ok(node)
 }
 
 /// Runs one of the compiler's programs, which reads and writes files in `scratch`.

@@ -17,4 +17,4 @@ mod link;
 mod outline;
 mod tools;
 
-pub use build::{Error, build, lay_sdk};
+pub use build::{Error, build, lay_sdk, tests};

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{Batch, BatchIndex, Code, FetchKey, Hash, Input, KernelId, Key, Problem};
+use bytes::Bytes;
 use crank_node::archive::{Order, Report};
 use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
 
@@ -106,6 +107,11 @@ impl Judge {
     /// When the last batch that the cluster has stood behind was cut.
     pub fn last_cut(&self, kernel: KernelId) -> Duration {
         self.dockets[&kernel].ledger.pinned().last().map_or(Duration::ZERO, |last| last.cut_at)
+    }
+
+    /// The batches of a kernel that the cluster has stood behind, each with when it was cut.
+    pub fn true_log(&self, kernel: KernelId) -> impl Iterator<Item = (Duration, &Bytes)> {
+        self.dockets[&kernel].ledger.pinned().iter().map(|it| (it.cut_at, &it.batch))
     }
 
     /// How late the time of any of a kernel's batches is that the cluster is held to.

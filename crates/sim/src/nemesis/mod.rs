@@ -53,6 +53,8 @@ pub(crate) struct Nemesis {
     bad_clock: NodeId,
     /// The kernels that have lost more than a minority of their disks, and when.
     pub shut: BTreeMap<KernelId, Duration>,
+    /// What has struck, and when.
+    pub strikes: Vec<(Duration, Fault)>,
 }
 
 enum Move {
@@ -87,6 +89,7 @@ impl Nemesis {
             copies: BTreeMap::new(),
             gone: BTreeMap::new(),
             shut: BTreeMap::new(),
+            strikes: Vec::new(),
             arsenal,
             faults,
             chance,
@@ -157,6 +160,7 @@ impl Nemesis {
         match next {
             Move::Strike => {
                 let fault = self.chance.pick(&self.arsenal);
+                self.strikes.push((world.now(), fault));
                 self.strike(world, fault);
                 self.agenda.add(world.now() + self.chance.within(self.gap * 2), Move::Strike);
             }

@@ -1,0 +1,121 @@
+//! The apps in `examples/`, on a real cluster of four kernels.
+
+use std::collections::BTreeSet;
+
+use crank_client::Request;
+use crank_harness::{Cluster, Setup};
+use serde_json::{Value, json};
+
+fn start(example: &str) -> Cluster {
+    let setup = Setup::new(env!("CARGO_BIN_EXE_crank")).inside(env!("CARGO_TARGET_TMPDIR"));
+    setup.app(crank_project::example(example)).start().unwrap()
+}
+
+#[track_caller]
+fn call(cluster: &Cluster, (actor_type, id): (&str, &str), method: &str, argument: Value) -> Value {
+    cluster.result(&Request::call(actor_type, id, method).args(&argument).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn read(cluster: &Cluster, (actor_type, id): (&str, &str), view: &str) -> Value {
+    cluster.result(&Request::view(actor_type, id, view)).unwrap()
+}
+
+/// A program whose actors all met on one kernel would show less than it claims to.
+#[track_caller]
+fn assert_spread(cluster: &Cluster, actor_type: &str, ids: impl Iterator<Item = String>) {
+    let kernel = |id: String| cluster.with_client(async |it| it.kernel_of(actor_type, &id).await);
+    let kernels: BTreeSet<_> = ids.map(|id| kernel(id).unwrap()).collect();
+    assert!(kernels.len() > 1, "every {actor_type} is on kernel {kernels:?}");
+}
+
+#[test]
+fn the_counter_counts() {
+    let cluster = start("counter");
+    assert_eq!(call(&cluster, ("counter", "visits"), "add", json!(5)), 5);
+    assert_eq!(call(&cluster, ("counter", "visits"), "add", json!(2)), 7);
+    assert_eq!(read(&cluster, ("counter", "visits"), "count"), 7);
+    assert_eq!(read(&cluster, ("counter", "other"), "count"), 0);
+}
+
+#[test]
+fn an_auction_closes_by_itself_and_the_seller_is_paid() {
+    let mut cluster = start("auction");
+    let [ann, bob, sam] = [1, 2, 3].map(|kernel| cluster.id_on(kernel, "wallet", "w").unwrap());
+    for bidder in [&ann, &bob] {
+        call(&cluster, ("wallet", bidder), "deposit", json!(100));
+    }
+    // On a busy machine the hammer may beat the bids, so try longer auctions until it has not.
+    let mut lots = [5, 15, 45, 135].into_iter().map(|seconds| {
+        let lot = cluster.id_on(0, "auction", &format!("lot-{seconds}")).unwrap();
+        call(&cluster, ("auction", &lot), "open", json!({"seller": sam, "seconds": seconds}));
+        let bids = [(&ann, 10), (&bob, 20)].map(|(bidder, amount)| {
+            let bid = json!({"bidder": bidder, "amount": amount});
+            let answer = cluster.send(&Request::call("auction", &lot, "bid").args(&bid).unwrap());
+            answer
+                .map_err(|error| assert_eq!(error.problem.detail, "the auction has closed"))
+                .is_ok()
+        });
+        (lot, bids)
+    });
+    let mut ann_pays = 0;
+    let lot = loop {
+        match lots.next().expect("two bids are made in time") {
+            (lot, [_, true]) => break lot,
+            (_, [ann_wins, false]) => ann_pays += if ann_wins { 10 } else { 0 },
+        }
+    };
+
+    let funds =
+        |cluster: &Cluster| [&ann, &bob, &sam].map(|id| read(cluster, ("wallet", id), "funds"));
+    let due = [100 - ann_pays, 80, 20 + ann_pays].map(|free| json!({"free": free, "held": 0}));
+    cluster.wait_for("the seller to be paid", |it| (funds(it) == due).then_some(())).unwrap();
+    let standing = read(&cluster, ("auction", &lot), "standing");
+    assert!(standing["closed"] == true && standing["best"]["bidder"] == *bob, "{standing}");
+}
+
+#[test]
+fn savina_counting() {
+    let cluster = start("savina");
+    let producer = cluster.id_on(0, "producer", "p").unwrap();
+    let order = json!({"tally": cluster.id_on(1, "tally", "t").unwrap(), "messages": 100_000});
+    assert_eq!(call(&cluster, ("producer", &producer), "run", order), 100_000);
+}
+
+#[test]
+fn savina_thread_ring() {
+    let cluster = start("savina");
+    let links = || (0..100).map(|place| place.to_string());
+    assert_spread(&cluster, "link", links());
+    assert_eq!(call(&cluster, ("link", "0"), "pass", json!({"links": 100, "hops": 342})), 42);
+    for (place, id) in links().enumerate() {
+        assert_eq!(read(&cluster, ("link", &id), "visits"), if place <= 42 { 4 } else { 3 });
+    }
+}
+
+#[test]
+fn savina_fibonacci() {
+    let cluster = start("savina");
+    assert_spread(&cluster, "fibonacci", (0..20).map(|depth| format!("f{}", "1".repeat(depth))));
+    assert_eq!(call(&cluster, ("fibonacci", "f"), "of", json!(25)), 75_025);
+}
+
+#[test]
+fn savina_sieve() {
+    let cluster = start("savina");
+    assert_spread(&cluster, "filter", (0..10).map(|stage| format!("s-{stage}")));
+    let primes = call(&cluster, ("sieve", "s"), "run", json!(100_000));
+    assert_eq!(primes, json!({"count": 9_592, "largest": 99_991}));
+}
+
+#[test]
+fn savina_banking() {
+    let cluster = start("savina");
+    assert_spread(&cluster, "account", (0..20).map(|number| format!("t-{number}")));
+    let day = json!({"accounts": 1_000, "transfers": 10_000});
+    let audit = call(&cluster, ("teller", "t"), "run", day);
+    let [confirmed, declined, credited, money] =
+        ["confirmed", "declined", "credited", "money"].map(|name| audit[name].as_u64().unwrap());
+    assert_eq!((money, credited, confirmed + declined), (1_000_000, confirmed, 10_000));
+    assert!(confirmed > declined && declined > 0, "{audit}");
+}

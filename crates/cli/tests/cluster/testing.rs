@@ -1,0 +1,118 @@
+//! `docs/testing.md`, followed in each language from a folder outside the repository, and the ways in which a
+//! test can go wrong that it lists.
+//!
+//! A block that starts with a file's name is saved, or applied if it is a diff. The command in a `console` block
+//! must print what is shown, where `…` stands for anything, and must fail just if it shows a seed that does.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crank_forge::lay;
+
+const CRANK: &str = env!("CARGO_BIN_EXE_crank");
+const GUIDE: &str = include_str!("../../../../docs/testing.md");
+
+#[test]
+fn the_guide_holds_in_rust() {
+    let author = Author::follow("rust", ".rs");
+    // With nothing but `crank` on the path.
+    let (passed, said) = author.shell("CRANK_SEEDS=3 cargo test");
+    assert!(passed && said.contains("nothing_is_lost ... ok"), "{said}");
+}
+
+#[test]
+fn the_guide_holds_in_typescript() {
+    Author::follow("typescript", ".ts");
+}
+
+#[test]
+fn what_a_test_would_overlook_fails_it() {
+    let author = Author::start("typescript");
+    author.save("src/counter.ts", include_str!("testing/troubles.ts"));
+    author.save("tests/counter.test.ts", include_str!("testing/troubles.test.ts"));
+    let (passed, said) = author.shell("crank test --seeds 2");
+    assert!(!passed, "{said}");
+    for expected in [
+        r#"the public methods of a trouble are ["#,
+        "trouble/t/echo is refused: ",
+        "a one-way message failed: trouble/other refuse(): no",
+        "a task stalled, with effects not undone: trouble/t stall(): no",
+        r#"no answer in 300 simulated seconds from ["trouble/t/doze"]"#,
+        "fail 5",
+        "pass 4",
+    ] {
+        assert!(said.contains(expected), "{expected}\n{said}");
+    }
+}
+
+struct Author {
+    project: PathBuf,
+    _home: tempfile::TempDir,
+}
+
+impl Author {
+    fn start(language: &str) -> Self {
+        let home = tempfile::tempdir().unwrap();
+        let project = home.path().join("tally");
+        let new = Command::new(CRANK).arg("new").arg(&project).args(["--lang", language]).output();
+        assert!(new.unwrap().status.success());
+        Self { project, _home: home }
+    }
+
+    fn follow(language: &str, extension: &str) -> Self {
+        let author = Self::start(language);
+        for block in GUIDE.split("```").skip(1).step_by(2) {
+            let (kind, block) = block.split_once('\n').unwrap();
+            let (heading, text) = block.split_once('\n').unwrap();
+            let path = heading.strip_prefix("// ").filter(|path| path.ends_with(extension));
+            match (kind, path) {
+                ("console", _) => author.expect(heading.strip_prefix("$ ").unwrap(), text),
+                ("diff", Some(path)) => author.patch(path, text),
+                (_, Some(path)) => author.save(path, text),
+                (_, None) => {}
+            }
+        }
+        author
+    }
+
+    fn save(&self, path: &str, text: &str) {
+        lay::file(&self.project.join(path), text.as_bytes()).unwrap();
+    }
+
+    fn patch(&self, path: &str, diff: &str) {
+        let side = |sign| diff.split_inclusive('\n').filter_map(move |it| it.strip_prefix(sign));
+        let [old, new] = ['-', '+'].map(|sign| String::from_iter(side(sign)));
+        let text = fs::read_to_string(self.project.join(path)).unwrap();
+        assert!(text.contains(&old), "{old}");
+        self.save(path, &text.replace(&old, &new));
+    }
+
+    fn expect(&self, command: &str, shown: &str) {
+        let (passed, said) = self.shell(command);
+        assert_eq!(passed, !shown.contains("fails"), "$ {command}\n{said}");
+        let mut rest = said.as_str();
+        for piece in shown.split(['…', '\n']).map(str::trim) {
+            rest = rest.split_once(piece).unwrap_or_else(|| panic!("no `{piece}` in:\n{said}")).1;
+        }
+        if let Some((_, again)) = said.split_once("to repeat it: ") {
+            let (passed, repeated) = self.shell(again.lines().next().unwrap());
+            assert!(!passed, "{repeated}");
+            assert_eq!(report(&repeated), report(&said));
+        }
+    }
+
+    /// Whether a command succeeds, and all that it prints.
+    fn shell(&self, command: &str) -> (bool, String) {
+        let programs = Path::new(CRANK).parent().unwrap().display();
+        let path = format!("{programs}:{}", std::env::var("PATH").unwrap());
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{command} 2>&1")]).current_dir(&self.project).env("PATH", path);
+        let output = shell.env_remove("CARGO_TARGET_DIR").output().unwrap();
+        (output.status.success(), String::from_utf8_lossy(&output.stdout).into_owned())
+    }
+}
+
+fn report(said: &str) -> &str {
+    &said[said.find(" fails, on ").unwrap()..said.find("to repeat it").unwrap()]
+}

@@ -1,0 +1,30 @@
+import { assert, simulate } from "crankworks/test";
+
+// Each of these must fail, though none asserts anything.
+simulate("a misspelt method", async (cluster) => cluster.send("trouble/t/ecko", 1));
+simulate("a wrong argument", async (cluster) => cluster.send("trouble/t/echo", "one"));
+simulate("a dead letter", async (cluster) => cluster.send("trouble/t/pester"));
+simulate("a stalled task", async (cluster) => cluster.send("trouble/t/stall"));
+simulate("no answer", async (cluster) => cluster.send("trouble/t/doze"));
+
+// And each of these must pass.
+simulate("a stall that is expected", (cluster) => assert.rejects(cluster.call("trouble/t/stall"), { outcome: "stalled" }), {
+  allowIncidents: true,
+});
+
+simulate("a long wait that is expected", async (cluster) => {
+  const dozing = cluster.call("trouble/t/doze");
+  await cluster.sleep(400_000);
+  await dozing;
+});
+
+simulate("integers keep their digits", async (cluster) => {
+  assert.equal(await cluster.call("trouble/t/echo", 2n ** 64n - 1n), 2n ** 64n - 1n);
+  assert.equal(await cluster.call("trouble/t/echo", 7n), 7);
+});
+
+simulate("actors see who has signed in", async (cluster) => {
+  await assert.rejects(cluster.call("trouble/ann/own"), { outcome: "refused", message: /not yours/ });
+  cluster.signIn("ann");
+  await cluster.call("trouble/ann/own");
+});

@@ -1,0 +1,31 @@
+import { actor, ctx, ensure, method, type u64 } from "crankworks";
+
+@actor
+export class Trouble {
+  touched = false;
+
+  @method echo(number: u64): u64 {
+    return number;
+  }
+
+  @method refuse(): void {
+    ensure(false, "no");
+  }
+
+  @method pester(): void {
+    ctx.actor(Trouble, "other").refuse().send();
+  }
+
+  @method async stall(): Promise<void> {
+    this.touched = true;
+    await ctx.actor(Trouble, "other").refuse();
+  }
+
+  @method async doze(): Promise<void> {
+    await ctx.sleep(400_000);
+  }
+
+  @method own(): void {
+    if (!("principal" in ctx.caller) || ctx.caller.principal !== ctx.id) ctx.forbid("not yours");
+  }
+}

@@ -1,0 +1,44 @@
+//! What happened in a rehearsal, as its app's author would want it told.
+//!
+//! Nothing is recorded for this while a seed runs. The deliveries come from running the true logs again.
+
+use std::time::Duration;
+
+use crank_kernel::{Batch, Delivery, Invocation, Kernel};
+
+use super::{Breakdown, Ending, Rehearsal, guarded};
+use crate::Fault;
+
+/// One line of a story.
+#[derive(Debug, Clone)]
+pub enum Happening {
+    /// A crank ran.
+    Delivery(Box<Delivery>),
+    /// The test was told what a view says.
+    Read(Invocation, Ending),
+    /// A fault struck.
+    Fault(Fault),
+}
+
+impl Rehearsal {
+    /// Everything so far, with its time. A delivery has the time at which its batch was cut, so every cause
+    /// comes before its effect, on whichever kernel.
+    pub fn account(&self) -> Result<Vec<(Duration, Happening)>, Breakdown> {
+        let (world, mut account) = (&self.world, self.answers.clone());
+        let faults = self.storms.nemesis.strikes.iter();
+        account.extend(faults.map(|&(time, fault)| (time, Happening::Fault(fault))));
+        guarded(|| {
+            for id in world.shape.placement.kernels() {
+                let mut kernel =
+                    Kernel::new(id, world.shape.settings.clone(), world.app.sandbox.clone());
+                for (cut_at, batch) in world.judge.true_log(id) {
+                    let batch = Batch::decode(batch).expect("a committed batch decodes");
+                    let mut note = |it| account.push((cut_at, Happening::Delivery(Box::new(it))));
+                    kernel.run_observed(&batch, &mut note).expect("a lone kernel has no faults");
+                }
+            }
+        })?;
+        account.sort_by_key(|&(time, _)| time);
+        Ok(account)
+    }
+}

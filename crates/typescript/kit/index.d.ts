@@ -1,0 +1,55 @@
+// Runs an app's own tests in the simulator, over many seeds. `docs/testing.md` in the repository is the guide.
+
+/**
+ * Declares a test. It runs once for each seed, against a new cluster that has the app deployed. If it throws,
+ * it fails with that seed and the story of its run.
+ */
+export function simulate(name: string, test: (cluster: Cluster) => Promise<void>, options?: Options): void;
+
+export interface Options {
+  /** How many seeds to run, unless `crank test` is told otherwise. 100 by default. */
+  seeds?: number;
+  /** Lets a seed pass although it leaves dead letters or stalled tasks. */
+  allowIncidents?: boolean;
+}
+
+/**
+ * A simulated cluster. Its time stands still except while the test awaits it, and a test must await nothing else.
+ *
+ * A path is `type/id/name`, as in a URL. Values are as in JSON: an integer is a `number`, or a `bigint` if a number
+ * would round it. An argument may have either.
+ */
+export interface Cluster {
+  /** Calls a method, which takes effect exactly once. Calls that are under way together race. Rejects with a `Failure`. */
+  call<T = any>(path: string, argument?: unknown): Promise<T>;
+  /** Starts a call whose answer does not matter. */
+  send(path: string, argument?: unknown): void;
+  /** Reads a view, while any calls go on. */
+  read<T = any>(path: string, argument?: unknown): Promise<T>;
+  /** Makes the calls and reads that follow as this principal, whom actors see in `ctx.caller`. */
+  signIn(principal: string): void;
+  /** Lets simulated time pass, faults and all. */
+  sleep(milliseconds: number): Promise<void>;
+  /**
+   * Waits for every call's answer, ends the faults, and waits for every message to be delivered. That takes a few
+   * simulated seconds, and does not wait for timers that are due later. The next call brings the faults back.
+   */
+  settle(): Promise<void>;
+  /** An integer from `least` to `most`. A seed repeats its run only if the test draws from nothing else. */
+  between(least: number, most: number): number;
+  /** One of the items. */
+  pick<T>(items: readonly T[]): T;
+}
+
+/** Why a call has no result. */
+export class Failure extends Error {
+  outcome: "refused" | "failed" | "stalled";
+}
+
+/** Node's `assert/strict`, typed here so that a project needs no package. */
+export const assert: {
+  ok(value: unknown, message?: string): void;
+  equal(actual: unknown, expected: unknown, message?: string): void;
+  deepEqual(actual: unknown, expected: unknown, message?: string): void;
+  rejects(promise: Promise<unknown>, expected?: RegExp | object): Promise<void>;
+};

@@ -1,0 +1,141 @@
+// The test's side of the protocol in `crates/test-kit/src/protocol.rs`. `index.d.ts` says what each part is for.
+
+import { spawn } from "node:child_process";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { setImmediate as everyPromiseThatCan } from "node:timers/promises";
+
+export { strict as assert } from "node:assert";
+
+export class Failure extends Error {}
+
+export function simulate(name, body, { seeds = 100, allowIncidents = false } = {}) {
+  if (!name.includes(process.argv[2] ?? "")) return;
+  test(name, async () => {
+    const simulator = new Simulator();
+    try {
+      simulator.tell({ hello: { test: name, seeds, allows_incidents: allowIncidents } });
+      for (let begun; (begun = await simulator.ask("begin")) !== "done"; ) {
+        const { failed } = await simulator.ask({ end: await new Cluster(simulator, begun.seed).run(body) });
+        if (failed) throw Object.assign(new Error(failed), { stack: failed });
+      }
+    } finally {
+      simulator.close();
+    }
+  });
+}
+
+class Cluster {
+  #simulator;
+  #chance;
+  #principal = "";
+  #started = 0;
+  #waiting = new Map();
+
+  constructor(simulator, seed) {
+    this.#simulator = simulator;
+    this.#chance = BigInt(seed);
+  }
+
+  /** Runs a test to its end, and returns what went wrong. Time passes only when none of the test can go on. */
+  async run(body) {
+    let failure;
+    const whole = async () => {
+      await body(this);
+      await this.settle();
+    };
+    whole().then(() => (failure = null), (thrown) => (failure = describe(thrown)));
+    for (;;) {
+      await everyPromiseThatCan();
+      if (failure !== undefined) return failure;
+      if (this.#waiting.size === 0) return "the test awaits something other than its cluster";
+      const { ended, broken } = await this.#simulator.ask("wait");
+      if (broken) return broken;
+      const [number, { Ok, Err }] = ended;
+      const { resolve, reject } = this.#waiting.get(number);
+      this.#waiting.delete(number);
+      if (Err) reject(Object.assign(new Failure(Err.detail), { outcome: Err.outcome }));
+      else resolve(Ok);
+    }
+  }
+
+  call(path, argument = null) {
+    return this.#start({ call: { path, argument, principal: this.#principal } });
+  }
+
+  send(path, argument) {
+    this.call(path, argument);
+  }
+
+  read(path, argument = null) {
+    return this.#start({ read: { path, argument, principal: this.#principal } });
+  }
+
+  signIn(principal) {
+    this.#principal = principal;
+  }
+
+  sleep(milliseconds) {
+    return this.#start({ sleep: Math.ceil(milliseconds) });
+  }
+
+  settle() {
+    return this.#start("settle");
+  }
+
+  /** SplitMix64, as in the Rust kit. */
+  between(least, most) {
+    const stir = (bits, shift, by) => BigInt.asUintN(64, (bits ^ (bits >> shift)) * by);
+    this.#chance = BigInt.asUintN(64, this.#chance + 0x9e3779b97f4a7c15n);
+    const mixed = stir(stir(stir(this.#chance, 30n, 0xbf58476d1ce4e5b9n), 27n, 0x94d049bb133111ebn), 31n, 1n);
+    return least + Number((mixed * BigInt(most - least + 1)) >> 64n);
+  }
+
+  pick(items) {
+    return items[this.between(0, items.length - 1)];
+  }
+
+  #start(errand) {
+    this.#simulator.tell({ start: [++this.#started, errand] });
+    const ending = new Promise((resolve, reject) => this.#waiting.set(this.#started, { resolve, reject }));
+    // A call may well fail before the test gets round to awaiting it.
+    ending.catch(() => {});
+    return ending;
+  }
+}
+
+/** What was thrown, and where in the test. */
+function describe(thrown) {
+  const place = thrown?.stack?.match(/(?:src|tests)\/[^\s()]*\.test\.ts:\d+/)?.[0];
+  return `${thrown?.message ?? thrown}`.trimEnd() + (place ? `\n(at ${place})` : "");
+}
+
+/** A running `crank simulate`. */
+class Simulator {
+  #process = spawn(process.env.CRANK_PROGRAM ?? "crank", ["simulate"], { stdio: ["pipe", "pipe", "inherit"] });
+  #lines = createInterface({ input: this.#process.stdout })[Symbol.asyncIterator]();
+
+  constructor() {
+    // That it has ended is noticed when it does not answer.
+    this.#process.stdin.on("error", () => {});
+  }
+
+  tell(said) {
+    const marked = JSON.stringify(said, (_, value) => (typeof value === "bigint" ? { $bigint: `${value}` } : value));
+    this.#process.stdin.write(`${marked.replace(/\{"\$bigint":"(-?\d+)"\}/g, "$1")}\n`);
+  }
+
+  async ask(said) {
+    this.tell(said);
+    const { value: line, done } = await this.#lines.next();
+    if (done) throw new Error("`crank simulate` has ended; it should have said why");
+    // Strings are matched only so that digits within them are passed over.
+    const mark = (token) => (/^-?\d+$/.test(token) && !Number.isSafeInteger(+token) ? `{"$bigint":"${token}"}` : token);
+    const marked = line.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g, mark);
+    return JSON.parse(marked, (_, value) => (value?.$bigint ? BigInt(value.$bigint) : value));
+  }
+
+  close() {
+    this.#process.stdin.end();
+  }
+}
