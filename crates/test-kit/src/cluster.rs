@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -10,6 +11,7 @@ use serde_json::Value;
 
 use crate::protocol::{Errand, Failure, Heard, Said, Target};
 use crate::simulator::Simulator;
+use crate::{Request, Response};
 
 /// A simulated cluster with the app deployed. Its time stands still except while the test waits.
 ///
@@ -18,6 +20,7 @@ use crate::simulator::Simulator;
 pub struct Cluster<'a> {
     simulator: &'a mut Simulator,
     principal: String,
+    server: Box<dyn FnMut(Request) -> Response>,
     chance: u64,
     started: u64,
     /// What has ended while the test waited for something else.
@@ -31,13 +34,9 @@ pub struct Pending(u64);
 /// # Calls
 impl<'a> Cluster<'a> {
     pub(crate) fn new(simulator: &'a mut Simulator, seed: u64) -> Self {
-        Self {
-            simulator,
-            principal: String::new(),
-            chance: seed,
-            started: 0,
-            ended: BTreeMap::new(),
-        }
+        let server = Box::new(|Request { url, .. }| panic!("the app calls {url}: `serve` it"));
+        let (principal, started, ended) = Default::default();
+        Self { simulator, principal, server, chance: seed, started, ended }
     }
 
     /// Calls a method, and waits for its answer.
@@ -60,7 +59,7 @@ impl<'a> Cluster<'a> {
             if let Some(result) = self.ended.remove(&wanted) {
                 return result;
             }
-            match self.simulator.ask(&Said::Wait) {
+            match self.listen() {
                 Heard::Ended(number, result) => self.ended.insert(number, result),
                 Heard::Broken(reason) => panic!("{reason}"),
                 other => panic!("the simulator says {other:?}"),
@@ -85,6 +84,24 @@ impl<'a> Cluster<'a> {
     /// Makes the calls and reads that follow as this principal, whom actors see in `ctx.caller()`.
     pub fn sign_in(&mut self, principal: &str) {
         principal.clone_into(&mut self.principal);
+    }
+
+    /// Plays every server that actors call with `ctx.fetch`. It is asked once for each call, however often that
+    /// is sent, like a server that honours idempotency keys.
+    pub fn serve(&mut self, server: impl FnMut(Request) -> Response + 'static) {
+        self.server = Box::new(server);
+    }
+
+    /// Lets time pass until something ends, and serves meanwhile.
+    fn listen(&mut self) -> Heard {
+        let (mut heard, mut panic) = (self.simulator.ask(&Said::Wait), None);
+        while let Heard::Fetch(request) = heard {
+            // The simulator cannot be left in the middle of a step, so a panic has to wait.
+            let served = catch_unwind(AssertUnwindSafe(|| (self.server)(request)));
+            let response = served.map_err(|thrown| panic.get_or_insert(thrown));
+            heard = self.simulator.ask(&Said::Respond(response.unwrap_or(Response::Unreachable)));
+        }
+        panic.map_or(heard, |thrown| resume_unwind(thrown))
     }
 
     fn target(&self, path: &str, argument: impl Serialize) -> Target {

@@ -21,12 +21,14 @@
 //! a test compiles in seconds, and runs the same module on the same kernel as production does.
 
 mod cluster;
+mod outside;
 #[doc(hidden)]
 pub mod protocol;
 mod simulation;
 mod simulator;
 
 pub use cluster::{Cluster, Pending};
+pub use outside::{Request, Response};
 pub use protocol::{Failure, Outcome};
 pub use serde_json::{Value, json};
 pub use simulation::{Finding, Simulation, simulate};

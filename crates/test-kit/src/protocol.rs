@@ -15,13 +15,15 @@
 //! > "begin"
 //! ```
 //!
-//! Simulated time passes only in answer to these lines, so it does not matter how fast the test is. All that can
+//! Simulated time passes only during a `wait`, so it does not matter how fast the test is. All that can
 //! be decided or worded by `crank` is, which keeps each language's side short.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use crate::{Request, Response};
 
 /// What a test says.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub enum Said {
     Start(u64, Errand),
     /// Lets time pass until an errand ends.
     Wait,
+    /// Answers a `Fetch`. The `Wait` that it interrupted goes on.
+    Respond(Response),
     /// Ends the seed, with what went wrong if anything did.
     End(Option<String>),
 }
@@ -85,6 +89,8 @@ pub enum Heard {
     Done,
     /// To `Wait`: this errand has ended.
     Ended(u64, Result<Value, Failure>),
+    /// To `Wait`: first, an actor calls a server outside.
+    Fetch(Request),
     /// To `Wait`: the seed cannot go on, for this reason.
     Broken(String),
     /// To `End`: all is well.

@@ -28,6 +28,11 @@ export interface Cluster {
   read<T = any>(path: string, argument?: unknown): Promise<T>;
   /** Makes the calls and reads that follow as this principal, whom actors see in `ctx.caller`. */
   signIn(principal: string): void;
+  /**
+   * Plays every server that actors call with `ctx.fetch`. It is asked once for each call, however often that is sent,
+   * like a server that honours idempotency keys.
+   */
+  serve(server: (request: Request) => Response): void;
   /** Lets simulated time pass, faults and all. */
   sleep(milliseconds: number): Promise<void>;
   /**
@@ -40,6 +45,17 @@ export interface Cluster {
   /** One of the items. */
   pick<T>(items: readonly T[]): T;
 }
+
+/** What an actor asks of a server. */
+export interface Request {
+  method: string;
+  url: string;
+  headers: [string, string][];
+  body: string;
+}
+
+/** An answer, of 200 by default. Or the request never gets there, or it does and its answer is lost. */
+export type Response = { status?: number; json?: unknown; text?: string } | "unreachable" | "lost";
 
 /** Why a call has no result. */
 export class Failure extends Error {

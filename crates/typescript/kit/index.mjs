@@ -2,27 +2,36 @@
 
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import { test } from "node:test";
 import { setImmediate as everyPromiseThatCan } from "node:timers/promises";
 
 export { strict as assert } from "node:assert";
 
 export class Failure extends Error {}
 
-export function simulate(name, body, { seeds = 100, allowIncidents = false } = {}) {
+/** Tests take turns, so that their stories do not mingle. */
+let turn = Promise.resolve();
+
+export function simulate(name, test, { seeds = 100, allowIncidents = false } = {}) {
   if (!name.includes(process.argv[2] ?? "")) return;
-  test(name, async () => {
-    const simulator = new Simulator();
-    try {
-      simulator.tell({ hello: { test: name, seeds, allows_incidents: allowIncidents } });
-      for (let begun; (begun = await simulator.ask("begin")) !== "done"; ) {
-        const { failed } = await simulator.ask({ end: await new Cluster(simulator, begun.seed).run(body) });
-        if (failed) throw Object.assign(new Error(failed), { stack: failed });
-      }
-    } finally {
-      simulator.close();
-    }
+  turn = turn.then(async () => {
+    const report = await find(test, { test: name, seeds, allows_incidents: allowIncidents });
+    console.log(report ? `${name} ... FAILED\n\n${report}\n` : `${name} ... ok`);
+    if (report) process.exitCode = 1;
   });
+}
+
+/** The report of the first seed that fails, if any does. */
+async function find(test, hello) {
+  const simulator = new Simulator();
+  try {
+    simulator.tell({ hello });
+    for (let begun; (begun = await simulator.ask("begin")) !== "done"; ) {
+      const { failed } = await simulator.ask({ end: await new Cluster(simulator, begun.seed).run(test) });
+      if (failed) return failed;
+    }
+  } finally {
+    simulator.close();
+  }
 }
 
 class Cluster {
@@ -31,6 +40,9 @@ class Cluster {
   #principal = "";
   #started = 0;
   #waiting = new Map();
+  #server = ({ url }) => {
+    throw new Error(`the app calls ${url}: \`serve\` it`);
+  };
 
   constructor(simulator, seed) {
     this.#simulator = simulator;
@@ -38,10 +50,10 @@ class Cluster {
   }
 
   /** Runs a test to its end, and returns what went wrong. Time passes only when none of the test can go on. */
-  async run(body) {
+  async run(test) {
     let failure;
     const whole = async () => {
-      await body(this);
+      await test(this);
       await this.settle();
     };
     whole().then(() => (failure = null), (thrown) => (failure = describe(thrown)));
@@ -49,7 +61,7 @@ class Cluster {
       await everyPromiseThatCan();
       if (failure !== undefined) return failure;
       if (this.#waiting.size === 0) return "the test awaits something other than its cluster";
-      const { ended, broken } = await this.#simulator.ask("wait");
+      const { ended, broken } = await this.#listen();
       if (broken) return broken;
       const [number, { Ok, Err }] = ended;
       const { resolve, reject } = this.#waiting.get(number);
@@ -75,6 +87,10 @@ class Cluster {
     this.#principal = principal;
   }
 
+  serve(server) {
+    this.#server = server;
+  }
+
   sleep(milliseconds) {
     return this.#start({ sleep: Math.ceil(milliseconds) });
   }
@@ -93,6 +109,24 @@ class Cluster {
 
   pick(items) {
     return items[this.between(0, items.length - 1)];
+  }
+
+  /** Lets time pass until something ends, and serves meanwhile. */
+  async #listen() {
+    let [heard, broken] = [await this.#simulator.ask("wait"), null];
+    while (heard.fetch) {
+      let respond = "unreachable";
+      try {
+        const response = this.#server(heard.fetch);
+        if (response instanceof Promise) throw new Error("a server must answer at once; the seed decides how long that takes");
+        const { status = 200, json, text = "" } = response;
+        respond = typeof response === "string" ? response : json === undefined ? { text: [status, text] } : { json: [status, json] };
+      } catch (thrown) {
+        broken ??= describe(thrown);
+      }
+      heard = await this.#simulator.ask({ respond });
+    }
+    return broken ? { broken } : heard;
   }
 
   #start(errand) {

@@ -77,9 +77,10 @@ pub fn build(project: &Path) -> Result<PathBuf, Error> {
 /// names contain a filter.
 pub fn tests(project: &Path, filter: Option<&str>) -> Result<Command, Error> {
     let scratch = project.join("target/typescript");
+    let _turn = lock_folder(&scratch)?;
     node(&project.join(FOLDER).join("compiler/tests.mjs"), project, &scratch)?;
     let mut node = Command::new("node");
-    node.args(["--enable-source-maps", "--test-reporter=spec"]).arg(scratch.join("tests.mjs"));
+    node.arg("--enable-source-maps").arg(scratch.join("tests.mjs"));
     node.args(filter).current_dir(project);
     Ok(node)
 }

@@ -4,6 +4,7 @@
 //! crank test ──▶ cargo test, or node --test ──▶ the author's test ◀── lines of JSON ──▶ crank simulate
 //! ```
 
+mod line;
 mod session;
 mod story;
 
@@ -54,7 +55,9 @@ impl Options {
             tests.stdout(io::stderr());
         }
         let ok = tests.status().context("cannot run the tests")?.success();
-        report.result(&json!({"ok": ok}), "");
+        if report.json {
+            report.result(&json!({"ok": ok}), "");
+        }
         if ok { Ok(()) } else { Err(CheckFailed("a test has failed".into()).into()) }
     }
 }
@@ -72,7 +75,7 @@ pub fn simulate() -> Result<()> {
     // In a test, compiling the module takes longer than running it.
     let sandbox = Sandbox::new(Optimize::None)?;
     let app = App::load(read_module(&file)?, sandbox).map_err(anyhow::Error::msg)?;
-    session::serve(&app, seeds, io::stdin().lock(), io::stdout().lock())
+    session::serve(&app, seeds)
 }
 
 fn number(variable: &str) -> Result<Option<u64>> {

@@ -1,10 +1,9 @@
 //! The simulator's side of a test. `crankworks_test::protocol` has what is said.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, Write};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use crank_abi::{Access, FailureKind, Manifest, MethodKind};
 use crank_json::Argument;
 use crank_kernel::{ActorId, Code, Incident, Invocation, Outcome};
@@ -13,7 +12,7 @@ use crank_sim::rehearsal::{self, Breakdown, Ending, PATIENCE, Rehearsal};
 use crankworks_test::protocol::{self, Errand, Failure, Heard, Hello, Said, Target};
 use serde_json::Value;
 
-use super::story;
+use super::{line, story};
 
 /// Unless one seed was asked for, a story is cut to its last so many lines.
 const STORY_LINES_MAX: usize = 200;
@@ -27,11 +26,8 @@ pub enum Seeds {
 }
 
 /// Answers a test until it has no more to say.
-pub fn serve(app: &App, wanted: Seeds, input: impl BufRead, mut output: impl Write) -> Result<()> {
-    let mut lines = input.lines().map(|line| -> Result<Said> {
-        serde_json::from_str(&line?).context("the test's kit is another `crank`'s; run it again")
-    });
-    let Some(Said::Hello(hello)) = lines.next().transpose()? else {
+pub fn serve(app: &App, wanted: Seeds) -> Result<()> {
+    let Some(Said::Hello(hello)) = line::listen()? else {
         bail!("this command is for tests to run; use `crank test`");
     };
     let (first, count, lines_max) = match wanted {
@@ -40,17 +36,20 @@ pub fn serve(app: &App, wanted: Seeds, input: impl BufRead, mut output: impl Wri
     };
     let mut seeds = (0..count).map(|index| first + index);
     let mut run = None;
-    for said in lines {
-        let heard = match (said?, &mut run) {
+    while let Some(said) = line::listen()? {
+        let heard = match (said, &mut run) {
             (Said::Begin, None) => {
                 run = seeds.next().map(|seed| Run::begin(app, seed)).transpose()?;
                 run.as_ref().map_or(Heard::Done, |run| Heard::Seed(run.seed))
             }
             (Said::Start(number, errand), Some(run)) => {
-                run.attempt(|run| run.start(number, errand)).ok();
+                run.started.push((number, errand));
                 continue;
             }
-            (Said::Wait, Some(run)) => run.attempt(Run::wait).unwrap_or_else(Heard::Broken),
+            (Said::Wait, Some(run)) => {
+                let waited = run.broken.clone().map_or_else(|| run.wait(), Err);
+                waited.unwrap_or_else(|reason| Heard::Broken(run.broken.insert(reason).clone()))
+            }
             (Said::End(failure), Some(ended)) => {
                 let report = ended.judge(failure, &hello, lines_max);
                 run = None;
@@ -58,8 +57,7 @@ pub fn serve(app: &App, wanted: Seeds, input: impl BufRead, mut output: impl Wri
             }
             (said, _) => bail!("the test says {said:?} out of turn"),
         };
-        writeln!(output, "{}", serde_json::to_string(&heard)?)?;
-        output.flush()?;
+        line::say(&heard)?;
     }
     Ok(())
 }
@@ -69,6 +67,8 @@ struct Run<'a> {
     seed: u64,
     manifest: &'a Manifest,
     rehearsal: Rehearsal,
+    /// Starting one lets time pass, so it is put off until the test waits, and can play the servers outside.
+    started: Vec<(u64, Errand)>,
     /// Of the calls and reads that have not ended.
     paths: BTreeMap<u64, String>,
     /// Why it cannot go on. A test that swallows this has failed all the same.
@@ -77,22 +77,12 @@ struct Run<'a> {
 
 impl<'a> Run<'a> {
     fn begin(app: &'a App, seed: u64) -> Result<Self> {
-        match Rehearsal::begin(app, seed) {
+        match Rehearsal::begin(app, seed, Box::new(|_, request| line::fetch(request))) {
             Ok(rehearsal) => {
-                let (manifest, paths) = (app.manifest(), BTreeMap::new());
-                Ok(Self { seed, manifest, rehearsal, paths, broken: None })
+                let (started, paths, broken) = Default::default();
+                Ok(Self { seed, manifest: app.manifest(), rehearsal, started, paths, broken })
             }
             Err(breakdown) => bail!("seed {seed} cannot deploy the app: {breakdown:?}"),
-        }
-    }
-
-    fn attempt<T>(
-        &mut self,
-        work: impl FnOnce(&mut Self) -> Result<T, String>,
-    ) -> Result<T, String> {
-        match self.broken.clone() {
-            Some(reason) => Err(reason),
-            None => work(self).inspect_err(|reason| self.broken = Some(reason.clone())),
         }
     }
 
@@ -122,6 +112,9 @@ impl<'a> Run<'a> {
     fn wait(&mut self) -> Result<Heard, String> {
         use protocol::Outcome::{Failed, Refused, Stalled};
 
+        for (number, errand) in std::mem::take(&mut self.started) {
+            self.start(number, errand)?;
+        }
         let (number, ending) =
             self.rehearsal.wait().map_err(|breakdown| self.explain(breakdown))?;
         let path = self.paths.remove(&number).unwrap_or_default();

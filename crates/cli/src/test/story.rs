@@ -81,6 +81,10 @@ fn effects(manifest: &Manifest, delivery: &Delivery) -> Vec<String> {
             lines.push(format!("calls {}", invocation(message)));
         }
     }
+    for request in delivery.fetches.iter().map(|fetch| value(&fetch.request)) {
+        let parts = ["method", "url", "body"].map(|it| request[it].as_str().unwrap_or_default());
+        lines.push(format!("fetches {}", parts.join(" ")));
+    }
     for alarm in &delivery.alarms {
         if let Content::Start(Invocation { method, .. }) = &alarm.content {
             let delay_ms = alarm.due.0.saturating_sub(delivery.time.0);

@@ -13,12 +13,23 @@ use crank_forge::lay;
 const CRANK: &str = env!("CARGO_BIN_EXE_crank");
 const GUIDE: &str = include_str!("../../../../docs/testing.md");
 
+const FETCHING: &str = r#"
+-    #[view]
++    #[public]
++    async fn ask(ctx: Context<Self>, url: String) -> Result<u64> {
++        ctx.fetch("GET", &url).await?.json()
++    }
++    #[view]
+"#;
+
 #[test]
 fn the_guide_holds_in_rust() {
     let author = Author::follow("rust", ".rs");
-    // With nothing but `crank` on the path.
+    author.patch("src/lib.rs", FETCHING);
+    author.save("tests/outside.rs", include_str!("testing/outside.rs.txt"));
+    // Without `crank test`, the kit has to find `crank` and have the changed app built.
     let (passed, said) = author.shell("CRANK_SEEDS=3 cargo test");
-    assert!(passed && said.contains("nothing_is_lost ... ok"), "{said}");
+    assert!(passed && said.matches(" ... ok").count() == 4, "{said}");
 }
 
 #[test]
@@ -39,11 +50,19 @@ fn what_a_test_would_overlook_fails_it() {
         "a one-way message failed: trouble/other refuse(): no",
         "a task stalled, with effects not undone: trouble/t stall(): no",
         r#"no answer in 300 simulated seconds from ["trouble/t/doze"]"#,
-        "fail 5",
-        "pass 4",
+        "the app calls http://bank.test/rate: `serve` it",
     ] {
         assert!(said.contains(expected), "{expected}\n{said}");
     }
+    assert_eq!([" ... FAILED", " ... ok"].map(|it| said.matches(it).count()), [6, 4], "{said}");
+}
+
+#[test]
+fn the_order_saga_passes_its_own_test() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/order-saga");
+    let tested = Command::new(CRANK).args(["test", "--json"]).current_dir(folder).output().unwrap();
+    let said = String::from_utf8_lossy(&tested.stderr);
+    assert!(tested.stdout == b"{\"ok\":true}\n" && said.contains(" ... ok"), "{said}");
 }
 
 struct Author {

@@ -22,8 +22,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Batch, BatchIndex, Code, FetchKey, Hash, Input, KernelId, Key, Problem};
 use bytes::Bytes;
+use crank_kernel::{Batch, BatchIndex, Code, FetchKey, Hash, Input, KernelId, Key, Problem};
 use crank_node::archive::{Order, Report};
 use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
 

@@ -22,15 +22,16 @@ use crank_storage::Tuning;
 use crate::agenda::Agenda;
 use crate::failure::catch;
 use crate::shape::ms;
-use crate::{App, Chance, Shape, Tracing, World};
+use crate::{App, Chance, Server, Shape, Tracing, World};
 pub use account::Happening;
 use storms::Storms;
 
 /// How long a test may wait with nothing ending, unless it has asked to sleep.
 pub const PATIENCE: Duration = Duration::from_secs(300);
 
-/// A healed cluster has settled once nothing has been written for this long, which outlasts every resend.
-const QUIET: Duration = Duration::from_secs(3);
+/// A healed cluster has settled once nothing has been written for this long, which outlasts every resend
+/// and the slowest server outside.
+const QUIET: Duration = Duration::from_secs(4);
 
 /// An app whose timers never stop is taken to have settled after this long.
 const SETTLING_MAX: Duration = Duration::from_secs(30);
@@ -93,14 +94,15 @@ enum Step {
 }
 
 impl Rehearsal {
-    /// Draws a cluster, and deploys the app on it.
-    pub fn begin(app: &App, seed: u64) -> Result<Self, Breakdown> {
+    /// Draws a cluster, and deploys the app on it. `outside` plays the servers that the app calls.
+    pub fn begin(app: &App, seed: u64, outside: Server) -> Result<Self, Breakdown> {
         let mut chance = Chance::new(seed);
         let drawn = Shape::draw(&mut chance.fork());
         // Tight quotas and tiny files are a test of us, and would only make an app's test slow.
         let settings = Settings::new(drawn.settings.kernels);
         let shape = Shape { settings, tuning: Tuning::default(), encodes: false, ..drawn };
-        let world = World::new(app.abridged(), shape, chance.fork(), Tracing::Off);
+        let mut world = World::new(app.abridged(), shape, chance.fork(), Tracing::Off);
+        world.serve_outside(outside);
         let mut rehearsal = Self {
             storms: Storms::new(chance.fork(), &world),
             spread: chance.time(Duration::from_micros(100), ms(500)),

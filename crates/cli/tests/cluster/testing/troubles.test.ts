@@ -6,6 +6,7 @@ simulate("a wrong argument", async (cluster) => cluster.send("trouble/t/echo", "
 simulate("a dead letter", async (cluster) => cluster.send("trouble/t/pester"));
 simulate("a stalled task", async (cluster) => cluster.send("trouble/t/stall"));
 simulate("no answer", async (cluster) => cluster.send("trouble/t/doze"));
+simulate("no server", async (cluster) => cluster.send("trouble/t/rate"));
 
 // And each of these must pass.
 simulate("a stall that is expected", (cluster) => assert.rejects(cluster.call("trouble/t/stall"), { outcome: "stalled" }), {

@@ -25,6 +25,10 @@ export class Trouble {
     await ctx.sleep(400_000);
   }
 
+  @method async rate(): Promise<string> {
+    return (await ctx.fetch("http://bank.test/rate")).text;
+  }
+
   @method own(): void {
     if (!("principal" in ctx.caller) || ctx.caller.principal !== ctx.id) ctx.forbid("not yours");
   }
