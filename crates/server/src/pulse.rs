@@ -162,7 +162,7 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn a_wait_is_never_understated_nor_much_overstated(micros: u32, shift in 0..32) {
-            let micros = micros >> shift;
+            let micros: u32 = micros >> shift;
             let bucket = bucket_of(Duration::from_micros(micros.into()));
             let (ceiling, micros) = (ceiling_us(bucket), f64::from(micros));
             assert!(usize::from(bucket) < BUCKETS);
