@@ -66,3 +66,9 @@ A timed-out call is neither `failed` nor `stalled` in the kernel's sense: it may
 Counting a 4xx as no effect lets a declined card fail cleanly. It holds only if every attempt was turned down: a 401 on a retry says nothing of the attempt
 before it. A related slip came to light while writing its test: a last retry that the deadline cut off while it was connecting made a call that never left look
 doubtful. Such a retry now has time to fail properly.
+
+## Can the checks fail?
+
+Puppets that call out and emit pass 1,500 seeds with every fault. Three bugs were then planted by hand, and seed 0 found each: handing a call out before the
+gate, not marking one as inherited, and a new leader that forgets the open ones. The simulator has no listeners and not the real driver's retries, so only the
+tests of real processes guard those.
