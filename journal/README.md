@@ -62,6 +62,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 
 - [Bugs](bugs.md): each one, and what found it.
 - [The simulator](simulator.md): knowing what is true without asking the nodes.
+- [The test kit](test-kit.md): an author's own test, in another process, directing one seed.
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.

@@ -7,6 +7,9 @@ use crankworks_test::{Cluster, Simulation, Value, json, simulate};
 const BIDDERS: [&str; 3] = ["ann", "bob", "cy"];
 const PURSE: u64 = 100;
 
+const OUTBID: &str = "the highest bid that was accepted has lost";
+const MISPAID: &str = "the money is not where it should be";
+
 #[test]
 fn the_highest_bid_wins() {
     simulate(|cluster| hold_an_auction(cluster, "auction/vase/bid"));
@@ -17,7 +20,8 @@ fn the_simulator_catches_a_careless_bid() {
     let find = || Simulation::new().find(|it| hold_an_auction(it, "auction/vase/bid_carelessly"));
     let finding = find().expect("a check before an await is taken to hold after it");
     println!("{}", finding.report);
-    assert!(finding.report.contains("the highest bid that was accepted has lost"));
+    // A bid that slips past a better one breaks the first, and one that slips past the hammer the second.
+    assert!([OUTBID, MISPAID].iter().any(|wrong| finding.report.contains(wrong)));
     assert_eq!(find(), Some(finding), "a seed tells the same story every time");
 }
 
@@ -54,13 +58,13 @@ fn hold_an_auction(cluster: &mut Cluster, method: &str) {
     assert_eq!(standing["closed"], true);
     let (price, winner) = highest.unwrap_or_default();
     let best = standing["best"]["amount"].as_u64().unwrap_or(0);
-    assert_eq!(best, price, "the highest bid that was accepted has lost");
+    assert_eq!(best, price, "{OUTBID}");
 
     let mut funds = |person| cluster.read::<Value>(&format!("wallet/{person}/funds"), ());
-    assert_eq!(funds("sam"), json!({"free": price, "held": 0}));
+    assert_eq!(funds("sam"), json!({"free": price, "held": 0}), "{MISPAID}");
     for bidder in BIDDERS {
         let paid = if bidder == winner { price } else { 0 };
-        assert_eq!(funds(bidder), json!({"free": PURSE - paid, "held": 0}));
+        assert_eq!(funds(bidder), json!({"free": PURSE - paid, "held": 0}), "{MISPAID}");
     }
 }
 

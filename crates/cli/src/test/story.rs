@@ -61,6 +61,16 @@ fn cause(Delivery { content, caller, handler, .. }: &Delivery) -> String {
         (Content::Start(started), Some(caller)) => {
             format!("{}, from {caller}", invocation(started))
         }
+        (Content::Reply(Outcome::Returned(reply)), _) => {
+            // A server's headers would crowd out what it said.
+            let reply = value(reply);
+            match ["status", "headers", "body"].map(|it| reply["response"].get(it)) {
+                [Some(status), Some(_), Some(Value::String(body))] => {
+                    format!("{task} hears HTTP {status} {}", cut(body.clone()))
+                }
+                _ => format!("{task} hears {}", brief(&reply)),
+            }
+        }
         (Content::Reply(outcome), _) => format!("{task} hears {}", told(outcome)),
         (Content::Wake, _) => format!("{task} wakes, from a sleep or a timeout"),
     }
@@ -150,7 +160,10 @@ fn cbor(bytes: &[u8]) -> String {
 }
 
 fn brief(value: &Value) -> String {
-    let text = value.to_string();
+    cut(value.to_string())
+}
+
+fn cut(text: String) -> String {
     match text.char_indices().nth(VALUE_CHARACTERS_MAX) {
         Some((end, _)) => format!("{}…", &text[..end]),
         None => text,
