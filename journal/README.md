@@ -56,6 +56,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
 - [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
+- [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
 - [Who is let in](who-is-let-in.md): where the keys live, signed tokens, and limits that cannot be turned against others.
 
 ## Evidence

@@ -1,6 +1,6 @@
 // A made-up /v1/overview of 320 nodes in five zones, with five replicas of each of 64 kernels.
 
-export function largeOverview(second, { down = [], halted = [], behind = [] } = {}) {
+export function largeOverview(second, { down = [], halted = [], behind = [], stuck = [] } = {}) {
   const wobble = (seed) => Math.sin(seed * 12.9898 + second * 1.7) * Math.sin(second * 0.61 + seed);
   const rates = (calls, seed) => {
     const [p50_ms, p99_ms] = [14 + wobble(seed), 31 + 6 * wobble(seed + 1)];
@@ -13,13 +13,22 @@ export function largeOverview(second, { down = [], halted = [], behind = [] } = 
     return { id, url, up, zone, standing: "active", rates: up ? rates(420, id) : null };
   });
   const kernel = (id, members) => {
-    const first = 4_100_000 + 977 * id + Math.round(second * (380 + ((id * 37) % 60)));
+    const pace = stuck.includes(id) ? 0 : 380 + ((id * 37) % 60);
+    const first = 4_100_000 + 977 * id + second * pace;
     const replica = (node) => {
       if (down.includes(node)) return { node, state: "unreachable", batch: null, hash: null };
       const batch = first - (behind.includes(node) ? 5200 : node % 2);
       const hash = ((BigInt(batch) * 0x9e3779b97f4a7c15n) % 2n ** 64n).toString(16).repeat(4);
       const kept = { term: 3, checkpoint: first - 2100, history: first - 300, stored: first - 900 };
-      const well = { node, state: "serving", answers: true, batch, hash, ...kept };
+      const well = {
+        node,
+        state: "serving",
+        answers: true,
+        batch,
+        committed: batch + 2,
+        hash,
+        ...kept,
+      };
       if (!halted.includes(node)) return well;
       const reason = "its hash of batch 4131002 differs from the majority's";
       return {

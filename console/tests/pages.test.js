@@ -3,10 +3,9 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { pretend } from "./large.js";
-import { app, Cluster, launch, panel, search, shows, until, visit } from "./stage.js";
+import { app, CALM, Cluster, launch, panel, search, shows, until, visit } from "./stage.js";
 
-// No election may come between a call and its answer, however busy the machine is.
-const [browser, cluster] = await Promise.all([launch(), Cluster.start("--election-ms", "20000")]);
+const [browser, cluster] = await Promise.all([launch(), Cluster.start(...CALM)]);
 after(() => (cluster.stop(), browser.close()));
 await cluster.crank(["deploy", app("probe")]);
 const { buyer, seller, contract, kernels } = await cluster.openMarket();
@@ -148,11 +147,13 @@ test("320 nodes fit one screen, and one halted replica among them is an alarm", 
   const troubles = {};
   const steps = async (page) => {
     await shows(panel(page, "Health"), /All is well.*64 of 64.*320 of 320/);
-    Object.assign(troubles, { halted: [158], down: [11, 12, 13] });
+    Object.assign(troubles, { halted: [158], down: [11, 12, 13], stuck: [40] });
     await shows(page.getByRole("alert"), "Kernel 31 on node 158 diverged");
     await shows(page.getByRole("alert"), /No majority.*Kernel 2 /);
     await shows(page.locator('[data-kernel="31"] .halted'), "158");
-    assert(await page.evaluate(() => document.documentElement.scrollHeight <= innerHeight));
+    await shows(page.locator('[data-kernel="40"]'), "Stuck");
+    const { y, height } = await page.locator(".cards").boundingBox();
+    assert(y + height <= 1080, `the last kernel ends at ${y + height}`);
   };
   const prepare = (page) => pretend(page, troubles);
   await visit(browser, cluster.url(1), steps, { viewport: { width: 1920, height: 1080 }, prepare });

@@ -54,6 +54,7 @@ await page
   .getByRole("option")
   .filter({ hasText: `${buyer} commit` })
   .click();
+await page.setViewportSize({ width: 1440, height: 720 });
 await take(page, "request");
 await take(page, "actor", `#/actors/${buyer}`);
 await page.getByLabel("Method").selectOption("open");
@@ -78,6 +79,7 @@ await cluster.crank(["fault", "diverge", "--node", "2", "--kernel", "1"]);
 await shows(front.getByRole("alert"), "Halted");
 await take(front, "overview-halted");
 await take(page, "kernel", "#/kernels/1");
+await take(page, "hot-actor", await page.locator("a[href*=actors]").first().getAttribute("href"));
 await take(page, "node", "#/nodes/2");
 await take(large, "large-halted");
 await large.emulateMedia({ colorScheme: "light" });
@@ -89,4 +91,6 @@ await take(large, "large-kernel", "#/kernels/9");
 cluster.kill(3);
 await shows(front.getByRole("alert"), "No contact");
 await take(front, "no-contact");
+const secure = await Cluster.start("--secure");
+await take(await tab(secure.url(1)), "sign-in");
 await browser.close();

@@ -23,6 +23,9 @@ const CLEANER = `read -r _; kill -s KILL -- "-$1"
 /** On a busy machine a replay at the lowest priority would starve, and a request time out. */
 const UNHURRIED = ["--explain-niceness", "0", "--request-timeout-ms", "170000"];
 
+/** For tests that do not retry: no election may come between a question and its answer. */
+export const CALM = ["--election-ms", "20000"];
+
 export async function until(what, look) {
   for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(100)) {
     const found = await look();

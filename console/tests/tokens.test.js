@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Cluster, launch, panel, search, shows, visit } from "./stage.js";
+import { CALM, Cluster, launch, panel, search, shows, visit } from "./stage.js";
 
-const [browser, cluster] = await Promise.all([launch(), Cluster.start("--secure")]);
+const [browser, cluster] = await Promise.all([launch(), Cluster.start("--secure", ...CALM)]);
 after(() => (cluster.stop(), browser.close()));
 
 const grant = (role) => cluster.crank(["token", "new", "--principal", role, "--role", role]);

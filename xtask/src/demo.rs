@@ -40,7 +40,7 @@ impl Options {
         for node in cluster.all().into_iter().map(|id| cluster.node(id)) {
             println!("node {}  {}  pid {}", node.id, node.url, node.pid);
         }
-        // Node 1 is about to be killed, and its console with it.
+        // Kernel 0 prefers node 1, which is therefore about to be killed, and its console with it.
         let console = format!("{}/", cluster.node(NODES.into()).url);
         println!("\nWatch it in the console: {console}");
 

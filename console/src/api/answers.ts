@@ -173,7 +173,16 @@ export interface Failure {
 export type Outcome =
   { status: "returned"; result: Json } | { status: "failed" | "stalled"; failure: Failure };
 
-export type Message = ({ kind: "start" } & Call) | ({ kind: "reply" } & Outcome) | { kind: "wake" };
+export interface Fetch {
+  key: string;
+  request: Json;
+}
+
+export type Message =
+  | ({ kind: "start" } & Call)
+  | ({ kind: "reply" } & Outcome)
+  | ({ kind: "fetch" } & Fetch)
+  | { kind: "wake" };
 
 export interface Delivery {
   id: string;
@@ -189,6 +198,7 @@ export interface Delivery {
   writes: { map: string; key: Json; before: Json; after: Json }[];
   sends: (Message & { kernel: number })[];
   alarms: (Message & { due_ms: number })[];
+  fetches: Fetch[];
   events: { topic: string; data: Json }[];
   logs: { level: string; text: string }[];
   failure: Failure | null;

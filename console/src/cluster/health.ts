@@ -4,6 +4,8 @@ import type { Kernel, Overview, Replica } from "../api/answers";
 
 /** Replicas are not surveyed in one instant, so under load a small lag means nothing. */
 const LAG_MIN = 50;
+/** A kernel whose replicas all answer can still stand still, as when no majority agrees on a hash. */
+const STUCK_MS = 10_000;
 
 export const MARKS = {
   leads: "leads",
@@ -19,6 +21,7 @@ export const CONDITIONS = {
   well: "Serving",
   weak: "Short of a replica",
   leaderless: "No leader",
+  stuck: "Stuck",
   halted: "Replica halted",
   lost: "No majority",
 };
@@ -40,6 +43,8 @@ export interface JudgedKernel extends Kernel {
   batch: number | null;
   /** Batches a second. */
   pace: number | null;
+  /** When it last let a batch through its gate, or had none to. */
+  movedMs: number;
 }
 
 export interface Cluster extends Overview {
@@ -63,8 +68,10 @@ export function judge(overview: Overview, before?: Cluster): Cluster {
       return { ...replica, lag, mark: markOf(replica, kernel, isBehind) };
     });
     const name = isControl ? "the control kernel" : `kernel ${label}`;
-    const condition = conditionOf(kernel);
-    return { ...kernel, replicas, isControl, label, name, batch, pace, condition };
+    const owes = kernel.replicas.some((replica) => (replica.committed ?? 0) > (batch ?? 0));
+    const movedMs = owes && pace === 0 ? before!.groups[place].movedMs : overview.time_ms;
+    const condition = conditionOf(kernel, overview.time_ms - movedMs > STUCK_MS);
+    return { ...kernel, replicas, isControl, label, name, batch, pace, movedMs, condition };
   });
   return { ...overview, nodes: overview.nodes.filter((it) => it.standing !== "removed"), groups };
 }
@@ -77,7 +84,7 @@ function markOf(replica: Replica, kernel: Kernel, isBehind: boolean): Mark {
   return isBehind ? "behind" : "follows";
 }
 
-function conditionOf({ replicas, joining, leaving, leader }: Kernel): Condition {
+function conditionOf({ replicas, joining, leaving, leader }: Kernel, isStuck: boolean): Condition {
   // Midway through a move, either the old group or the new may be the one that counts.
   const groups = [joining, leaving].map((apart) =>
     replicas.filter((it) => !apart.includes(it.node)),
@@ -87,6 +94,7 @@ function conditionOf({ replicas, joining, leaving, leader }: Kernel): Condition 
   if (!groups.some(hasMajority)) return "lost";
   if (replicas.some((it) => it.state === "halted")) return "halted";
   if (leader === null) return "leaderless";
+  if (isStuck) return "stuck";
   return groups.some((group) => group.every((it) => it.state === "serving")) ? "well" : "weak";
 }
 

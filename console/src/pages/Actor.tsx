@@ -93,9 +93,9 @@ function Rows({ first, from }: { first: Portrait["maps"][number]; from: string }
   const show = ({ rows, next }: typeof first) => (
     <>
       <Table
-        columns={[`Map ${plain(first.name)}`, "Value"]}
+        columns={[`Key in “${plain(first.name)}”`, "Value"]}
         rows={rows}
-        empty={`Map ${plain(first.name)} has no rows.`}
+        empty={`The map “${plain(first.name)}” has no rows.`}
       >
         {(row) => [<Line of={row.key} />, <Value of={row.value} open={false} />]}
       </Table>

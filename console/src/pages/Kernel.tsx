@@ -269,8 +269,10 @@ function Deliveries({ kernel, atOnce = false }: { kernel: number; atOnce?: boole
                     {it.id}
                   </a>,
                   <span class="whole">{moment(it.time_ms)}</span>,
-                  <Headline of={it} />,
-                  <span class="quiet">{gist(it)}</span>,
+                  <span class="whole">
+                    <Headline of={it} />
+                  </span>,
+                  <small class="quiet">{gist(it)}</small>,
                 ]}
               </Table>
             )}

@@ -83,6 +83,7 @@ function Verdict({ cluster }: { cluster: Cluster }) {
   const verdicts: [number, string, (number: number) => string][] = [
     [having("lost").length, "bad", (it) => `${plural(it, "kernel")} stopped`],
     [marked("halted"), "bad", (it) => `${plural(it, "replica")} halted`],
+    [having("stuck").length, "bad", (it) => `${plural(it, "kernel")} stuck`],
     [having("leaderless").length, "warn", (it) => `${plural(it, "kernel")} electing`],
     [down, "warn", (it) => `${plural(it, "node")} down`],
     [stalled, "warn", (it) => `${plural(it, "task")} stalled`],
@@ -92,7 +93,7 @@ function Verdict({ cluster }: { cluster: Cluster }) {
   ];
   const [number, tone, say] = verdicts.find(([number]) => number > 0)!;
   const serving = groups.filter(
-    (it) => !it.isControl && it.condition !== "lost" && it.leader !== null,
+    (it) => !it.isControl && !["lost", "stuck"].includes(it.condition) && it.leader !== null,
   );
   const shares: [string, number, number][] = [
     ["kernels serve", serving.length, cluster.kernels.length],

@@ -60,7 +60,7 @@ export function Matrix({ cluster }: { cluster: Cluster }) {
               </th>
             ))}
             <th class="number">Batch</th>
-            <th class="number">A second</th>
+            <th class="number">Batches/s</th>
             <th>State</th>
           </tr>
         </thead>

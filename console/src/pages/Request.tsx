@@ -10,7 +10,7 @@ import { Facts, Heading, Loaded, Needs, Panel, Table } from "../parts/Panel";
 import { to } from "../places";
 import { count, moment, plain, plural } from "../words";
 
-const INDENT_MAX = 10;
+const LEVELS_MAX = 10;
 
 export function RequestPage({ subject }: { subject: string }) {
   return (
@@ -41,7 +41,7 @@ function Waterfall({ trace, subject }: { trace: Trace; subject: string }) {
   const [start, end] = [Math.min(...times), Math.max(...times)];
   const across = (ms: number) => (100 * (ms - start)) / Math.max(1, end - start);
   const byId = new Map(deliveries.map((it) => [it.id, it]));
-  const indents = indentsOf(deliveries);
+  const limbs = limbsOf(deliveries);
 
   const row = (delivery: Delivery) => {
     // Each kernel has its own clock, so a delivery can seem to come a little before its cause.
@@ -51,9 +51,14 @@ function Waterfall({ trace, subject }: { trace: Trace; subject: string }) {
     return (
       <div class={`fall ${hueOf(delivery.kernel, kernels)}`}>
         <span class="kernel-tag">kernel {delivery.kernel}</span>
-        <div class="what" style={{ paddingLeft: `${indents.get(delivery.id)}rem` }}>
-          <Headline of={delivery} />
-          <span class="gist">{gist(delivery) || "no change"}</span>
+        <div class="branch">
+          {limbs.get(delivery.id)!.map((limb) => (
+            <i class={limb} />
+          ))}
+          <div class="what">
+            <Headline of={delivery} />
+            <span class="gist">{gist(delivery) || "no change"}</span>
+          </div>
         </div>
         <div class="track">
           <i style={{ left: `${left}%`, width: `${right - left}%` }} />
@@ -115,14 +120,19 @@ function Waterfall({ trace, subject }: { trace: Trace; subject: string }) {
   );
 }
 
-/** Only a fork indents, or a long task would drift off the page. */
-function indentsOf(deliveries: Delivery[]): Map<string, number> {
-  const children = new Map<string | null, number>();
-  for (const { cause } of deliveries) children.set(cause, (children.get(cause) ?? 0) + 1);
-  const indents = new Map<string | null, number>();
-  for (const { id, cause } of deliveries) {
-    const isFork = children.get(cause)! > 1;
-    indents.set(id, Math.min(INDENT_MAX, (indents.get(cause) ?? 0) + Number(isFork)));
+/**
+ * What to draw to the left of each delivery: for each level a line that passes, a fork, the last fork, or
+ * nothing. Only a fork makes a level, or a long task would drift off the page.
+ */
+function limbsOf(deliveries: Delivery[]): Map<string, string[]> {
+  const children = Map.groupBy(deliveries, (delivery) => delivery.cause);
+  const [limbs, below] = [new Map<string, string[]>(), new Map<string | null, string[]>()];
+  for (const delivery of deliveries) {
+    const [stem, siblings] = [below.get(delivery.cause) ?? [], children.get(delivery.cause)!];
+    const isFork = siblings.length > 1 && stem.length < LEVELS_MAX;
+    const isLast = siblings.at(-1) === delivery;
+    limbs.set(delivery.id, isFork ? [...stem, isLast ? "last" : "fork"] : stem);
+    below.set(delivery.id, isFork ? [...stem, isLast ? "" : "passes"] : stem);
   }
-  return indents as Map<string, number>;
+  return limbs;
 }

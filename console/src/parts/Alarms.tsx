@@ -60,8 +60,10 @@ export function Alarms() {
         <div class="alarm" role="alert">
           <strong>No majority</strong>
           <p>
-            <b>{sentence(lost[1] ? named("kernel", labels) : lost[0].name)}</b> cannot take new
-            input. Messages that are bound there wait.
+            <b>{sentence(lost[1] ? named("kernel", labels) : lost[0].name)}</b>{" "}
+            {lost[0].isControl
+              ? "cannot change the cluster map. Settlements go on."
+              : "cannot take new input. Messages that are bound there wait."}
           </p>
           <a href={to.kernel(lost[0].id)}>Inspect</a>
         </div>

@@ -15,7 +15,9 @@ const HUES = 6;
 export const hueOf = (kernel: number, kernels: number[]) => `hue${kernels.indexOf(kernel) % HUES}`;
 
 export function Headline({ of }: { of: Delivery }) {
-  const resumed = { start: "", reply: "on reply", wake: "on waking" }[of.message.kind];
+  const resumed = { start: "", reply: "on reply", fetch: "on reply", wake: "on waking" }[
+    of.message.kind
+  ];
   return (
     <span class="headline">
       <bdi class="name">{of.handler ? plain(of.handler.actor) : "nobody"}</bdi>{" "}
@@ -36,6 +38,12 @@ export function Ending({ of }: { of: Outcome }) {
 
 export function Said({ of }: { of: Message }) {
   if (of.kind === "wake") return <>a wake-up</>;
+  if (of.kind === "fetch")
+    return (
+      <>
+        an answer from outside to <Line of={of.request} />
+      </>
+    );
   if (of.kind === "reply") {
     return (
       <>
@@ -72,6 +80,7 @@ export function Crank({ of }: { of: Delivery }) {
           "Rolled back": of.failure && plain(`${of.failure.kind}: ${of.failure.message}`),
           Sent: each(of.sends, (sent) => <Said of={sent} />),
           Set: each(of.alarms, (alarm) => [<Said of={alarm} />, ` for ${moment(alarm.due_ms)}`]),
+          "Called out": each(of.fetches, (fetch) => <Value of={fetch.request} open={false} />),
           Emitted: each(of.events, (event) => [`${plain(event.topic)} `, <Line of={event.data} />]),
           Logged: each(of.logs, (line) => plain(`${line.level}: ${line.text}`)),
           Answered: of.outcome && <Ending of={of.outcome} />,

@@ -1,6 +1,6 @@
 // The bar above every page: where to go, the search box, and who is looking.
 
-import { useContext, useEffect, useRef } from "preact/hooks";
+import { useContext, useLayoutEffect, useRef } from "preact/hooks";
 import { token } from "../api/client";
 import { useIncidents, useWatched } from "../cluster/watch";
 import { placeOf } from "../places";
@@ -67,7 +67,7 @@ export function Header({ page }: { page: string }) {
 
 function Search() {
   const box = useRef<HTMLInputElement>(null);
-  useEffect(() => {
+  useLayoutEffect(() => {
     const focus = (event: KeyboardEvent) => {
       if (event.key !== "/" || (event.target as Element).closest("input, textarea, dialog")) return;
       event.preventDefault();
@@ -95,7 +95,7 @@ function Search() {
         ref={box}
         type="search"
         aria-label="Go to an actor, request, kernel or node"
-        placeholder="Go to type/id, request, kernel 3, node 2"
+        placeholder="Actor, request, kernel or node"
         spellcheck={false}
         onInput={() => box.current!.setCustomValidity("")}
       />

@@ -1,6 +1,6 @@
 // A button that changes something, and the dialog in which its user confirms that.
 
-import type { ComponentChildren } from "preact";
+import { type ComponentChildren, render } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { freshKey, type Problem } from "../api/client";
 import { type Need, useMay } from "../session";
@@ -18,15 +18,16 @@ interface Props {
 }
 
 export function Order(props: Props) {
-  // The page moves on behind the dialog, but what is confirmed must be what was first shown.
-  const [shown, setShown] = useState<Props | null>(null);
-  if (!useMay(props.need)) return null;
-  return (
-    <>
-      <button onClick={() => setShown(props)}>{props.verb}</button>
-      {shown && <Dialog {...shown} closed={() => setShown(null)} />}
-    </>
-  );
+  // The page moves on, and this button may go. So the dialog lives apart, and stays as it was first shown.
+  const ask = () => {
+    const holder = document.body.appendChild(document.createElement("div"));
+    const closed = () => {
+      render(null, holder);
+      holder.remove();
+    };
+    render(<Dialog {...props} closed={closed} />, holder);
+  };
+  return useMay(props.need) ? <button onClick={ask}>{props.verb}</button> : null;
 }
 
 function Dialog({ verb, title, children, send, done, closed }: Props & { closed: () => void }) {

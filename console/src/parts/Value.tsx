@@ -2,7 +2,7 @@
 
 import type { Invocation, Json } from "../api/answers";
 import { to } from "../places";
-import { key, plain, spell } from "../words";
+import { key, plain, plural, spell } from "../words";
 
 const LINE_MAX = 72;
 const TEXT_MAX = 2000;
@@ -17,6 +17,7 @@ export function Value({ of, open = true }: { of: Json | undefined; open?: boolea
     <details class="tree" open={open}>
       <summary>
         <code>{text.slice(0, LINE_MAX)}…</code>
+        <small>{plural(members.length, Array.isArray(of) ? "item" : "field")}</small>
       </summary>
       {members.slice(0, MEMBERS_MAX).map(([name, member]) => (
         <div class="member">

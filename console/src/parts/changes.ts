@@ -44,6 +44,7 @@ export function difference({ before, after }: Change): string | null {
 export function gist(delivery: Delivery): string {
   const tell = (change: Change) => {
     const field = change.field.replace(/\[.{12,}\]/, "[…]");
+    if (change.before === undefined && field === "state") return "created";
     if (change.before === undefined) return `${field} added`;
     if (change.after === undefined) return `${field} removed`;
     return `${field} ${difference(change) ?? `→ ${spell(change.after).slice(0, 40)}`}`;
