@@ -97,6 +97,18 @@ test("an actor's data is only ever text, and its integers keep every digit", asy
   });
 });
 
+test("stepping back goes on past what was first fetched, to an actor's first change", async () => {
+  for (let count = 0; count < 30; count++)
+    await cluster.call("puppet/long", "perform", [{ Add: 1 }]);
+  await visit(browser, `${cluster.url(2)}/#/actors/puppet/long`, async (page) => {
+    for (let count = 30; count > 0; count--) {
+      await shows(panel(page, "Chosen delivery"), `State after it{count: ${count},`);
+      await page.getByRole("button", { name: "Back" }).click();
+    }
+    await shows(panel(page, "History"), "Nothing more changed it");
+  });
+});
+
 test("a call whose answer is lost is applied once when it is sent again", async () => {
   await visit(browser, `${cluster.url(1)}/#/actors/puppet/once`, async (page) => {
     const lose = async (route) => (await route.fetch({ timeout: 0 }), route.abort());
@@ -141,6 +153,25 @@ test("a dead letter is discarded, and a stalled task is mended and closed", asyn
   assert.deepEqual((await cluster.crank(["read", "puppet/c", "peek", `["Count"]`])).result, ["5"]);
   const { logbook } = await cluster.crank(["logbook"]);
   assert(logbook.some((it) => it.command === "decide" && it.note === "ticket 41"));
+});
+
+test("a paused vat is resumed, and an upgrade is rolled back", async () => {
+  await cluster.crank(["vat", "pause", buyer, "--note", "default declared"]);
+  await cluster.crank(["deploy", app("tidewater-next")]);
+  await visit(browser, `${cluster.url(1)}/#/kernels/${kernels[0]}`, async (page) => {
+    const confirm = async (name) => {
+      await page.getByRole("button", { name }).click();
+      await page.getByRole("dialog").getByRole("button", { name }).click();
+      await page.getByRole("dialog").waitFor({ state: "detached" });
+    };
+    await shows(panel(page, "Paused and parked vats"), "default declared");
+    await confirm("Resume");
+    await shows(panel(page, "Paused and parked vats"), "Every vat gets its turn");
+    await page.getByRole("link", { name: "Apps" }).click();
+    await shows(page.locator("tr"), /^0\.2\.0active.*4 of 4/);
+    await confirm("Roll back");
+    await shows(panel(page, "tidewater 0.1.0").locator("tr"), /^0\.2\.0previous.*4 of 4/);
+  });
 });
 
 test("320 nodes fit one screen, and one halted replica among them is an alarm", async () => {

@@ -17,8 +17,7 @@ export function SignIn({ refusal, given }: { refusal: Problem; given: () => void
         <Logo /> Crankworks
       </h1>
       <p>
-        This cluster needs a token. An admin makes one with{" "}
-        <code>crank token new --principal NAME --role auditor</code>.
+        This cluster needs a token. An admin makes one with <code>crank token new</code>.
       </p>
       <input
         name="token"

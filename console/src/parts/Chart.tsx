@@ -48,7 +48,7 @@ export function Chart(props: {
         ))}
       </svg>
       <span class="top">{label(top)}</span>
-      <span class="span">last {Math.round(span / 1000)} s</span>
+      <span class="span">{Math.round(span / 1000)} s ago</span>
     </div>
   );
 }

@@ -2,7 +2,7 @@
 
 import { type ComponentChildren, render } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import { freshKey, type Problem } from "../api/client";
+import { freshKey, lapses, type Problem } from "../api/client";
 import { type Need, useMay } from "../session";
 import { Trouble } from "./Panel";
 
@@ -34,7 +34,13 @@ function Dialog({ verb, title, children, send, done, closed }: Props & { closed:
   const dialog = useRef<HTMLDialogElement>(null);
   const [key] = useState(freshKey);
   const [state, setState] = useState<"open" | "sending" | Problem>("open");
-  useLayoutEffect(() => dialog.current!.showModal(), []);
+  useLayoutEffect(() => {
+    const [shown, gone] = [dialog.current!, new AbortController()];
+    shown.showModal();
+    addEventListener("hashchange", () => shown.close(), { signal: gone.signal });
+    lapses.addEventListener("lapse", () => shown.close(), { signal: gone.signal });
+    return () => gone.abort();
+  }, []);
   const submit = async (event: Event) => {
     event.preventDefault();
     setState("sending");
