@@ -93,6 +93,11 @@ impl Couriers {
         self.engaged && !were_engaged
     }
 
+    /// Whether it sends so many packets that more batches would cost more than they gain.
+    pub fn are_engaged(&self) -> bool {
+        self.engaged
+    }
+
     /// The limits of the next batch. One that gathers for longer has as much more to do.
     pub fn stretch(&self, limits: Limits) -> Limits {
         (0..self.stretches).fold(limits, |limits, _| Limits {

@@ -247,7 +247,8 @@ impl Replica {
         };
 
         let limits = lead.streams.couriers.stretch(cx.config.limits);
-        let pressure = self.executor.pressure();
+        let (pressure, is_thrifty) =
+            (self.executor.pressure(), lead.streams.couriers.are_engaged());
         let era = era_of(lead.term);
         if !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era {
             let inputs = vec![Input::Command(Command::Reopen { era })];
@@ -263,7 +264,7 @@ impl Replica {
             {
                 break;
             }
-            if cx.now.steady < lead.gather_until && !pressure.runnable {
+            if cx.now.steady < lead.gather_until && (is_thrifty || !pressure.runnable) {
                 lead.wake = Some(lead.gather_until);
                 return;
             }
@@ -279,7 +280,9 @@ impl Replica {
                 let share = inputs.len().min(BUSY_INPUTS as usize) as u32;
                 lead.gather_until = cx.now.steady + limits.gather * share / BUSY_INPUTS;
             }
-            let (fuel, seed) = (lead.pace.fuel(&limits, cx.now.steady), cx.random.next_u64());
+            let paced = lead.pace.fuel(&limits, cx.now.steady);
+            let (fuel, seed) =
+                (if is_thrifty { limits.batch_fuel } else { paced }, cx.random.next_u64());
             let is_first = !std::mem::replace(&mut lead.has_named_members, true);
             let members = (checkpoint || is_first).then(|| Members::clone(&self.members));
             let batch = Batch { members, time, fuel, seed, checkpoint, inputs };
