@@ -62,7 +62,7 @@ A move that cannot progress must not count against the ration, or two kernels wi
 
 ## Measured
 
-`bench/fleet.py`: processes on one 32-core machine that was busy with other work, a debug build, data in memory, three zones, no load. The
+`bench/crowd.py`: processes on one 32-core machine that was busy with other work, a debug build, data in memory, three zones, no load. The
 times are therefore rough, and say nothing of real networks or disks. The CPU shares are CPU time.
 
 | Nodes, kernels x replicas | Forms in | Idle, median and busiest | Lost | Healed after the 5 s of grace |

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A large cluster as processes on one machine: how long it takes to form and to heal, and what it costs idle.
 
-    bench/fleet.py --nodes 1000 --kernels 1024 --replicas 3 --lose 50 --dir /dev/shm/fleet
+    bench/crowd.py --nodes 1000 --kernels 1024 --replicas 3 --lose 50 --dir /dev/shm/fleet
 
 Every node gets the same command but for its ports, its folder and one of three zones. It runs in a network of its own.
 Each node takes nine threads and some 50 MB of memory: see that the machine has as many to spare.
