@@ -3,7 +3,7 @@
 use crankworks::{Call, Context, FailureKind, Result, join, join_all};
 
 use crate::firm::{FirmRef, Hold, Leg, Ticket};
-use crate::party::{require_exchange, require_firm};
+use crate::party::{is_firm, require_exchange, require_firm};
 use crate::{Amount, Firm};
 
 /// A contract's books. There are millions, so this is all that one keeps.
@@ -94,8 +94,11 @@ impl Contract {
         let (cash, shares) = join(buyer.hold(payment), seller.hold(delivery)).await;
         let (cash, shares) = (verdict(cash)?, verdict(shares)?);
         let held = [cash.is_ok().then_some(&buyer), shares.is_ok().then_some(&seller)];
-        let decision =
-            ctx.with(|contract| cash.and(shares).and_then(|()| contract.record(trade)))?;
+        // A firm hears of its own shortfall first. Otherwise it could find the other's balance by
+        // offering trades that it knows will fail.
+        let is_sellers_own = shares.is_err() && is_firm(ctx.caller(), &terms.seller);
+        let both = if is_sellers_own { shares } else { cash.and(shares) };
+        let decision = ctx.with(|contract| both.and_then(|()| contract.record(trade)))?;
         if let Err(reason) = decision {
             for released in join_all(held.into_iter().flatten().map(Side::release)).await {
                 released?;

@@ -8,6 +8,11 @@ use crankworks::{Caller, forbid};
 /// The exchange's own principals. The empty one is everybody's, where the cluster has no tokens.
 const EXCHANGE: [&str; 3] = ["", "exchange", "admin"];
 
+/// Whether the caller is this very firm.
+pub fn is_firm(caller: Caller, firm: &str) -> bool {
+    matches!(caller, Caller::Client { principal } if principal.strip_prefix("firm/") == Some(firm))
+}
+
 /// Refuses everyone but the exchange.
 pub fn require_exchange(caller: Caller) {
     require_firm(caller, &[]);
