@@ -5,11 +5,16 @@ use std::collections::VecDeque;
 use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId};
 use rustc_hash::FxHashMap;
 
+use super::hog::{Sender, majority};
 use crate::message::Slip;
 use crate::{Instant, NodeId, Reply, Until};
 
 /// What an input costs beyond its payload, roughly.
 const INPUT_OVERHEAD_BYTES: usize = 48;
+/// So many of those that are queued, and of those in batches, are looked at to find a hog.
+const SAMPLE: usize = 16;
+/// There an input counts once more for each so many bytes, since a queue can be full of either.
+const BYTES_PER_WEIGHT: usize = 1024;
 
 /// Where to send the response to one try.
 #[derive(Debug, Clone, Copy)]
@@ -24,6 +29,7 @@ pub struct Waiter {
     pub origin: Origin,
     pub until: Until,
     pub since: Instant,
+    pub sender: Sender,
 }
 
 /// Invariant: a waiter is in exactly one of the three collections.
@@ -61,6 +67,18 @@ impl Intake {
     /// Clients' inputs that are in no batch yet.
     pub fn queued(&self) -> usize {
         self.queue.len()
+    }
+
+    /// Who, if anyone, has sent most of what is undecided.
+    pub fn hog(&self) -> Option<Sender> {
+        let stride = |length: usize| length.div_ceil(SAMPLE).max(1);
+        let (of_queued, of_batched) = (stride(self.queue.len()), stride(self.attempts.len()));
+        let queued = self.queue.iter().step_by(of_queued).map(|(input, waiter)| {
+            (waiter.sender, of_queued * (1 + size(input) / BYTES_PER_WEIGHT))
+        });
+        // The order of a hashed table is as good as a shuffle.
+        let batched = self.attempts.values().take(SAMPLE).map(|waiter| (waiter.sender, of_batched));
+        majority(queued.chain(batched))
     }
 
     pub fn push(&mut self, input: Input, waiter: Waiter) {

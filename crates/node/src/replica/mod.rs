@@ -17,6 +17,7 @@ mod executor;
 mod follow;
 mod gate;
 mod group;
+mod hog;
 mod intake;
 mod jury;
 mod keeper;

@@ -7,6 +7,7 @@ use crank_kernel::{BatchIndex, Code, Command, Input, Problem, RULES};
 
 use super::Replica;
 use super::executor::Asker;
+use super::hog::Sender;
 use super::intake::{Origin, Waiter};
 use crate::context::Context;
 use crate::message::{Body, Forward, Response};
@@ -97,7 +98,12 @@ impl Replica {
             cx.remark(self.id, Remark::InputRefused);
             return Err(self.unavailable(why));
         }
-        if if writes { self.has_too_much_input(cx) } else { self.has_too_many_reads(cx) } {
+        let sender = Sender::of(&operation);
+        let is_full = match writes {
+            true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender),
+            false => self.has_too_many_reads(cx),
+        };
+        if is_full {
             cx.remark(self.id, Remark::Overloaded);
             let detail = format!("kernel {} has too much waiting; retry after a pause", self.id);
             return Err(Problem::new(Code::Overloaded, detail));
@@ -105,7 +111,7 @@ impl Replica {
 
         let last = self.consensus.last().index;
         let lead = self.lead.as_mut().expect("only a leader admits");
-        let waiter = |until| Waiter { origin, until, since: cx.now.steady };
+        let waiter = |until| Waiter { origin, until, since: cx.now.steady, sender };
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
@@ -150,6 +156,18 @@ impl Replica {
             lead.intake.undecided() >= limits.queued_requests
                 || lead.intake.queued_bytes() >= limits.queued_bytes()
                 || lead.intake.queued_since().is_some_and(is_stale)
+        })
+    }
+
+    /// Whether there is too much input only because of somebody else, and some room in reserve.
+    fn is_crowded_out(&self, cx: &Context, sender: Sender) -> bool {
+        let limits = &cx.config.limits;
+        self.lead.as_ref().is_some_and(|lead| {
+            let intake = &lead.intake;
+            intake.undecided() < 2 * limits.queued_requests
+                // At twice the limit, packets from other kernels are dropped.
+                && intake.queued_bytes() < limits.queued_bytes() * 3 / 2
+                && intake.hog().is_some_and(|hog| hog != sender)
         })
     }
 
