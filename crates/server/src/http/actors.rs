@@ -1,6 +1,6 @@
 //! Calls and reads, one to a request.
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::HeaderMap;
@@ -72,7 +72,11 @@ async fn call(
     body: Body,
 ) -> Result<Success, ApiError> {
     let came = Instant::now();
+    let was_weighed = body.size_hint().exact().is_some();
     let json = body::read(body, JSON_BYTES_MAX, came + door.settings.request_timeout).await?;
+    if !was_weighed {
+        pass.allowance().charge_for_body(json.len())?;
+    }
     let Path((actor_type, id, method)) = target?;
     let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()));
     let key = key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;

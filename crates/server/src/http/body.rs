@@ -9,7 +9,6 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::error::ApiError;
-use super::guard::Places;
 
 /// The most JSON in one call, or in one line of a stream.
 pub const JSON_BYTES_MAX: usize = 1 << 20;
@@ -46,13 +45,13 @@ pub fn discard(body: Body) {
 }
 
 /// The same response, which holds places until the last of its bytes has left or been given up.
-pub fn holding(body: Body, places: Places) -> Body {
-    struct Chunk {
+pub fn holding(body: Body, places: impl Send + Sync + 'static) -> Body {
+    struct Chunk<Places> {
         bytes: Bytes,
         _places: Arc<Places>,
     }
 
-    impl AsRef<[u8]> for Chunk {
+    impl<Places> AsRef<[u8]> for Chunk<Places> {
         fn as_ref(&self) -> &[u8] {
             &self.bytes
         }

@@ -1,14 +1,16 @@
 //! Clients' connections: how many there may be, and how long one may dawdle.
 //!
 //! A connection is a stranger's until the guard has accepted a request on it. Until then it has a seat
-//! on the [`Porch`], and ten seconds in all. Afterwards it lasts a little longer than that request's token,
-//! or a thief could go on holding all of a principal's connections.
+//! on the [`Porch`], ten seconds in all, and only so many answers. Afterwards it lasts a little longer than
+//! that request's token, or a thief could go on holding all of a principal's connections.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::Version;
+use futures_util::FutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -33,6 +35,9 @@ const HEAD_BYTES_MAX: u32 = 64 << 10;
 /// Twice the listener's backlog, so that clients who all come back at once do not push each other out.
 const STRANGERS_MAX: usize = 8192;
 const STRANGER_LIMIT: Duration = Duration::from_secs(10);
+/// Over HTTP/2 a request can take a dozen bytes, and its answer stays in memory until the client pleases.
+/// After so many a stranger is asked to leave, and after twice as many it is cut off.
+const STRANGER_ANSWERS: u32 = 64;
 /// For the head of a connection's next request over HTTP/1.1.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
 /// A client that takes no byte of what waits for it, for this long, is cut off.
@@ -112,22 +117,27 @@ impl Host {
     ) {
         let service = service_fn(|mut request: hyper::Request<_>| {
             request.extensions_mut().insert(Arc::clone(visit));
-            self.service.call(request)
+            let is_counted = request.version() >= Version::HTTP_2 && visit.is_stranger();
+            let stranger = is_counted.then(|| Arc::clone(visit));
+            self.service
+                .call(request)
+                .inspect(|_| stranger.into_iter().for_each(|it| it.note_answer()))
         });
         let connection = self.protocols.serve_connection(TokioIo::new(stream), service);
         let mut connection = std::pin::pin!(connection);
-        let outlived = async {
-            visit.known().await.lapsed().await;
-            sleep(STRANGER_LIMIT).await;
-        };
         tokio::select! {
             biased;
             _ = &mut connection => return,
             () = self.door.closing() => {}
-            () = outlived => {}
+            () = visit.outlived() => {}
+            () = visit.stranger_has_had(STRANGER_ANSWERS) => {}
         }
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(self.door.settings.request_timeout, connection).await;
+        tokio::select! {
+            biased;
+            _ = timeout(self.door.settings.request_timeout, connection) => {}
+            () = visit.stranger_has_had(2 * STRANGER_ANSWERS) => {}
+        }
     }
 }
 

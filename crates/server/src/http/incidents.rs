@@ -118,6 +118,10 @@ async fn resolve(
 ) -> Answered {
     let Resolution { remedy, key, note } = door.read_json(body).await?;
     let Path((kernel, incident)) = target?;
+    if matches!(remedy, Wanted::Call { .. }) {
+        // It may be any method of any actor, and passes the app's own checks: as good as deploying code.
+        pass.meets(Need::Administer)?;
+    }
     let Hash(key) = Hash::of(key.unwrap_or_else(|| Uuid::new_v4().to_string()).as_bytes());
     let key = u64::from_le_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
     let command = Command::Resolve { incident, key, remedy: remedy.try_into()? };

@@ -126,15 +126,17 @@ fn router(door: Arc<Door>) -> Router {
         .with_state(door)
 }
 
+/// A stranger can have this and the next, so neither repeats a long path.
 async fn no_route(uri: Uri) -> ApiError {
     ApiError::not_found(format!(
-        "there is nothing at {}; /openapi.json lists the routes",
+        "there is nothing at {:.200}; /openapi.json lists the routes",
         uri.path()
     ))
 }
 
 async fn wrong_method(method: Method, uri: Uri) -> ApiError {
-    let detail = format!("{} does not take {method}; see the Allow header", uri.path());
+    let detail =
+        format!("{:.200} does not take {:.20}; see the Allow header", uri.path(), method.as_str());
     ApiError::refused(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", detail)
 }
 

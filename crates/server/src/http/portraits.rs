@@ -40,7 +40,7 @@ pub fn routes() -> Vec<Route> {
         "timers": list_of(json!({"type": "object"})),
     });
     vec![
-        Route::get("/v1/state/{type}/{id}", Need::Watch, portray)
+        Route::get("/v1/state/{type}/{id}", Need::Audit, portray)
             .named("actorPortrait", "An actor's stored state, waiting tasks and timers")
             .query("map", text())
             .query("from", json!({"type": "string", "pattern": "^([0-9a-f]{2})*$"}))

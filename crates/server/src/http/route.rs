@@ -15,7 +15,7 @@ use axum::routing::{MethodFilter, MethodRouter, on};
 use crank_trust::Need;
 use serde_json::{Value, json};
 
-use super::guard::Places;
+use super::guard::Visit;
 use super::{Door, body};
 
 /// Parameters of these names are numbers, in whichever path they stand.
@@ -141,10 +141,11 @@ async fn guard<T: 'static>(
         door.guard.ready().await;
     }
     let is_multiplexed = request.version() >= Version::HTTP_2;
-    let places = match door.guard.admit(&request, need) {
-        Ok(admitted) => admitted.map_or_else(Places::default, |(pass, places)| {
+    let (places, watch) = match door.guard.admit(&request, need) {
+        Ok(admitted) => admitted.map_or_else(Default::default, |(pass, places)| {
+            let watch = Visit::of(&request).watch(&pass);
             request.extensions_mut().insert(pass);
-            places
+            (places, watch)
         }),
         Err(refusal) => {
             if !is_multiplexed {
@@ -166,7 +167,7 @@ async fn guard<T: 'static>(
     }
     // HTTP/1.1 has one whole answer waiting on a connection at most, and connections are counted.
     if is_counted && (is_multiplexed || response.size_hint().exact().is_none()) {
-        return response.map(|body| body::holding(body, places));
+        return response.map(|body| body::holding(body, (places, watch)));
     }
     response
 }

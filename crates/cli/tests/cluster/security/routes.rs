@@ -31,6 +31,7 @@ fn check_policy(method: &Method, path: &str, operation: &Value) {
     assert_eq!(has("client"), for_clients, "{method} {path}");
     assert!(!has("auditor") || is_read || path == "/v1/batch", "an auditor may {method} {path}");
     let is_business = is_actor || is_deploy || path.contains("/history") || path == "/v1/tokens";
+    let is_business = is_business || path.starts_with("/v1/state/");
     assert!(!has("operator") || !is_business, "an operator may {method} {path}");
 }
 

@@ -80,6 +80,14 @@ impl Allowance {
         self.charge(spent, held, &mut places).map(|()| places)
     }
 
+    /// Spends the rest of the weight of a body that did not say how long it would be.
+    pub fn charge_for_body(&self, bytes: usize) -> Result<(), ApiError> {
+        match weight(bytes) - 1 {
+            0 => Ok(()),
+            more => self.charge(more, 0, &mut Places::default()),
+        }
+    }
+
     /// Spends from the rate and adds to what is held, or does neither.
     pub fn charge(&self, spent: u32, held: u32, places: &mut Places) -> Result<(), ApiError> {
         let Some((rate, account)) = &self.0 else { return Ok(()) };

@@ -79,7 +79,7 @@ impl Guard {
     /// The sender's pass, if it meets a route's need, and the places that the request takes. Where
     /// nothing is needed, no token is looked at and there is no pass.
     pub fn admit(&self, request: &Request, need: Need) -> Result<Option<(Pass, Places)>, ApiError> {
-        let visit: &Arc<Visit> = request.extensions().get().expect("every connection has one");
+        let visit = Visit::of(request);
         let pass = match self {
             Self::Open(hosts) => browser::check(request, hosts, need).map(|()| Pass::open())?,
             Self::Closed(_) if need == Need::Nothing => return Ok(None),

@@ -44,6 +44,11 @@ impl Pass {
         Self(Some(Arc::new(Holder { triggers: Triggers::of(&grant), grant, allowance, maps })))
     }
 
+    /// Whether one is a copy of the other.
+    pub(super) fn is(&self, other: &Self) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
+    }
+
     /// What its token says, where the cluster has tokens.
     pub fn grant(&self) -> Option<&Grant> {
         self.0.as_ref().map(|holder| &holder.grant)

@@ -1,11 +1,12 @@
 //! What the guard remembers of one connection.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::extract::Request;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep};
 
 use super::allowance::Places;
 use super::{Pass, too_many};
@@ -14,6 +15,8 @@ use crate::http::error::ApiError;
 /// Signatures that one connection may have checked in vain, in each period.
 const FORGERIES_MAX: u32 = 32;
 const FORGERY_PERIOD: Duration = Duration::from_secs(1);
+/// How long a connection outlives a token, so that its client can be told why it ends.
+const GRACE: Duration = Duration::from_secs(10);
 
 /// One connection.
 #[derive(Default)]
@@ -23,9 +26,64 @@ pub struct Visit {
     introduced: Notify,
     /// When the current period began, and the forgeries since.
     forgeries: Mutex<Option<(Instant, u32)>>,
+    /// Answers that it has had before it was known.
+    answers_to_stranger: watch::Sender<u32>,
+    /// Another token than the first has lapsed, and its answer is still here.
+    squatting: Notify,
+}
+
+/// Dropped when an answer has left.
+pub struct Watch {
+    _watched: oneshot::Sender<()>,
 }
 
 impl Visit {
+    /// The connection that a request came on.
+    pub fn of(request: &Request) -> &Arc<Self> {
+        request.extensions().get().expect("every connection has one")
+    }
+
+    /// Whether it has yet to show a good token.
+    pub fn is_stranger(&self) -> bool {
+        self.first.get().is_none()
+    }
+
+    /// Counts an answer, if no principal pays for it.
+    pub fn note_answer(&self) {
+        if self.is_stranger() {
+            self.answers_to_stranger.send_modify(|answers| *answers += 1);
+        }
+    }
+
+    /// Returns once it has had so many answers as a stranger.
+    pub async fn stranger_has_had(&self, answers: u32) {
+        let _ = self.answers_to_stranger.subscribe().wait_for(|&had| had >= answers).await;
+    }
+
+    /// Returns a little after its first token has lapsed, or any other whose answer it has not taken.
+    pub async fn outlived(&self) {
+        tokio::select! {
+            () = async { outlast(self.known().await).await } => {}
+            () = self.squatting.notified() => {}
+        }
+    }
+
+    /// Watches a token that is not the first, for as long as the result is kept. Otherwise a thief could open
+    /// a connection with a token of its own, and hold all of a principal's places with the stolen one for good.
+    pub fn watch(self: &Arc<Self>, pass: &Pass) -> Option<Watch> {
+        if !pass.allowance().is_limited() || self.first.get()?.0.is(pass) {
+            return None;
+        }
+        let (visit, pass, (watched, left)) = (Arc::clone(self), pass.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = left => {}
+                () = outlast(&pass) => visit.squatting.notify_one(),
+            }
+        });
+        Some(Watch { _watched: watched })
+    }
+
     /// Returns the first good token that a request on it shows.
     pub async fn known(&self) -> &Pass {
         loop {
@@ -38,7 +96,7 @@ impl Visit {
     }
 
     pub(super) fn introduce(&self, pass: &Pass) -> Result<(), ApiError> {
-        if self.first.get().is_none() {
+        if self.is_stranger() {
             let _ = self.first.set((pass.clone(), pass.allowance().connect()?));
             self.introduced.notify_waiters();
         }
@@ -58,4 +116,9 @@ impl Visit {
         }
         check().inspect_err(|_| *count += 1)
     }
+}
+
+async fn outlast(pass: &Pass) {
+    pass.lapsed().await;
+    sleep(GRACE).await;
 }
