@@ -68,6 +68,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
 - [Fuzzing](fuzzing.md): reaching what is behind a checksum.
+- [Breaking in](break-in.md): an independent attempt, what held and what did not.
 - [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes.
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
 - [The first version](first-version.md): the figures that later work is measured against.

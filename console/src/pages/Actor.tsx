@@ -24,7 +24,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
   const isLive = !useExport();
   const state = path`/v1/state/${type}/${id}?most=${ROWS}`;
   // To find an actor's tasks, its kernel passes over all of them. So this is never polled.
-  const portrait = useGet<Portrait>(useMay("watch") ? state : null);
+  const portrait = useGet<Portrait>(useMay("audit") && isLive ? state : null);
   const past = (
     <Panel title="History" aside="Each delivery that changed it. ↑ ↓ step">
       <Needs need="audit">
@@ -56,7 +56,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
               )
             }
           >
-            <Needs need="watch">
+            <Needs need="audit">
               <Loaded query={portrait}>{(it) => <Stored of={it} from={state} />}</Loaded>
             </Needs>
           </Panel>

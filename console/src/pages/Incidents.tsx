@@ -83,9 +83,10 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
     json: (fields: Record<string, string>) => string,
     words: string,
     fields?: ComponentChildren,
+    need: "operate" | "administer" = "operate",
   ) => (
     <Order
-      need="operate"
+      need={need}
       verb={verb}
       title={`${verb}: incident ${nameOf(of)}`}
       done={again}
@@ -134,6 +135,7 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
                   <Field name="method" label="Method" required />,
                   <Field name="args" label="Argument" hint="JSON" />,
                 ],
+                "administer",
               )}
               {remedy(
                 "Succeed",

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::Version;
-use futures_util::FutureExt;
+use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -23,8 +23,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::Door;
 use super::guard::Visit;
+use super::{Door, body};
 use crate::listen::accept;
 use crate::porch::{Porch, Seat};
 
@@ -117,11 +117,15 @@ impl Host {
     ) {
         let service = service_fn(|mut request: hyper::Request<_>| {
             request.extensions_mut().insert(Arc::clone(visit));
-            let is_counted = request.version() >= Version::HTTP_2 && visit.is_stranger();
-            let stranger = is_counted.then(|| Arc::clone(visit));
-            self.service
-                .call(request)
-                .inspect(|_| stranger.into_iter().for_each(|it| it.note_answer()))
+            // HTTP/1.1 has one answer waiting at most.
+            let payer = (request.version() >= Version::HTTP_2).then(|| Arc::clone(visit));
+            let may_be_free = !request.uri().path().starts_with("/v1/");
+            self.service.call(request).map_ok(move |response| match payer {
+                Some(visit) if may_be_free || !response.status().is_success() => {
+                    response.map(|body| body::holding(body, visit.give_unpaid()))
+                }
+                _ => response,
+            })
         });
         let connection = self.protocols.serve_connection(TokioIo::new(stream), service);
         let mut connection = std::pin::pin!(connection);
@@ -130,13 +134,13 @@ impl Host {
             _ = &mut connection => return,
             () = self.door.closing() => {}
             () = visit.outlived() => {}
-            () = visit.stranger_has_had(STRANGER_ANSWERS) => {}
+            () = visit.strained(STRANGER_ANSWERS) => {}
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {
             biased;
             _ = timeout(self.door.settings.request_timeout, connection) => {}
-            () = visit.stranger_has_had(2 * STRANGER_ANSWERS) => {}
+            () = visit.strained(2 * STRANGER_ANSWERS) => {}
         }
     }
 }

@@ -94,6 +94,24 @@ fn a_stranger_cannot_pile_up_answers_in_a_node() {
 }
 
 #[test]
+fn a_principal_cannot_pile_up_refusals_either() {
+    let cluster = start(3, &[]);
+    let (token, mut open) = (Token::of_firm(&cluster, "a", ""), Vec::new());
+    let is_cut_off = (0..10).any(|_| {
+        let mut client = Deaf::connect(&cluster);
+        let mut hears = |times| {
+            client.get("/v1/revocations", &token, times);
+            (0..times).all(|_| client.hears_a_head())
+        };
+        let is_heard = hears(1) && (0..20).all(|_| hears(100));
+        open.push(client);
+        !is_heard
+    });
+    assert!(is_cut_off && open.len() > 1, "after {} connections", open.len());
+    assert_eq!(token.get(&cluster, 1, "/v1/token").status, 200);
+}
+
+#[test]
 fn a_thief_cannot_hold_a_principals_places_once_the_stolen_token_is_revoked() {
     let mut cluster = start(3, &[]);
     let (own, stolen) = (Token::of_firm(&cluster, "a", ""), Token::of_firm(&cluster, "b", ""));
@@ -175,14 +193,7 @@ fn a_principal_that_fills_a_kernels_queue_is_the_only_one_refused() {
     open_market(&cluster);
     let route = body(&cluster.get(1, "/v1/route/contract/ab").unwrap(), 200);
     let leader = route["leader"].as_u64().unwrap();
-    let open = |firm| {
-        Stream::open(
-            &cluster,
-            leader,
-            &Token::of_firm(&cluster, firm, "--scope contract/*/summary"),
-        )
-        .unwrap()
-    };
+    let open = |firm| Stream::open(&cluster, leader, &Token::of_firm(&cluster, firm, "")).unwrap();
     let (mut hog, mut victim) = (open("c"), open("a"));
     let args = json!({"qty": 1, "price": 1});
     let settle = json!({"type": "contract", "id": "ab", "method": "settle", "args": args});
@@ -194,9 +205,8 @@ fn a_principal_that_fills_a_kernels_queue_is_the_only_one_refused() {
     hog.send(&settle, 150);
     assert!((0..50).all(|_| hog.next().unwrap()["code"] == "overloaded"));
     victim.send(&settle, 1);
-    // The leader answers this by itself, and only after it has taken or refused the line before.
-    let read = json!({"type": "contract", "id": "ab", "view": "summary", "min_batch": 0});
-    assert_eq!(victim.ask(&read).unwrap()["index"], 2);
+    // The answer to a bad line leaves only after the line before it has gone to the leader.
+    assert_eq!(victim.ask(&json!("nonsense")).unwrap()["index"], 2);
     assert_eq!(hog.ask(&settle).unwrap()["code"], "overloaded");
     cluster.resume(&followers).unwrap();
     assert_eq!(victim.next().unwrap()["result"]["status"], "settled");

@@ -28,6 +28,8 @@ const PLACES_MIN: u32 = 4096;
 /// node, and some have large answers.
 const SURVEYS_PER_SECOND: u32 = 100;
 const CONNECTIONS_MAX: u32 = 256;
+/// Refusals and the like that may wait for a principal to read them: all that two connections can ask.
+const UNPAID_MAX: u32 = 8192;
 
 /// What one token may spend, and from whose account. An admin's has no limit unless it names a rate.
 pub struct Allowance(Option<(NonZeroU32, Arc<Account>)>);
@@ -39,6 +41,7 @@ pub struct Account {
     even_at_ns: AtomicU64,
     places: AtomicU32,
     connections: AtomicU32,
+    unpaid: AtomicU32,
 }
 
 /// Places that are held, and given back when this is dropped.
@@ -115,6 +118,13 @@ impl Allowance {
             }
             _ => Ok(place),
         }
+    }
+
+    /// A place for an answer that was not charged for, unless too many such are unread.
+    pub(super) fn hold_unpaid(&self) -> Option<Places> {
+        let mut place = Places::default();
+        let take = |(_, account): &(_, _)| place.take(account, |it| &it.unpaid, 1, UNPAID_MAX);
+        self.0.as_ref().is_none_or(take).then_some(place)
     }
 
     fn places_max(&self) -> u32 {

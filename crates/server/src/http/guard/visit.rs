@@ -26,8 +26,8 @@ pub struct Visit {
     introduced: Notify,
     /// When the current period began, and the forgeries since.
     forgeries: Mutex<Option<(Instant, u32)>>,
-    /// Answers that it has had before it was known.
-    answers_to_stranger: watch::Sender<u32>,
+    /// Counts the answers that it has had as a stranger. At its highest, it is to be cut off.
+    strain: watch::Sender<u32>,
     /// Another token than the first has lapsed, and its answer is still here.
     squatting: Notify,
 }
@@ -43,21 +43,21 @@ impl Visit {
         request.extensions().get().expect("every connection has one")
     }
 
-    /// Whether it has yet to show a good token.
-    pub fn is_stranger(&self) -> bool {
-        self.first.get().is_none()
+    /// Accounts for an answer that no allowance has paid for, and returns what it is to hold until it has left.
+    pub fn give_unpaid(&self) -> Places {
+        let (place, strain) = match self.first.get() {
+            Some((pass, _)) => (pass.allowance().hold_unpaid(), u32::MAX),
+            None => (None, 1),
+        };
+        place.unwrap_or_else(|| {
+            self.strain.send_modify(|so_far| *so_far = so_far.saturating_add(strain));
+            Places::default()
+        })
     }
 
-    /// Counts an answer, if no principal pays for it.
-    pub fn note_answer(&self) {
-        if self.is_stranger() {
-            self.answers_to_stranger.send_modify(|answers| *answers += 1);
-        }
-    }
-
-    /// Returns once it has had so many answers as a stranger.
-    pub async fn stranger_has_had(&self, answers: u32) {
-        let _ = self.answers_to_stranger.subscribe().wait_for(|&had| had >= answers).await;
+    /// Returns once it has had so many answers as a stranger, or its principal leaves too many unread.
+    pub async fn strained(&self, answers: u32) {
+        let _ = self.strain.subscribe().wait_for(|&strain| strain >= answers).await;
     }
 
     /// Returns a little after its first token has lapsed, or any other whose answer it has not taken.
@@ -96,7 +96,7 @@ impl Visit {
     }
 
     pub(super) fn introduce(&self, pass: &Pass) -> Result<(), ApiError> {
-        if self.is_stranger() {
+        if self.first.get().is_none() {
             let _ = self.first.set((pass.clone(), pass.allowance().connect()?));
             self.introduced.notify_waiters();
         }
