@@ -54,11 +54,11 @@ Most of the legibility comes from leaving what is well without a warm colour.
 "All is well" first meant a majority and a leader. A kernel with no majority for any *hash* has both, and stands still. It is now *stuck* when
 it has committed batches and none passes the gate. That mark is tested only on made-up answers.
 
-## What the pictures and the tests changed
+## Details that mattered
 
 - Indentation alone did not show which `hold` a reply belonged to. The waterfall got lines, at forks only.
-- A dialog lived inside its button's row. One missed survey would have removed the row, and the dialog with it, under the operator's hands. It now lives apart.
-- The first settlement that was traced had a hold numbered 17807020197092281995, which `JSON.parse` rounds. Integers are read from their
+- A dialog lived inside its button's row. One missed survey would have removed the row, and the dialog with it, under the operator's hands (seen by reading, not in a run). It now lives apart.
+- A hold has a number such as 17807020197092281995, which `JSON.parse` rounds. Integers are read from their
   source text, and forms build JSON as text, so neither way passes through a float.
 
 ## Smaller choices, all by reasoning

@@ -24,12 +24,16 @@ pub fn build() -> Result<()> {
     Ok(())
 }
 
-/// All but the console works without Node.js, so its lack stops no build.
+/// All but the console works without Node.js, so the lack of that, or of a registry, stops no build.
 pub fn build_if_possible() -> Result<()> {
     let version = read(&mut command("node", &["--version"])).unwrap_or_default();
     let numbers = version.trim_start_matches('v').split('.').map_while(|it| it.parse::<u32>().ok());
     if numbers.lt(NODE_MIN) {
         eprintln!("==> no web console: it needs Node.js 20.19 or later, and npm");
+        return Ok(());
+    }
+    if let Err(error) = install() {
+        eprintln!("==> no web console: its packages could not be fetched ({error:#})");
         return Ok(());
     }
     build()
