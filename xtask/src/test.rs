@@ -38,6 +38,7 @@ impl Options {
         build_apps()?;
         crank_forge::pypi_programs(crank_forge::MOTO)?;
         crank_forge::pypi_programs(crank_forge::DUCKDB)?;
+        crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
         run_tests()?;
         check_promises()?;
         crate::console::test()

@@ -23,7 +23,7 @@ mod toolchain;
 pub use build::{Build, workspace_of};
 pub use error::{At, Error};
 pub use process::{cache_folder, lock_folder, run};
-pub use pypi::{DUCKDB, MOTO, pypi_programs};
+pub use pypi::{DUCKDB, MOTO, PYTHON_CLIENT_TOOLS, pypi_programs};
 pub use repository::{app, app_path, build_app};
 pub use toolchain::Toolchain;
 

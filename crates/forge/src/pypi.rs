@@ -13,6 +13,9 @@ pub const MOTO: &str = "moto[s3]==5.2.5 flask flask-cors";
 /// DuckDB's command line, which reads the tables that an auditor exports.
 pub const DUCKDB: &str = "duckdb-cli==2.0.1";
 
+/// What builds and checks the Python client, and the one package that it needs.
+pub const PYTHON_CLIENT_TOOLS: &str = "build==1.6.1 hatchling==1.33.0 mypy==2.5.0 httpx==0.29.0";
+
 /// The folder of the programs of a package such as `duckdb-cli==2.0.1`. The first call installs it, in
 /// an environment of its own under `target/python`.
 pub fn pypi_programs(requirement: &str) -> Result<PathBuf, Error> {

@@ -8,6 +8,7 @@ mod audit;
 mod bad_disks;
 mod bad_input;
 mod chaos;
+mod clients;
 mod clocks;
 mod compile_bombs;
 mod crashes;

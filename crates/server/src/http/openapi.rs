@@ -3,7 +3,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use crank_abi::{Access, ActorType, Method, MethodKind};
+use crank_abi::{Access, Manifest, Method, MethodKind};
 use crank_trust::Need;
 use serde_json::{Value, json};
 
@@ -24,20 +24,24 @@ pub fn routes() -> Vec<Route> {
 async fn describe(State(door): Shared) -> Json<Value> {
     // The fixed routes are worth having even while no kernel can list the apps.
     let known = door.catalog.latest().await.unwrap_or_default();
-    Json(document(known.apps.iter().flat_map(|app| &app.manifest.types)))
+    Json(document(known.apps.iter().map(|app| &app.manifest)))
 }
 
-fn document<'a>(types: impl Iterator<Item = &'a ActorType>) -> Value {
+fn document<'a>(apps: impl Iterator<Item = &'a Manifest>) -> Value {
     let mut document: Value = serde_json::from_str(FIXED).expect("a test has parsed it");
     document["info"]["version"] = env!("CARGO_PKG_VERSION").into();
     for Route { method, path, description, .. } in super::routes() {
         document["paths"][path.replace('*', "")][method.as_str().to_lowercase()] = description;
     }
-    for actor_type in types {
+    let mut tags = Vec::new();
+    for (app, actor_type) in apps.flat_map(|app| app.types.iter().map(move |it| (app, it))) {
+        let app = json!({"name": app.name, "version": app.version});
+        tags.push(json!({"name": actor_type.name, "description": actor_type.docs, "x-app": app}));
         for method in actor_type.methods.iter().filter(|method| method.access == Access::Public) {
             add(&mut document, &actor_type.name, method);
         }
     }
+    document["tags"] = tags.into();
     document
 }
 
@@ -60,7 +64,7 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
         }
     }
     let answer = &mut operation["responses"]["200"]["content"]["application/json"]["schema"];
-    *answer = json!({"allOf": [answer.take(), {"properties": {"result": result}}]});
+    *answer = json!({"allOf": [answer.take(), {"required": ["result"], "properties": {"result": result}}]});
     operation["summary"] = name.as_str().into();
     operation["operationId"] = name.into();
     operation["description"] = method.docs.as_str().into();
@@ -96,7 +100,7 @@ fn move_references(schema: &mut Value, place: &str) {
 
 #[cfg(test)]
 mod tests {
-    use crank_abi::Vats;
+    use crank_abi::{ActorType, Vats};
 
     use super::*;
 
@@ -132,7 +136,8 @@ mod tests {
         let (name, docs, state_schema) = ("firm".to_owned(), String::new(), String::new());
         let (vats, (maps, migrations, retired)) = (Vats::OneEach, Default::default());
         let firm = ActorType { name, docs, vats, state_schema, methods, maps, migrations, retired };
-        let document = document([&firm].into_iter());
+        let app = Manifest { name: "bank".into(), version: "1".into(), types: vec![firm] };
+        let document = document([&app].into_iter());
 
         let paths = &document["paths"];
         assert!(paths["/v1/actors/firm/{id}/open"]["post"].is_object());

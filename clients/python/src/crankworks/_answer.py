@@ -1,0 +1,105 @@
+"""What comes back: a result and where in the history it was given, or the reason for none."""
+
+import json
+from dataclasses import dataclass, fields
+from typing import Any, Literal, TypeVar, get_args
+
+Outcome = Literal["refused", "failed", "stalled", "unknown"]
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Receipt:
+    """A place in a kernel's history. A call's also names the request and the batch's hash."""
+
+    kernel: int
+    batch: int
+    request: str | None = None
+    hash: str | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Answer(Receipt):
+    """A call or read that succeeded."""
+
+    result: Any
+    result_cbor: str | None = None
+    """The result's bytes in hex, if JSON cannot hold it."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Problem:
+    """What one attempt was told. `status` is 0 if no node said anything."""
+
+    status: int
+    code: str
+    outcome: Outcome
+    detail: str
+    request: str | None = None
+    kernel: int | None = None
+    batch: int | None = None
+    hash: str | None = None
+
+    @property
+    def will_pass(self) -> bool:
+        """Whether another attempt may fare better."""
+        return self.outcome == "unknown" or self.status in (0, 429, 503)
+
+
+class Error(Exception):
+    """A request that ended without a result. Decide by `outcome`, which counts all its attempts.
+
+    `refused` and `failed` left no effect. `stalled` waits for an operator. `unknown` may have taken
+    effect: send it again with `key` to find out. `problem` is what the last attempt was told.
+    """
+
+    def __init__(self, outcome: Outcome, problem: Problem, key: str | None = None) -> None:
+        super().__init__(outcome, problem, key)
+        self.outcome: Outcome = outcome
+        self.problem = problem
+        self.code = problem.code
+        self.key = key
+
+    def __str__(self) -> str:
+        return f"{self.outcome} ({self.code}): {self.problem.detail}"
+
+
+class Setback(Exception):
+    """Ends one attempt. Only an `Effort` may say what that means for the request."""
+
+    def __init__(self, problem: Problem) -> None:
+        self.problem = problem
+
+
+def unsent(detail: str) -> Problem:
+    return Problem(status=0, code="unreachable", outcome="refused", detail=detail)
+
+
+def unanswered(detail: str) -> Problem:
+    return Problem(status=0, code="unanswered", outcome="unknown", detail=detail)
+
+
+def parse(body: bytes) -> dict[str, Any]:
+    try:
+        members = json.loads(body)
+    except ValueError:
+        members = None
+    if not isinstance(members, dict):
+        raise Setback(unanswered(f"this is no answer of a node's: {body[:200]!r}"))
+    return members
+
+
+def build(kind: type[T], members: dict[str, Any]) -> T:
+    """Members that a later release adds are passed over."""
+    names = [field.name for field in fields(kind)]  # type: ignore[arg-type]
+    try:
+        return kind(**{name: members[name] for name in names if name in members})
+    except TypeError:
+        raise Setback(unanswered(f"this is no {kind.__name__}: {members!r:.200}")) from None
+
+
+def problem_in(members: dict[str, Any]) -> Problem:
+    """An error that names no outcome is a proxy's, which cannot know what the node did."""
+    if members.get("outcome") not in get_args(Outcome):
+        return unanswered(f"an error that is not a node's: {members!r:.200}")
+    return build(Problem, members)

@@ -1,0 +1,130 @@
+"""Sends a request until it has an answer that is final, or time is up."""
+
+import os
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeVar
+
+from ._answer import Answer, Error, Problem, Receipt, Setback, build, parse
+from ._batch import send_all
+from ._effort import Effort
+from ._events import Events
+from ._nodes import Message, Nodes
+from ._request import Call, Read, as_message, key_of, new_key, path, query
+
+T = TypeVar("T")
+STILL_RUNNING = Problem(status=202, code="running", outcome="unknown", detail="it has not ended")
+
+
+class Client:
+    """A handle on a cluster, which threads may share.
+
+    `urls` are nodes, as a list or with commas between them. `ca_cert` is the path of the
+    authority's certificate. These and `token` default to `CRANK_URL`, `CRANK_CA_CERT` and
+    `CRANK_TOKEN`; a token is sent only over TLS. `timeout_s` is how long to keep trying a request.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_cert: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30.0,
+    ) -> None:
+        urls = os.environ.get("CRANK_URL", "") if urls is None else urls
+        self._nodes = Nodes(
+            urls.split(",") if isinstance(urls, str) else urls,
+            os.environ.get("CRANK_TOKEN") if token is None else token,
+            os.environ.get("CRANK_CA_CERT") if ca_cert is None else os.fspath(ca_cert),
+        )
+        self._timeout_s = timeout_s
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes its connections."""
+        self._nodes.close()
+
+    @property
+    def node(self) -> str:
+        """The URL that the next attempt goes to."""
+        return self._nodes.current
+
+    def call(
+        self, type: str, id: str, method: str, args: Any = None, *, key: str | None = None
+    ) -> Answer:
+        """Calls a method, at most once for each key, and waits for its end."""
+        return self.send(Call(type, id, method, args, new_key() if key is None else key))
+
+    def read(
+        self, type: str, id: str, view: str, args: Any = None, *, min_batch: int | None = None
+    ) -> Answer:
+        """Reads a view: linearizably, unless `min_batch` lets any replica that far on answer."""
+        return self.send(Read(type, id, view, args, min_batch))
+
+    def send(self, request: Call | Read) -> Answer:
+        """Sends a call or a read. The same `Call` again gets its first answer."""
+        effort = Effort(self._timeout_s, key_of(request))
+        return self._retry(as_message(request), effort, lambda members: build(Answer, members))
+
+    def submit(self, call: Call) -> Receipt:
+        """Returns as soon as a call is saved, after which it is never lost. See `wait`."""
+        message, effort = as_message(call, until_saved=True), Effort(self._timeout_s, call.key)
+        return self._retry(message, effort, lambda members: build(Receipt, members))
+
+    def wait(self, request: Receipt | str, *, timeout_s: float | None = None) -> Answer:
+        """Polls until a saved call has ended. If it runs on, the error is `unknown` (`running`)."""
+        name = request if isinstance(request, str) else request.request
+        if name is None:
+            raise ValueError("only a call can be waited for")
+        message = Message("GET", path("requests", name))
+        effort = Effort(self._timeout_s if timeout_s is None else timeout_s, is_saved=True)
+        while "result" not in (members := self._retry(message, effort, dict)):
+            time.sleep(effort.pause_s(STILL_RUNNING))
+        return build(Answer, members)
+
+    def batch(self, requests: Iterable[Call | Read]) -> list[Answer | Error]:
+        """Sends many, which run in no set order. Lists how each ended, in the order given."""
+        return send_all(self._nodes, requests, self._timeout_s)
+
+    def events(
+        self,
+        kernel: int,
+        *,
+        after: str | None = None,
+        type: str | None = None,
+        id: str | None = None,
+        topic: str | None = None,
+        follow: bool = True,
+    ) -> Events:
+        """What a kernel's actors emit, each once and in order.
+
+        `after` is a cursor, "0" for the very first or "now"; by default, the oldest that is kept.
+        Without `follow`, it ends with the last that has been emitted.
+        """
+        wanted = query(kernel=kernel, type=type, id=id, topic=topic, follow=str(follow).lower())
+        return Events(self._nodes, path("events") + wanted, after, follow, self._timeout_s)
+
+    def kernel_of(self, type: str, id: str) -> int:
+        """The kernel where an actor lives, and so where its events are."""
+        return int(self._get("route", type, id)["kernel"])
+
+    def kernels(self) -> range:
+        """Every kernel."""
+        return range(self._get("apps")["kernels"])
+
+    def _get(self, *segments: str) -> dict[str, Any]:
+        return self._retry(Message("GET", path(*segments)), Effort(self._timeout_s), dict)
+
+    def _retry(self, message: Message, effort: Effort, take: Callable[[dict[str, Any]], T]) -> T:
+        while True:
+            try:
+                with self._nodes.attempt(message, effort.attempt_limit_s()) as response:
+                    return take(parse(response.read()))
+            except Setback as setback:
+                time.sleep(effort.pause_s(setback.problem))

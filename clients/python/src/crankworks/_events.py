@@ -1,0 +1,72 @@
+"""One kernel's events, in order, through any number of broken connections."""
+
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from ._answer import Setback, build, parse, problem_in, unanswered
+from ._effort import Effort
+from ._nodes import Message, Nodes, pieces
+
+# A node says something every ten seconds.
+SILENCE_LIMIT_S = 25.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Event:
+    """Something that an actor emitted. Give `cursor` as `after` to go on with the next."""
+
+    cursor: str
+    kernel: int
+    batch: int
+    time_ms: int
+    type: str
+    id: str
+    topic: str
+    data: Any
+    cbor_hex: str | None = None
+    """The data's bytes, if JSON cannot hold it."""
+
+
+class Events:
+    """From `Client.events`. Each loop over it goes on from where the last one stopped.
+
+    A loop raises `Error` if no node has served it for the client's timeout. The code
+    `cursor_expired` is final: the next event is no longer kept.
+    """
+
+    def __init__(
+        self, nodes: Nodes, target: str, after: str | None, follow: bool, timeout_s: float
+    ) -> None:
+        self._nodes, self._target, self._follow, self._timeout_s = nodes, target, follow, timeout_s
+        self.cursor = after
+        """How far it has read, which may be beyond the last event that it gave."""
+
+    def __iter__(self) -> Iterator[Event]:
+        effort = None
+        while True:
+            resume = {} if self.cursor is None else {b"last-event-id": self.cursor.encode()}
+            message = Message("GET", self._target, resume)
+            try:
+                with self._nodes.attempt(message, SILENCE_LIMIT_S) as response:
+                    for frame in pieces(response, b"\n\n"):
+                        event, effort = self._take(frame), None
+                        if event:
+                            yield event
+                    if not self._follow:
+                        return
+                    raise Setback(unanswered("the node ended the stream"))
+            except Setback as setback:
+                effort = effort or Effort(self._timeout_s)
+                time.sleep(effort.pause_s(setback.problem))
+
+    def _take(self, frame: bytes) -> Event | None:
+        """The cursor moves only past whole frames, so one that was cut off comes again."""
+        fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
+        if fields.get(b"event") == b"error":
+            raise Setback(problem_in(parse(fields[b"data"])))
+        event = build(Event, parse(fields[b"data"])) if b"data" in fields else None
+        if b"id" in fields:
+            self.cursor = fields[b"id"].decode()
+        return event

@@ -1,0 +1,78 @@
+"""Connections to a cluster. One node is used until it disappoints, and then the next."""
+
+import random
+import ssl
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+import httpx
+
+from ._answer import Problem, Setback, parse, problem_in, unanswered, unsent
+
+# A machine that is gone does not even refuse a connection.
+CONNECT_LIMIT_S = 3.0
+# These come before any byte of the request has left.
+UNSENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+
+
+@dataclass(frozen=True)
+class Message:
+    method: str
+    target: str
+    headers: dict[bytes, bytes] = field(default_factory=dict)
+    body: bytes | None = None
+
+
+class Nodes:
+    def __init__(self, urls: Sequence[str], token: str | None, ca_cert: str | None) -> None:
+        self._urls = [url.strip().rstrip("/") for url in urls]
+        if not urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
+            raise ValueError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL")
+        self._bearer = {b"authorization": f"Bearer {token.strip()}".encode()} if token else {}
+        self._http = httpx.Client(
+            verify=ssl.create_default_context(cafile=ca_cert),
+            limits=httpx.Limits(max_connections=128, max_keepalive_connections=128),
+            trust_env=False,
+        )
+        self.current = random.choice(self._urls)
+
+    def close(self) -> None:
+        self._http.close()
+
+    @contextmanager
+    def attempt(self, message: Message, limit_s: float) -> Iterator[httpx.Response]:
+        """One exchange whose status is good. All that goes wrong, also later, is a `Setback`."""
+        url = self.current
+        bearer = self._bearer if url.startswith("https://") else {}
+        try:
+            with self._http.stream(
+                message.method,
+                url + message.target,
+                headers=message.headers | bearer,
+                content=message.body,
+                timeout=httpx.Timeout(limit_s, connect=min(limit_s, CONNECT_LIMIT_S)),
+            ) as response:
+                if not response.is_success:
+                    raise Setback(problem_in(parse(response.read())))
+                yield response
+            return
+        except httpx.RequestError as error:
+            problem = (unsent if isinstance(error, UNSENT) else unanswered)(f"{url}: {error!r}")
+        except Setback as setback:
+            problem = setback.problem
+        self.blame(url, problem)
+        raise Setback(problem)
+
+    def blame(self, url: str, problem: Problem) -> None:
+        """Of many requests that one node lets down, only the first moves the client on."""
+        if problem.will_pass and problem.status != 429 and url == self.current:
+            self.current = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+
+
+def pieces(response: httpx.Response, end: bytes) -> Iterator[bytes]:
+    """Only whole ones. (`iter_lines` would also cut at a U+2028 inside a string.)"""
+    unread = b""
+    for chunk in response.iter_bytes():
+        *whole, unread = (unread + chunk).split(end)
+        yield from whole

@@ -1,0 +1,91 @@
+"""Against a stand-in for a node, which fails at exactly the worst moments."""
+
+import json
+import threading
+import unittest
+import uuid
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
+
+from crankworks import Answer, Call, Client, Error, Read
+
+HANG_UP = (0, "")
+CALL = Call("t", "i", "m")
+
+
+def problem(status: int, outcome: str = "refused") -> tuple[int, str]:
+    return status, json.dumps({"status": status, "code": "c", "outcome": outcome, "detail": ""})
+
+
+def line(index: int) -> str:
+    return json.dumps({"index": index, "status": 200, "result": 1, "kernel": 0, "batch": 1}) + "\n"
+
+
+def frame(cursor: str) -> str:
+    event = dict(cursor=cursor, kernel=0, batch=1, time_ms=1, type="t", id="i", topic="", data=1)
+    return f"id: {cursor}\ndata: {json.dumps(event)}\n\n"
+
+
+class Attempts(unittest.TestCase):
+    def serve(self, *replies: tuple[int, str]) -> Client:
+        """Gives these replies in turn, and notes what it got in `self.got`."""
+        got: list[tuple[Any, bytes]] = []
+        self.got = got
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                got.append((self.headers, self.rfile.read(int(self.headers["content-length"] or 0))))
+                status, body = replies[len(got) - 1]
+                if status:
+                    self.wfile.write(f"HTTP/1.0 {status} X\r\n\r\n{body}".encode())
+
+            do_GET = do_POST
+
+        server = HTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", token="secret", timeout_s=180)
+        for end in server.server_close, server.shutdown, client.close:
+            self.addCleanup(end)
+        return client
+
+    def outcome(self, request: Call | Read, *replies: tuple[int, str]) -> str:
+        with self.assertRaises(Error) as caught:
+            self.serve(*replies).send(request)
+        self.assertEqual(len(self.got), len(replies))
+        return caught.exception.outcome
+
+    def test_a_call_is_refused_only_if_every_attempt_was(self) -> None:
+        self.assertEqual(self.outcome(CALL, problem(503), problem(429), problem(401)), "refused")
+        for doubt in HANG_UP, problem(504, "unknown"), (502, "{}"), (200, '{"resu'):
+            self.assertEqual(self.outcome(CALL, doubt, problem(503), problem(401)), "unknown")
+        self.assertEqual([headers["idempotency-key"] for headers, _ in self.got], [CALL.key] * 3)
+        self.assertEqual(uuid.UUID(CALL.key).version, 7)
+        self.assertIsNone(self.got[0][0]["authorization"])
+        self.assertEqual(self.outcome(CALL, HANG_UP, problem(422, "failed")), "failed")
+        self.assertEqual(self.outcome(CALL, problem(500, "stalled")), "stalled")
+        self.assertEqual(self.outcome(Read("t", "i", "v"), HANG_UP, problem(401)), "refused")
+
+    def test_a_refused_poll_says_nothing_of_the_call(self) -> None:
+        with self.assertRaises(Error) as caught:
+            self.serve(problem(404)).wait("r")
+        self.assertEqual(caught.exception.outcome, "unknown")
+
+    def test_a_batch_sends_again_only_what_is_unsettled(self) -> None:
+        calls = [Call("t", "i", "m") for _ in range(4)]
+        busy = '{"index": 3, ' + problem(503)[1][1:] + "\n"
+        client = self.serve((200, line(1) + busy + line(0)[:-9]), (200, line(1) + busy.replace("3,", "2,", 1)), problem(401))
+        ends = [end.outcome if isinstance(end, Error) else Answer for end in client.batch(calls)]
+        self.assertEqual(ends, ["unknown", Answer, Answer, "refused"])
+        keys = [json.loads(text)["key"] for text in self.got[2][1].splitlines()]
+        self.assertEqual(keys, [calls[0].key, calls[3].key])
+
+    def test_events_resume_after_the_last_whole_frame(self) -> None:
+        busy, gone = (f"event: error\ndata: {problem(status)[1]}\n\n" for status in (503, 410))
+        first = frame("1") + ":\n\nid: 5\n\n" + frame("6")[:-1]
+        client = self.serve((200, first), (200, frame("6") + busy), (200, gone))
+        cursors = []
+        with self.assertRaises(Error) as caught:
+            for event in client.events(0):
+                cursors.append(event.cursor)
+        self.assertEqual((cursors, caught.exception.problem.status), (["1", "6"], 410))
+        self.assertEqual([headers["last-event-id"] for headers, _ in self.got], [None, "5", "6"])

@@ -1,0 +1,125 @@
+"""Against a real secure cluster, which `crates/cli/tests/cluster/clients.rs` starts and harms."""
+
+import os
+import sys
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from crankworks import Answer, Call, Client, Error, Read
+
+PATIENCE_S = 180
+
+
+def order(words: str) -> None:
+    print(words, flush=True)
+    assert sys.stdin.readline() == "done\n"
+
+
+def perform(puppet: str, *script: Any) -> Call:
+    return Call("puppet", puppet, "perform", script)
+
+
+class OnACluster(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = Client(timeout_s=PATIENCE_S)
+        self.addCleanup(self.client.close)
+
+    def expect(self, client: Client, request: Call | Read, outcome: str, code: str) -> None:
+        with self.assertRaises(Error) as caught:
+            client.send(request)
+        for error in caught.exception, client.batch([request])[0]:
+            assert isinstance(error, Error)
+            self.assertEqual((error.outcome, error.code), (outcome, code))
+
+    def test_integers_ids_and_keys_arrive_as_they_are(self) -> None:
+        for id in ["..", "a/b?c#d %2F+é\u2028"]:
+            script = [{"Put": [2**64 - 1, id]}, {"Add": -(2**63)}, {"Emit": id}, "Count"]
+            call = Call("puppet", id, "perform", script, key=f"clé {len(id)}")
+            answer = self.client.send(call)
+            self.assertEqual(answer.result, [str(-(2**63))])
+            self.assertEqual(self.client.batch([call]), [answer])
+            peek = Read("puppet", id, "peek", [{"Get": 2**64 - 1}], min_batch=answer.batch)
+            self.assertEqual(self.client.send(peek).result, [id])
+            self.assertIn(answer.kernel, self.client.kernels())
+            events = self.client.events(answer.kernel, id=id, follow=False)
+            self.assertEqual([event.topic for event in events], [id])
+            self.assertEqual(list(events), [])
+
+    def test_errors_say_what_became_of_the_request(self) -> None:
+        self.expect(self.client, perform("e", "Refuse"), "failed", "actor_error")
+        self.expect(self.client, perform("e", "Dance"), "refused", "bad_argument")
+        self.client.call("puppet", "e", "perform", [], key="once")
+        other = Call("puppet", "e", "perform", ["Now"], key="once")
+        self.expect(self.client, other, "refused", "key_conflict")
+
+    def test_tokens_and_certificates_are_checked(self) -> None:
+        with Client(token="", timeout_s=PATIENCE_S) as stranger:
+            self.expect(stranger, Read("puppet", "e", "peek", []), "refused", "no_token")
+        with Client(token=os.environ["NARROW_TOKEN"], timeout_s=PATIENCE_S) as narrow:
+            self.assertEqual(narrow.send(perform("mine", "Caller")).result, ["client narrow"])
+            self.expect(narrow, Read("puppet", "theirs", "peek", []), "refused", "forbidden")
+        with Client(ca_cert=os.environ["OTHER_CA_CERT"], timeout_s=0.2) as wary:
+            self.expect(wary, perform("e"), "refused", "unreachable")
+
+    def test_a_submitted_call_is_polled_for(self) -> None:
+        receipt = self.client.submit(perform("w", {"Sleep": 300}, "Count"))
+        self.assertEqual(self.client.wait(receipt).result, ["0"])
+        receipt = self.client.submit(perform("w", {"Sleep": 86_400_000}))
+        with self.assertRaises(Error) as caught:
+            self.client.wait(receipt, timeout_s=0.3)
+        self.assertEqual(caught.exception.outcome, "unknown")
+
+    def test_a_long_batch_keeps_its_order(self) -> None:
+        reads = [Read("puppet", "b", "peek", [{"Get": n % 7}]) for n in range(3000)]
+        self.client.send(perform("b", *({"Put": [n, str(n) * 2000]} for n in range(7))))
+        results = [end.result for end in self.client.batch(reads) if isinstance(end, Answer)]
+        self.assertTrue(results == [[str(n % 7) * 2000] for n in range(3000)])
+
+    def test_each_call_and_event_happens_once_while_nodes_are_killed(self) -> None:
+        client, stop = self.client, threading.Event()
+        counts: list[int] = []
+        heard: list[str] = []
+
+        def work(at_once: int) -> None:
+            while not stop.is_set():
+                # The sleep keeps most calls saved but unanswered, which is when a kill hurts.
+                script = {"Add": 1}, "Count", {"Emit": "added"}, {"Sleep": 30}
+                calls = [perform("k", *script) for _ in range(at_once)]
+                for end in client.batch(calls) if at_once > 1 else [client.send(calls[0])]:
+                    assert isinstance(end, Answer), end
+                    counts.append(int(end.result[0]))
+
+        def listen() -> None:
+            for event in client.events(kernel, after="0", id="k"):
+                if event.topic == "end":
+                    return
+                heard.append(event.cursor)
+
+        def goes_on() -> None:
+            enough, deadline = len(counts) + 200, time.monotonic() + PATIENCE_S
+            while min(len(counts), len(heard)) < enough and not any(job.done() for job in jobs):
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.01)
+
+        kernel = client.kernel_of("puppet", "k")
+        with ThreadPoolExecutor(6) as pool:
+            jobs = [pool.submit(listen), *(pool.submit(work, n) for n in (1, 1, 1, 1, 20))]
+            try:
+                for _ in range(3):
+                    goes_on()
+                    order(f"kill {client.node}")
+                    goes_on()
+                    order("restart")
+            finally:
+                stop.set()
+                failures = [job.exception() for job in jobs[1:]]
+                client.send(perform("k", {"Emit": "end"}))
+        self.assertEqual([jobs[0].exception(), *failures], [None] * 6)
+        self.assertEqual(sorted(counts), list(range(1, len(counts) + 1)))
+        self.assertEqual(client.read("puppet", "k", "peek", ["Count"]).result, [str(len(counts))])
+        emitted = client.events(kernel, id="k", topic="added", follow=False)
+        self.assertEqual(heard, [event.cursor for event in emitted])
+        self.assertEqual(len(heard), len(counts))

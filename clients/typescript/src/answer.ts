@@ -1,0 +1,97 @@
+// What comes back: a result and where in the history it was given, or the reason for none.
+
+import { parse } from "./json.js";
+
+const OUTCOMES = ["refused", "failed", "stalled", "unknown"] as const;
+
+/**
+ * What became of a request. `refused` and `failed` left no effect. `stalled` waits for an operator.
+ * `unknown` may have taken effect: send it again with the same key to find out.
+ */
+export type Outcome = (typeof OUTCOMES)[number];
+
+/** A place in a kernel's history. A call's also names the request and the batch's hash. */
+export interface Receipt {
+  kernel: number;
+  batch: number;
+  request?: string;
+  hash?: string;
+}
+
+/** A call or read that succeeded. */
+export interface Answer<T = unknown> extends Receipt {
+  result: T;
+  /** The result's bytes in hex, if JSON cannot hold it. */
+  result_cbor?: string;
+}
+
+/** What one attempt was told. */
+export interface Problem extends Partial<Receipt> {
+  /** 0 if no node said anything. */
+  status: number;
+  code: string;
+  outcome: Outcome;
+  detail: string;
+}
+
+/** A request that ended without a result. */
+export class CrankError extends Error {
+  override readonly name = "CrankError";
+  /** The problem's. */
+  readonly code: string;
+
+  constructor(
+    /** Decide by this, which counts all of its attempts. */
+    readonly outcome: Outcome,
+    /** What the last attempt was told. */
+    readonly problem: Problem,
+    /** A call's key. */
+    readonly key?: string,
+  ) {
+    super(`${outcome} (${problem.code}): ${problem.detail}`);
+    this.code = problem.code;
+  }
+}
+
+/** Ends one attempt. Only an `Effort` may say what that means for the request. */
+export class Setback extends Error {
+  constructor(readonly problem: Problem) {
+    super(problem.detail);
+  }
+}
+
+export function unsent(detail: string): Problem {
+  return { status: 0, code: "unreachable", outcome: "refused", detail };
+}
+
+export function unanswered(detail: string): Problem {
+  return { status: 0, code: "unanswered", outcome: "unknown", detail };
+}
+
+/** Whether another attempt may fare better. */
+export function willPass(problem: Problem): boolean {
+  return problem.outcome === "unknown" || [0, 429, 503].includes(problem.status);
+}
+
+/** A node's JSON object, which is known from a proxy's by having the given member. */
+export function objectIn<T>(text: string, member: keyof T & string): T {
+  try {
+    const value = parse(text);
+    if (member in (value as object)) return value as T;
+  } catch {
+    // It is not JSON, or not an object.
+  }
+  throw new Setback(unanswered(`this is no answer of a node's: ${text.slice(0, 200)}`));
+}
+
+/** An error that names no outcome is a proxy's, which cannot know what the node did. */
+export function problemIn(text: string): Problem {
+  const problem = objectIn<Problem>(text, "outcome");
+  return OUTCOMES.includes(problem.outcome) ? problem : unanswered(text.slice(0, 200));
+}
+
+/** The problem in what an attempt threw. Anything else is a bug, and is thrown on. */
+export function problemOf(thrown: unknown): Problem {
+  if (thrown instanceof Setback) return thrown.problem;
+  throw thrown;
+}

@@ -1,0 +1,46 @@
+// All the attempts of one request: whether to make another, and what they come to together.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { CrankError, type Problem, willPass } from "./answer.js";
+
+/** Nodes answer everything within ten seconds by default, so an attempt this old has been lost. */
+const ATTEMPT_LIMIT_MS = 15_000;
+
+export class Effort {
+  readonly #deadlineMs: number;
+  #attempts = 0;
+
+  /** A request with no key changes nothing, and so is never unknown. */
+  constructor(
+    timeoutMs: number,
+    private readonly key?: string,
+    private mayBeSaved = false,
+  ) {
+    this.#deadlineMs = performance.now() + timeoutMs;
+  }
+
+  attemptLimitMs(): number {
+    return Math.max(1, Math.min(ATTEMPT_LIMIT_MS, this.#deadlineMs - performance.now()));
+  }
+
+  /** How many milliseconds to wait before the next attempt, or the error if there is to be none. */
+  after(problem: Problem): number | CrankError {
+    this.mayBeSaved ||= problem.outcome === "unknown" && this.key !== undefined;
+    // An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
+    const [firstMs, lastMs] = problem.status === 429 ? [400, 4000] : [8, 1000];
+    const pauseMs = (Math.min(lastMs, firstMs * 1.5 ** this.#attempts++) * (1 + Math.random())) / 2;
+    if (willPass(problem) && performance.now() + pauseMs < this.#deadlineMs) return pauseMs;
+    if (problem.outcome === "failed" || problem.outcome === "stalled") {
+      return new CrankError(problem.outcome, problem, this.key);
+    }
+    // A refusal speaks only for its own attempt.
+    return new CrankError(this.mayBeSaved ? "unknown" : "refused", problem, this.key);
+  }
+
+  /** Waits until the next attempt is due, or throws. */
+  async pause(problem: Problem, signal?: AbortSignal): Promise<void> {
+    const next = this.after(problem);
+    if (next instanceof CrankError) throw next;
+    await sleep(next, undefined, { signal });
+  }
+}

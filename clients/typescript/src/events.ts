@@ -1,0 +1,90 @@
+// One kernel's events, in order, through any number of broken connections.
+
+import { objectIn, problemIn, problemOf, Setback, unanswered } from "./answer.js";
+import { Effort } from "./effort.js";
+import type { Message, Nodes } from "./nodes.js";
+import { path, query } from "./request.js";
+
+/** A node says something every ten seconds. */
+const SILENCE_LIMIT_MS = 25_000;
+
+/** Something that an actor emitted. */
+export interface Event<T = unknown> {
+  /** Give this as `after` to go on with the next event. */
+  cursor: string;
+  kernel: number;
+  batch: number;
+  time_ms: number;
+  type: string;
+  id: string;
+  topic: string;
+  data: T;
+  /** The data's bytes, if JSON cannot hold it. */
+  cbor_hex?: string;
+}
+
+/** Which events, and for how long. */
+export interface EventOptions {
+  /** A cursor, "0" for the kernel's very first, or "now". By default, the oldest that is kept. */
+  after?: string;
+  type?: string;
+  id?: string;
+  topic?: string;
+  /** If false, they end with the last that has been emitted. */
+  follow?: boolean;
+  /** Makes a loop that waits for the next event throw. */
+  signal?: AbortSignal;
+}
+
+/**
+ * From `Client.events`. Each loop over it goes on from where the last one stopped.
+ *
+ * A loop throws a `CrankError` if no node has served it for the client's timeout. The code
+ * `cursor_expired` is final: the next event is no longer kept.
+ */
+export class Events<T = unknown> implements AsyncIterable<Event<T>> {
+  /** How far it has read, which may be beyond the last event that it gave. */
+  cursor: string | undefined;
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly kernel: number,
+    private readonly options: EventOptions,
+    private readonly timeoutMs: number,
+  ) {
+    this.cursor = options.after;
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<Event<T>> {
+    const { type, id, topic, follow = true, signal } = this.options;
+    for (let effort: Effort | undefined; ; ) {
+      const url = this.nodes.current;
+      const wanted = query({ kernel: this.kernel, after: this.cursor, type, id, topic, follow });
+      const message: Message = { method: "GET", target: path("events") + wanted, signal };
+      try {
+        for await (const frame of this.nodes.attempt(message, SILENCE_LIMIT_MS, "\n\n")) {
+          const event = this.#take(frame);
+          effort = undefined;
+          if (event) yield event;
+        }
+        if (!follow) return;
+        throw new Setback(unanswered(`${url} ended the stream`));
+      } catch (thrown) {
+        const problem = problemOf(thrown);
+        this.nodes.blame(url, problem);
+        await (effort ??= new Effort(this.timeoutMs)).pause(problem, signal);
+      }
+    }
+  }
+
+  /** The cursor moves only past whole frames, so one that was cut off comes again. */
+  #take(frame: string): Event<T> | undefined {
+    const lines = frame.split("\n");
+    const field = (name: string) => lines.find((line) => line.startsWith(name))?.slice(name.length);
+    const data = field("data: ");
+    if (field("event: ") === "error") throw new Setback(problemIn(data ?? ""));
+    const event = data === undefined ? undefined : objectIn<Event<T>>(data, "cursor");
+    this.cursor = field("id: ") ?? this.cursor;
+    return event;
+  }
+}

@@ -1,0 +1,7 @@
+/** A client for Crankworks. Begin with {@link Client}. */
+
+export { type Answer, CrankError, type Outcome, type Problem, type Receipt } from "./answer.js";
+export { Client, type ClientOptions } from "./client.js";
+export type { Event, EventOptions, Events } from "./events.js";
+export type { Integer } from "./json.js";
+export { type Call, newKey, type Read } from "./request.js";

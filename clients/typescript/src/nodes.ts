@@ -1,0 +1,116 @@
+// Connections to a cluster. One node is used until it disappoints, and then the next.
+//
+// This uses Node's own HTTP, since `fetch` cannot be given an authority, does not say whether a
+// request can have left, and rewrites a path that has an id of "..".
+
+import * as http from "node:http";
+import * as https from "node:https";
+import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "./answer.js";
+
+/** A machine that is gone does not even refuse a connection. */
+const CONNECT_LIMIT_MS = 3000;
+/** A node allows each principal 256. More requests than this wait their turn. */
+const CONNECTIONS_MAX = 128;
+
+export interface Message {
+  method: "GET" | "POST";
+  target: string;
+  headers?: Record<string, string>;
+  body?: string;
+  signal?: AbortSignal;
+}
+
+export class Nodes {
+  current: string;
+  readonly #urls: string[];
+  readonly #bearer: Record<string, string>;
+  readonly #agents: { plain: http.Agent; secure: https.Agent };
+  #isClosed = false;
+
+  constructor(urls: readonly string[], token?: string, ca?: string) {
+    this.#urls = urls.map((url) => url.trim().replace(/\/$/, ""));
+    if (urls.length === 0 || !this.#urls.every((url) => /^https?:\/\/[^/]+$/.test(url))) {
+      throw new TypeError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL");
+    }
+    this.current = this.#urls[Math.floor(Math.random() * urls.length)]!;
+    this.#bearer = token ? { authorization: `Bearer ${token.trim()}` } : {};
+    const pool = { keepAlive: true, maxSockets: CONNECTIONS_MAX };
+    this.#agents = { plain: new http.Agent(pool), secure: new https.Agent({ ...pool, ca }) };
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const agent of Object.values(this.#agents)) agent.destroy();
+  }
+
+  /** Of many requests that one node lets down, only the first moves the client on. */
+  blame(url: string, problem: Problem): void {
+    if (willPass(problem) && problem.status !== 429 && url === this.current) {
+      this.current = this.#urls[(this.#urls.indexOf(url) + 1) % this.#urls.length]!;
+    }
+  }
+
+  /**
+   * One exchange whose status is good: its body as it comes, cut at each `end`, or else whole. A
+   * piece that was cut off is dropped. All that goes wrong on the way is a `Setback`.
+   */
+  async *attempt(message: Message, silenceMs: number, end?: string): AsyncGenerator<string> {
+    if (this.#isClosed) throw new Setback({ ...unsent("the client is closed"), status: 499 });
+    const url = this.current;
+    const isSecure = url.startsWith("https:");
+    const request = (isSecure ? https : http).request(url, {
+      method: message.method,
+      path: message.target,
+      headers: { ...message.headers, ...(isSecure && this.#bearer) },
+      agent: isSecure ? this.#agents.secure : this.#agents.plain,
+      signal: message.signal,
+    });
+
+    let timer: NodeJS.Timeout | undefined;
+    const allow = (ms: number) => {
+      clearTimeout(timer);
+      timer = setTimeout(() => request.destroy(new Error("it did not answer in time")), ms);
+    };
+    let mayHaveLeft = false;
+    const connected = () => {
+      mayHaveLeft = true;
+      allow(silenceMs);
+    };
+    request.once("socket", (socket) => {
+      if (!socket.connecting) return connected();
+      allow(Math.min(silenceMs, CONNECT_LIMIT_MS));
+      socket.once(isSecure ? "secureConnect" : "connect", connected);
+    });
+
+    try {
+      const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+        request.on("response", resolve).on("error", reject);
+        // Given a string, Node would write the headers in its encoding too.
+        request.end(Buffer.from(message.body ?? ""));
+      });
+      const isGood = response.statusCode === 200 || response.statusCode === 202;
+      let unread = "";
+      for await (const chunk of response.setEncoding("utf8")) {
+        // The time that the reader takes is not the node's silence.
+        clearTimeout(timer);
+        unread += chunk;
+        if (isGood && end !== undefined) {
+          const pieces = unread.split(end);
+          unread = pieces.pop()!;
+          yield* pieces;
+        }
+        allow(silenceMs);
+      }
+      if (!isGood) throw new Setback(problemIn(unread));
+      if (end === undefined) yield unread;
+    } catch (error) {
+      message.signal?.throwIfAborted();
+      const broken = mayHaveLeft ? unanswered : unsent;
+      const problem = error instanceof Setback ? error.problem : broken(`${url}: ${error}`);
+      this.blame(url, problem);
+      throw new Setback(problem);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+// What a client may ask of an actor, and how that is written alone and as a line of a batch.
+
+import { randomUUID } from "node:crypto";
+import { stringify } from "./json.js";
+import type { Message } from "./nodes.js";
+
+/** A call, which takes effect at most once for each key. */
+export interface Call {
+  type: string;
+  id: string;
+  method: string;
+  args?: unknown;
+  /** By default, a new UUIDv7 each time that the call is given to the client. */
+  key?: string;
+}
+
+/** A read of a view: linearizable, unless `minBatch` lets any replica that far on answer. */
+export interface Read {
+  type: string;
+  id: string;
+  view: string;
+  args?: unknown;
+  minBatch?: number;
+}
+
+/** A request whose key, if it is to have one, is settled for all its attempts. */
+export type Keyed = (Call & { key: string }) | (Read & { key?: undefined });
+
+/** A UUIDv7. It carries its age, so once it is forgotten it is refused, never applied again. */
+export function newKey(): string {
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
+}
+
+export function keyed(request: Call | Read): Keyed {
+  if ("view" in request) return { ...request, key: undefined };
+  const key = request.key ?? newKey();
+  // A header would not carry these as they are, and a key that changes is another key.
+  if (/^$|^ | $|[\p{Cc}\p{Cs}]/u.test(key)) {
+    throw new TypeError("a key must be printable text with no space at either end");
+  }
+  return { ...request, key };
+}
+
+export function asMessage(request: Keyed, headers: Record<string, string> = {}): Message {
+  const { type, id, args } = request;
+  if ("view" in request) {
+    const wanted = { args: args === undefined ? args : stringify(args), min_batch: request.minBatch };
+    return { method: "GET", target: path("actors", type, id, request.view) + query(wanted) };
+  }
+  // Node writes each character of a header as one byte.
+  const key = Buffer.from(request.key).toString("latin1");
+  return {
+    method: "POST",
+    target: path("actors", type, id, request.method),
+    headers: { ...headers, "idempotency-key": key, "content-type": "application/json" },
+    body: stringify(args),
+  };
+}
+
+export function asLine(request: Keyed): string {
+  const { type, id, args } = request;
+  const action =
+    "view" in request
+      ? { view: request.view, min_batch: request.minBatch }
+      : { method: request.method, key: request.key };
+  return stringify({ type, id, args, ...action }) + "\n";
+}
+
+export function path(...segments: string[]): string {
+  // An id of ".." must not be taken for a step up.
+  return "/v1/" + segments.map((it) => encodeURIComponent(it).replaceAll(".", "%2E")).join("/");
+}
+
+export function query(parameters: Record<string, string | number | boolean | undefined>): string {
+  const pairs = Object.entries(parameters).flatMap(([name, value]) =>
+    value === undefined ? [] : `${name}=${encodeURIComponent(value)}`,
+  );
+  return pairs.length > 0 ? "?" + pairs.join("&") : "";
+}

@@ -1,0 +1,106 @@
+// Against a stand-in for a node, which fails at exactly the worst moments.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingMessage } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { type Call, Client, CrankError, type Read } from "crankworks-client";
+
+type Reply = [status: number, body: string];
+
+const HANG_UP: Reply = [0, ""];
+const SILENCE: Reply = [1, ""];
+const CALL = { type: "t", id: "i", method: "m" };
+
+const problem = (status: number, outcome = "refused", more = {}): Reply => [
+  status,
+  JSON.stringify({ status, code: "c", outcome, detail: "", ...more }),
+];
+const line = (index: number) => `{"index":${index},"status":200,"result":1,"kernel":0,"batch":1}\n`;
+const frame = (cursor: string) => `id: ${cursor}\ndata: {"cursor":"${cursor}"}\n\n`;
+
+/** Gives these replies in turn, and notes what it got. */
+async function serve(replies: Reply[], timeoutMs = 180_000) {
+  const got: { request: IncomingMessage; body: string }[] = [];
+  const server = createServer(async (request, response) => {
+    const [status, body] = replies[got.push({ request, body: await text(request) }) - 1]!;
+    if (status >= 200) response.writeHead(status).end(body);
+    else if (status === HANG_UP[0]) request.socket.destroy();
+  });
+  server.keepAliveTimeout = 0;
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  server.on("connection", (socket) => socket.unref());
+  const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return { client: new Client({ urls, token: "secret", timeoutMs }), got };
+}
+
+async function expect(outcome: string, request: Call | Read, ...replies: Reply[]) {
+  const { client, got } = await serve(replies);
+  await assert.rejects(client.send(request), { outcome });
+  assert.equal(got.length, replies.length);
+  return got.map((it) => it.request.headers);
+}
+
+test("a call is refused only if every attempt was", async () => {
+  await expect("refused", CALL, problem(503), problem(429), problem(401));
+  for (const doubt of [HANG_UP, problem(504, "unknown"), [502, "{}"], [200, '{"resu']] as Reply[]) {
+    // Once on a new connection, and once on one that has been used.
+    await expect("unknown", CALL, problem(503), doubt, problem(401));
+    const headers = await expect("unknown", CALL, doubt, problem(503), problem(401));
+    const keys = new Set(headers.map((it) => it["idempotency-key"]));
+    assert.match([...keys].join(), /^\w{8}-\w{4}-7\w{3}-[89ab]\w{3}-\w{12}$/);
+    assert.equal(headers[0]!.authorization, undefined);
+  }
+  await expect("failed", CALL, HANG_UP, problem(422, "failed"));
+  await expect("stalled", CALL, problem(500, "stalled"));
+  await expect("refused", { type: "t", id: "i", view: "v" }, HANG_UP, problem(401));
+});
+
+test("a silent node is given up on, and a closed client makes no more attempts", async () => {
+  await assert.rejects((await serve([SILENCE, SILENCE], 50)).client.read("t", "i", "v"), CrankError);
+  const { client, got } = await serve([SILENCE]);
+  const call = client.send(CALL);
+  while (got.length === 0) await new Promise((wake) => setTimeout(wake, 5));
+  client.close();
+  await assert.rejects(call, { outcome: "unknown" });
+});
+
+test("a refused poll says nothing of the call", async () => {
+  await assert.rejects((await serve([problem(404)])).client.wait("r"), { outcome: "unknown" });
+});
+
+test("a batch sends again only what is unsettled", async () => {
+  const busy = (index: number) => problem(503, "refused", { index })[1] + "\n";
+  const first = line(1) + busy(3) + line(0).slice(0, -9);
+  const { client, got } = await serve([[200, first], [200, line(1) + busy(2)], problem(401)]);
+  const ends = await client.batch(Array(4).fill(CALL));
+  const outcomes = ends.map((end) => (end instanceof CrankError ? end.outcome : end.result));
+  assert.deepEqual(outcomes, ["unknown", 1, 1, "refused"]);
+  const lines = got[0]!.body.split("\n");
+  assert.equal(new Set(lines).size, 4 + 1);
+  assert.equal(got[2]!.body, `${lines[0]}\n${lines[3]}\n`);
+});
+
+test("events resume after the last whole frame", async () => {
+  const error = (status: number) => `event: error\ndata: ${problem(status)[1]}\n\n`;
+  const first = frame("1") + ":\n\nid: 5\n\n" + frame("6").slice(0, -1);
+  const { client, got } = await serve([[200, first], [200, frame("6") + error(503)], [200, error(410)]]);
+  const cursors: string[] = [];
+  await assert.rejects(async () => {
+    for await (const event of client.events(0)) cursors.push(event.cursor);
+  }, CrankError);
+  assert.deepEqual(cursors, ["1", "6"]);
+  assert.deepEqual(got.map((it) => it.request.url!.match(/after=(\d+)/)?.[1]), [undefined, "5", "6"]);
+});
+
+test("no integer is rounded, and nothing else is taken for one", async () => {
+  const json = String.raw`[9007199254740991,9007199254740992,-9223372036854775808,1.2345678901234567,1e+300,"\\","\" 12345678901234567890",{"__proto__":18446744073709551615}]`;
+  const { client, got } = await serve(Array(2).fill([200, `{"result":${json}}`]));
+  const { result } = await client.send<unknown[]>(CALL);
+  assert.deepEqual(result.slice(0, 5), [2 ** 53 - 1, 2n ** 53n, -(2n ** 63n), 1.2345678901234567, 1e300]);
+  await client.send({ ...CALL, args: result });
+  assert.equal(got[1]!.body, json);
+  await assert.rejects(client.send({ ...CALL, args: [NaN] }), TypeError);
+});

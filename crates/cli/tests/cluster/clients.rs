@@ -1,0 +1,144 @@
+//! The Python and TypeScript clients: packaged, installed from the package, and then tested.
+//!
+//! Each has its own tests in `clients/`, and the code of its README is one more. They run against a
+//! secure cluster, and write a line on standard output when they want a node killed or restarted.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use crank_forge::run;
+use crank_harness::Cluster;
+use serde_json::{Value, json};
+
+use crate::stage::{crank, setup};
+
+fn start() -> Cluster {
+    let cluster = setup(3, 2).flags(["--secure"]).start().unwrap();
+    crank(&cluster, &["deploy", crank_forge::app_path("probe").to_str().unwrap()]);
+    cluster
+}
+
+/// A copy of a client's folder, so that building it leaves nothing in the repository.
+fn copy(cluster: &Cluster, client: &str) -> PathBuf {
+    let original = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../clients").join(client);
+    run(Command::new("cp").arg("-R").arg(original).arg(cluster.folder())).unwrap();
+    cluster.folder().join(client)
+}
+
+/// All the code in a client's README, as one program.
+fn readme_code(client: &Path, language: &str) -> String {
+    let readme = fs::read_to_string(client.join("README.md")).unwrap();
+    let code: String = readme.split("```").filter_map(|it| it.strip_prefix(language)).collect();
+    assert!(code.contains("client.events("), "{code}");
+    code
+}
+
+/// Runs a program that must succeed, with its output among the test's.
+fn check(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
+
+/// Runs a program against the cluster, and does to the nodes what it asks. Returns how many died.
+fn obey(cluster: &mut Cluster, command: &mut Command) -> usize {
+    let narrow = ["token", "new", "--principal", "narrow", "--scope", "puppet/mine/*"];
+    let other = cluster.folder().join("other-authority");
+    if !other.exists() {
+        run(cluster.crank().args(["authority", "new"]).arg(&other)).unwrap();
+    }
+    command
+        .env("CRANK_URL", cluster.urls())
+        .env("CRANK_TOKEN", cluster.credentials().token.as_ref().unwrap())
+        .env("CRANK_CA_CERT", cluster.credentials().ca_cert.as_ref().unwrap())
+        .env("NARROW_TOKEN", crank(cluster, &narrow)["token"].as_str().unwrap())
+        .env("OTHER_CA_CERT", other.join("ca.pem"));
+    let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = cluster.enclose(piped).spawn().unwrap();
+    let mut killed = Vec::new();
+    for line in BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        println!("{line}");
+        if let Some(url) = line.strip_prefix("kill ") {
+            let node = cluster.all().into_iter().find(|&node| cluster.node(node).url == url);
+            killed.push(node.unwrap());
+            cluster.kill(node.as_slice()).unwrap();
+        } else if line == "restart" {
+            cluster.restart(&killed[killed.len() - 1..]).unwrap();
+            cluster.wait_until_serving().unwrap();
+        } else {
+            continue;
+        }
+        writeln!(child.stdin.as_mut().unwrap(), "done").unwrap();
+    }
+    assert!(child.wait().unwrap().success(), "its complaint is above");
+    killed.len()
+}
+
+#[test]
+fn the_python_wheel_is_typed_and_outlasts_killed_nodes() {
+    let programs = crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS).unwrap();
+    let mut cluster = start();
+    let client = copy(&cluster, "python");
+    let python = |words: &str| {
+        let mut command = Command::new(programs.join("python"));
+        command.args(words.split(' ')).current_dir(&client).env("PYTHONPATH", client.join("site"));
+        command
+    };
+    run(&mut python("-m build --no-isolation")).unwrap();
+    let wheel = format!("dist/crankworks-{}-py3-none-any.whl", env!("CARGO_PKG_VERSION"));
+    run(python("-m pip install --no-index --no-deps --target site").arg(wheel)).unwrap();
+    check(&mut python("-m mypy src"));
+    fs::remove_dir_all(client.join("src")).unwrap();
+    fs::write(client.join("readme.py"), readme_code(&client, "python")).unwrap();
+    check(&mut python("-m mypy tests readme.py"));
+
+    obey(&mut cluster, &mut python("readme.py"));
+    assert_eq!(obey(&mut cluster, &mut python("-m unittest discover -v -s tests")), 3);
+}
+
+#[test]
+fn the_npm_package_is_typed_and_outlasts_killed_nodes() {
+    let mut cluster = start();
+    let client = copy(&cluster, "typescript");
+    let tests = client.join("tests");
+    let command = |folder: &Path, words: &str| {
+        let mut command = Command::new(words.split(' ').next().unwrap());
+        command.args(words.split(' ').skip(1)).current_dir(folder);
+        command
+    };
+    assert!(!fs::read_to_string(client.join("package-lock.json")).unwrap().contains("://"));
+    run(&mut command(&client, "npm ci --prefer-offline --no-audit --ignore-scripts")).unwrap();
+    check(&mut command(&client, "npm pack --loglevel warn"));
+    let tarball = format!("../crankworks-client-{}.tgz", env!("CARGO_PKG_VERSION"));
+    run(command(&tests, "npm install --offline --no-audit").arg(tarball)).unwrap();
+    fs::write(tests.join("readme.ts"), readme_code(&client, "ts")).unwrap();
+    check(&mut command(&tests, "node ../node_modules/typescript/bin/tsc"));
+
+    let node = "node --test-reporter=spec --test-reporter-destination=stderr";
+    obey(&mut cluster, command(&tests, node).arg("dist/readme.js"));
+    obey(&mut cluster, command(&tests, node).arg("dist/attempts.js"));
+    assert_eq!(obey(&mut cluster, command(&tests, node).arg("dist/cluster.js")), 3);
+}
+
+#[test]
+fn every_node_describes_every_app_that_has_been_deployed() {
+    let mut cluster = start();
+    for node in cluster.all() {
+        let with_probe = |cluster: &Cluster| {
+            let api: Value = cluster.get(node, "/openapi.json").ok()?.json().ok()?;
+            api["paths"]["/v1/actors/puppet/{id}/perform"].is_object().then_some(api)
+        };
+        let api = cluster.wait_for("the second app", with_probe).unwrap();
+        let follow = |schema: &Value| api.pointer(&schema["$ref"].as_str().unwrap()[1..]).unwrap();
+        let schema_of = |body: &Value| body["content"]["application/json"]["schema"].clone();
+
+        let settle = &api["paths"]["/v1/actors/contract/{id}/settle"]["post"];
+        assert_eq!(follow(&schema_of(&settle["requestBody"]))["required"], json!(["qty", "price"]));
+        let balance = &api["paths"]["/v1/actors/firm/{id}/balance"]["get"];
+        let result = &schema_of(&balance["responses"]["200"])["allOf"][1]["properties"]["result"];
+        assert_eq!(follow(result)["properties"]["cash"]["type"], "integer");
+        assert!(api["paths"]["/v1/actors/puppet/{id}/backstage"].is_null());
+        let puppet = api["tags"].as_array().unwrap().iter().find(|tag| tag["name"] == "puppet");
+        assert_eq!(puppet.unwrap()["x-app"]["name"], "probe");
+    }
+}
