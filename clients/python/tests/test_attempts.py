@@ -34,7 +34,9 @@ class Attempts(unittest.TestCase):
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                got.append((self.headers, self.rfile.read(int(self.headers["content-length"] or 0))))
+                got.append(
+                    (self.headers, self.rfile.read(int(self.headers["content-length"] or 0)))
+                )
                 status, body = replies[len(got) - 1]
                 if status:
                     self.wfile.write(f"HTTP/1.0 {status} X\r\n\r\n{body}".encode())
@@ -73,7 +75,11 @@ class Attempts(unittest.TestCase):
     def test_a_batch_sends_again_only_what_is_unsettled(self) -> None:
         calls = [Call("t", "i", "m") for _ in range(4)]
         busy = '{"index": 3, ' + problem(503)[1][1:] + "\n"
-        client = self.serve((200, line(1) + busy + line(0)[:-9]), (200, line(1) + busy.replace("3,", "2,", 1)), problem(401))
+        client = self.serve(
+            (200, line(1) + busy + line(0)[:-9]),
+            (200, line(1) + busy.replace("3,", "2,", 1)),
+            problem(401),
+        )
         ends = [end.outcome if isinstance(end, Error) else Answer for end in client.batch(calls)]
         self.assertEqual(ends, ["unknown", Answer, Answer, "refused"])
         keys = [json.loads(text)["key"] for text in self.got[2][1].splitlines()]

@@ -23,7 +23,7 @@ export async function sendAll<T>(nodes: Nodes, requests: Keyed[], timeoutMs: num
   for (let start = 0; start < written.length; start += LINES_MAX) {
     const group = written.slice(start, start + LINES_MAX);
     const lines: Line<T>[] = group.map((it) => ({ ...it, effort: new Effort(timeoutMs, it.key) }));
-    for (let unsettled = lines; unsettled.length > 0; ) {
+    for (let unsettled = lines; unsettled.length > 0;) {
       const pauseMs = await attempt(nodes, unsettled);
       unsettled = unsettled.filter((line) => !line.end);
       if (unsettled.length > 0) await sleep(pauseMs);

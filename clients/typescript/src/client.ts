@@ -8,7 +8,12 @@ import { type EventOptions, Events } from "./events.js";
 import { type Message, Nodes } from "./nodes.js";
 import { asMessage, type Call, keyed, path, type Read } from "./request.js";
 
-const STILL_RUNNING = { status: 202, code: "running", outcome: "unknown", detail: "it has not ended" } as const;
+const STILL_RUNNING = {
+  status: 202,
+  code: "running",
+  outcome: "unknown",
+  detail: "it has not ended",
+} as const;
 
 /** How to reach a cluster. */
 export interface ClientOptions {
@@ -49,12 +54,24 @@ export class Client {
   }
 
   /** Calls a method, at most once for each key, and waits for its end. */
-  call<T = unknown>(type: string, id: string, method: string, args?: unknown, options: Pick<Call, "key"> = {}) {
+  call<T = unknown>(
+    type: string,
+    id: string,
+    method: string,
+    args?: unknown,
+    options: Pick<Call, "key"> = {},
+  ) {
     return this.send<T>({ type, id, method, args, ...options });
   }
 
   /** Reads a view: linearizably, unless `minBatch` lets any replica that far on answer. */
-  read<T = unknown>(type: string, id: string, view: string, args?: unknown, options: Pick<Read, "minBatch"> = {}) {
+  read<T = unknown>(
+    type: string,
+    id: string,
+    view: string,
+    args?: unknown,
+    options: Pick<Read, "minBatch"> = {},
+  ) {
     return this.send<T>({ type, id, view, args, ...options });
   }
 
@@ -72,7 +89,10 @@ export class Client {
   }
 
   /** Polls until a saved call has ended. If it runs on, the error is `unknown` (`running`). */
-  async wait<T = unknown>(request: Receipt | string, { timeoutMs = this.#timeoutMs } = {}): Promise<Answer<T>> {
+  async wait<T = unknown>(
+    request: Receipt | string,
+    { timeoutMs = this.#timeoutMs } = {},
+  ): Promise<Answer<T>> {
     const name = typeof request === "string" ? request : request.request;
     if (name === undefined) throw new TypeError("only a call can be waited for");
     const effort = new Effort(timeoutMs, undefined, true);

@@ -57,7 +57,7 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Event<T>> {
     const { type, id, topic, follow = true, signal } = this.options;
-    for (let effort: Effort | undefined; ; ) {
+    for (let effort: Effort | undefined; ;) {
       const url = this.nodes.current;
       const wanted = query({ kernel: this.kernel, after: this.cursor, type, id, topic, follow });
       const message: Message = { method: "GET", target: path("events") + wanted, signal };

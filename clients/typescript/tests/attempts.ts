@@ -86,13 +86,20 @@ test("a batch sends again only what is unsettled", async () => {
 test("events resume after the last whole frame", async () => {
   const error = (status: number) => `event: error\ndata: ${problem(status)[1]}\n\n`;
   const first = frame("1") + ":\n\nid: 5\n\n" + frame("6").slice(0, -1);
-  const { client, got } = await serve([[200, first], [200, frame("6") + error(503)], [200, error(410)]]);
+  const { client, got } = await serve([
+    [200, first],
+    [200, frame("6") + error(503)],
+    [200, error(410)],
+  ]);
   const cursors: string[] = [];
   await assert.rejects(async () => {
     for await (const event of client.events(0)) cursors.push(event.cursor);
   }, CrankError);
   assert.deepEqual(cursors, ["1", "6"]);
-  assert.deepEqual(got.map((it) => it.request.url!.match(/after=(\d+)/)?.[1]), [undefined, "5", "6"]);
+  assert.deepEqual(
+    got.map((it) => it.request.url!.match(/after=(\d+)/)?.[1]),
+    [undefined, "5", "6"],
+  );
 });
 
 test("no integer is rounded, and nothing else is taken for one", async () => {

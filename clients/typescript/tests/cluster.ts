@@ -41,7 +41,10 @@ test("integers, ids and keys arrive as they are", async () => {
     assert.deepEqual(read.result, [id]);
     assert((await client.kernels()).includes(answer.kernel));
     const events = client.events(answer.kernel, { id, follow: false });
-    assert.deepEqual((await all(events)).map((event) => event.topic), [id]);
+    assert.deepEqual(
+      (await all(events)).map((event) => event.topic),
+      [id],
+    );
     assert.deepEqual(await all(events), []);
   }
   await expect(client, perform("i", { Add: 2 ** 53 + 1 }), "refused", "bad_argument");
@@ -74,7 +77,10 @@ test("a long batch keeps its order, and so do more reads than there are connecti
   await client.send(perform("b", ...rows.map((row, n) => ({ Put: [n, row] }))));
   const reads = Array.from({ length: 3000 }, (_, n) => peek("b", { Get: n % 7 }));
   const singly = await Promise.all(reads.slice(0, 300).map((read) => client.send<string[]>(read)));
-  for (const [ends, length] of [[await client.batch<string[]>(reads), 3000], [singly, 300]] as const) {
+  for (const [ends, length] of [
+    [await client.batch<string[]>(reads), 3000],
+    [singly, 300],
+  ] as const) {
     assert.equal(ends.filter((end, n) => "result" in end && end.result[0] === rows[n % 7]).length, length);
   }
 });
@@ -90,7 +96,9 @@ test("each call and event happens once while nodes are killed", async () => {
     // The sleep keeps most calls saved but unanswered, which is when a kill hurts.
     const call = perform("k", { Add: 1 }, "Count", { Emit: "added" }, { Sleep: 30 });
     while (!isStopped) {
-      for (const end of atOnce > 1 ? await client.batch(Array(atOnce).fill(call)) : [await client.send(call)]) {
+      for (const end of atOnce > 1
+        ? await client.batch(Array(atOnce).fill(call))
+        : [await client.send(call)]) {
         if (end instanceof CrankError) throw end;
         counts.push(Number(end.result));
       }
@@ -122,9 +130,15 @@ test("each call and event happens once while nodes are killed", async () => {
     quiet.abort();
   }
   await listener;
-  assert.deepEqual(counts.toSorted((a, b) => a - b), counts.map((_, index) => index + 1));
+  assert.deepEqual(
+    counts.toSorted((a, b) => a - b),
+    counts.map((_, index) => index + 1),
+  );
   assert.deepEqual((await client.read("puppet", "k", "peek", ["Count"])).result, [`${counts.length}`]);
   const emitted = await all(client.events(kernel, { id: "k", follow: false }));
-  assert.deepEqual(heard, emitted.map((event) => event.cursor));
+  assert.deepEqual(
+    heard,
+    emitted.map((event) => event.cursor),
+  );
   assert.equal(heard.length, counts.length);
 });
