@@ -53,8 +53,8 @@ fn obey(cluster: &mut Cluster, command: &mut Command) -> usize {
         .env("CRANK_CA_CERT", cluster.credentials().ca_cert.as_ref().unwrap())
         .env("NARROW_TOKEN", crank(cluster, &narrow)["token"].as_str().unwrap())
         .env("OTHER_CA_CERT", other.join("ca.pem"));
-    let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut child = cluster.enclose(piped).spawn().unwrap();
+    let piped = cluster.enclose(command).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = piped.spawn().unwrap();
     let mut killed = Vec::new();
     for line in BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap) {
         println!("{line}");
@@ -136,7 +136,7 @@ fn every_node_describes_every_app_that_has_been_deployed() {
         assert_eq!(follow(&schema_of(&settle["requestBody"]))["required"], json!(["qty", "price"]));
         let balance = &api["paths"]["/v1/actors/firm/{id}/balance"]["get"];
         let result = &schema_of(&balance["responses"]["200"])["allOf"][1]["properties"]["result"];
-        assert_eq!(follow(result)["properties"]["cash"]["type"], "integer");
+        assert_eq!(follow(&follow(result)["properties"]["cash"])["type"], "integer");
         assert!(api["paths"]["/v1/actors/puppet/{id}/backstage"].is_null());
         let puppet = api["tags"].as_array().unwrap().iter().find(|tag| tag["name"] == "puppet");
         assert_eq!(puppet.unwrap()["x-app"]["name"], "probe");
