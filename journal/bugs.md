@@ -156,3 +156,7 @@ alone, on its third run.
 **A secure cluster did not find itself again after every address had changed.** Seeds that hold the authority's key knock with their
 node's certificate, and a knock took the join secret, so they could not tell each other where they were. A node may now announce its own
 move. Found by running the test of changed addresses with TLS on.
+
+**A node hung up without warning after an early answer.** Over HTTP/1.1, a 404, a 405 or a route that takes no body answered before the
+body had come, and the connection was then closed under the client's next write. Only the guard's refusals read what was left; now every
+request's body does so when it is dropped. Found by Schemathesis on a busy machine, which lost one request in 2,188 to a closed connection.

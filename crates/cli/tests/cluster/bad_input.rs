@@ -93,6 +93,26 @@ fn oversized_bodies_are_413() {
 }
 
 #[test]
+fn a_connection_outlasts_an_answer_that_was_given_before_the_body_came() {
+    let mut cluster = start(3, 1);
+    for target in ["PUT /v1/rules", "POST /nowhere", "GET /healthz"] {
+        // A node waits only so long for the body, so a try that this machine held up proves nothing.
+        let goes_on = |cluster: &Cluster| {
+            let address = cluster.node(1).url.trim_start_matches("http://");
+            let mut socket = TcpStream::connect(address).unwrap();
+            socket.set_read_timeout(Some(PATIENCE)).unwrap();
+            let head = format!("{target} HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2\r\n\r\n");
+            socket.write_all(head.as_bytes()).unwrap();
+            socket.read_exact(&mut [0]).unwrap();
+            let next = "{}GET /healthz HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
+            socket.write_all(next.as_bytes()).ok()?;
+            std::io::read_to_string(socket).ok()?.contains("HTTP/1.1 200").then_some(())
+        };
+        cluster.wait_for("a second answer", goes_on).unwrap();
+    }
+}
+
+#[test]
 fn unknown_actors_and_methods_are_turned_away_by_name() {
     while_trading(|cluster| {
         for (path, unknown) in [("bank/a/open", "bank"), ("firm/a/merge", "merge")] {

@@ -1,11 +1,16 @@
 //! Bodies, within limits of size and time.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use hyper::body::{Frame, Incoming, SizeHint};
+use hyper::{Request, Version};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
 use super::error::ApiError;
@@ -37,10 +42,55 @@ pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec
     }
 }
 
-/// Reads and drops the body of a request that was refused, for long enough that its sender sees why.
-pub fn discard(body: Body) {
-    if !body.is_end_stream() {
-        tokio::spawn(read(body, 0, Instant::now() + DISCARD_LIMIT));
+/// A request's body. Over HTTP/1.1, whatever its handler leaves unread is read and dropped.
+///
+/// The connection would otherwise be closed without warning, under a client that is still sending and
+/// never sees its answer, or under the request that follows.
+pub struct Drained {
+    /// None once it has ended.
+    rest: Option<Incoming>,
+    is_multiplexed: bool,
+}
+
+impl Drained {
+    pub fn request(request: Request<Incoming>) -> Request<Self> {
+        let is_multiplexed = request.version() >= Version::HTTP_2;
+        request.map(|body| Self { rest: Some(body), is_multiplexed })
+    }
+}
+
+impl HttpBody for Drained {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Some(rest) = &mut self.rest else { return Poll::Ready(None) };
+        let frame = ready!(Pin::new(rest).poll_frame(context));
+        if !matches!(frame, Some(Ok(_))) {
+            self.rest = None;
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.as_ref().is_none_or(Incoming::is_end_stream)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.rest.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+    }
+}
+
+impl Drop for Drained {
+    fn drop(&mut self) {
+        if let Some(rest) = self.rest.take_if(|rest| !self.is_multiplexed && !rest.is_end_stream())
+            && let Ok(runtime) = Handle::try_current()
+        {
+            runtime.spawn(read(Body::new(rest), 0, Instant::now() + DISCARD_LIMIT));
+        }
     }
 }
 

@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::body::Drained;
 use super::guard::Visit;
 use super::{Door, body};
 use crate::listen::accept;
@@ -120,7 +121,7 @@ impl Host {
             // HTTP/1.1 has one answer waiting at most.
             let payer = (request.version() >= Version::HTTP_2).then(|| Arc::clone(visit));
             let may_be_free = !request.uri().path().starts_with("/v1/");
-            self.service.call(request).map_ok(move |response| match payer {
+            self.service.call(Drained::request(request)).map_ok(move |response| match payer {
                 Some(visit) if may_be_free || !response.status().is_success() => {
                     response.map(|body| body::holding(body, visit.give_unpaid()))
                 }

@@ -147,12 +147,7 @@ async fn guard<T: 'static>(
             request.extensions_mut().insert(pass);
             (places, watch)
         }),
-        Err(refusal) => {
-            if !is_multiplexed {
-                body::discard(request.into_body());
-            }
-            return refusal.into_response();
-        }
+        Err(refusal) => return refusal.into_response(),
     };
     let (answer, is_counted) = (handler.call(request, door), places.are_counted());
     let answer = async { (answer.await, places) };
