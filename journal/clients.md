@@ -46,3 +46,6 @@ while answers go unread. So a body is at most 64 KiB in Python.
 Kills show that failover works, but cannot be aimed between two bytes. So each client also runs against a scripted stand-in, which hangs up after
 reading a call, or in the middle of a line or a frame. On the real cluster each call adds one and returns the count, and then sleeps, so that a
 kill finds most calls saved and unanswered; the counts must be exactly 1 to N.
+
+They can fail: a Python client that took a new key for each attempt left gaps in those counts, and a TypeScript one that did not move its
+cursor heard events twice.
