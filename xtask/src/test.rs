@@ -83,5 +83,5 @@ fn check_promises() -> Result<()> {
     run(cargo(&["build", "--bins", "--tests", "--target-dir", "target"]).args(EVERYTHING))?;
     let programs = ["--crank", "target/debug/crank", "--tidewater", "target/debug/tidewater"];
     let mut check = command("python3", &["-B", "checks/promises/run", "--quick"]);
-    run(check.args(programs).args(["--app", "target/apps/tidewater.wasm"]))
+    run(check.args(programs))
 }

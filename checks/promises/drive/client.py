@@ -15,20 +15,26 @@ PASSING = (None, 429, 503, 504)
 class Client:
     def __init__(self, cluster):
         self.cluster, self.record = cluster, cluster.record
+        self.receipts = []
 
     def address(self, node):
         url = urlsplit(self.cluster.nodes[node]["url"])
         return url.hostname, url.port
 
+    def connection(self, node, timeout=PATIENCE_S):
+        if self.cluster.tls:
+            return http.client.HTTPSConnection(*self.address(node), timeout=timeout, context=self.cluster.tls)
+        return http.client.HTTPConnection(*self.address(node), timeout=timeout)
+
     def exchange(self, node, method, path, body=None, headers=None):
         """`broken` says why there is no status: `unsent`, `lost` or `silent`."""
         seen = {"node": node, "start": time.monotonic(), "status": None, "body": {}, "broken": "unsent"}
-        connection = http.client.HTTPConnection(*self.address(node), timeout=PATIENCE_S)
+        connection = self.connection(node)
         try:
             connection.connect()
             seen["broken"] = "lost"
             try:
-                connection.request(method, path, body, headers or {})
+                connection.request(method, path, body, self.cluster.headers | (headers or {}))
             except (BrokenPipeError, ConnectionResetError):
                 pass  # A node may answer, and hang up, before it has read a body that is too large.
             response = connection.getresponse()
@@ -61,7 +67,7 @@ class Client:
             seen = self.exchange(node, "GET", _path(operation) + query)
         else:
             seen = self.exchange(node, "GET", f"/v1/requests/{quote(operation['request'])}")
-        return self.record.add("attempt", **operation, **seen)
+        return self._note(**operation, **seen)
 
     def send_together(self, node, operations):
         """The same for several calls and reads, through `/v1/batch`."""
@@ -72,8 +78,13 @@ class Client:
             body = answers.get(index, {})
             broken = None if body else seen["broken"] or "lost"
             own = {"node": node, "start": seen["start"], "end": seen["end"], "status": body.get("status"), "body": body}
-            attempts.append(self.record.add("attempt", **operation, **own, broken=broken, batched=True))
+            attempts.append(self._note(**operation, **own, broken=broken, batched=True))
         return attempts
+
+    def _note(self, **attempt):
+        if "hash" in attempt["body"]:
+            self.receipts.append(attempt["body"])
+        return self.record.add("attempt", **attempt)
 
     def insist(self, attempt, passing=PASSING):
         """Gives `attempt` one node after another until the answer is not one that will pass."""

@@ -1,6 +1,5 @@
-"""After the faults: settle every doubt, read the books, and audit the history."""
+"""After the faults: settle every doubt, and read the books and the feeds."""
 
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from .client import PASSING, poll, read
@@ -33,6 +32,7 @@ def close_books(stage):
     answered = _distinct(traffic.answered)
     _each(client.finish, stage.chance.sample(answered, min(400, len(answered))))
     _each(lambda actor: client.finish(read(actor) | {"closing": True}), traffic.market.actors)
+    traffic.world.read_every_feed()
 
 
 def _is_at_rest(stage):
@@ -42,30 +42,3 @@ def _is_at_rest(stage):
     before = positions()
     stage.linger(0.7)
     return len(before) == len(stage.groups) and positions() == before
-
-
-def audit(stage):
-    cluster, record = stage.cluster, stage.record
-    for kernel, group in stage.groups.items():
-        last = stage.traffic.batch_seen[kernel]
-        for batch in {1, last, *stage.chance.sample(range(1, last), min(25, last - 1))}:
-            for node in group:
-                stage.wait("own-hashes", f"node {node} has batch {batch} of kernel {kernel}", lambda: stage.traffic.ask_hash(node, kernel, batch))
-        beyond = stage.client.exchange(group[0], "GET", f"/v1/node/kernels/{kernel}/batches/{last + 10**6}")
-        record.observe("own-hashes", "a batch that is not reached", {"status": 404}, beyond)
-
-    export = cluster.folder / "export"
-    record.observe("replay", "crank history export", {"exit": 0}, cluster.crank("history", "export", export))
-    for flags in (["--from-start"], []):
-        record.add("replay", until=None, **cluster.crank("replay", export, *flags))
-    for kernel in stage.chance.sample(list(stage.groups), 2):
-        until = stage.chance.randint(1, stage.traffic.batch_seen[kernel])
-        stage.wait("own-hashes", f"batch {until} is known", lambda: stage.traffic.ask_hash(stage.groups[kernel][0], kernel, until))
-        record.add("replay", until=until, **cluster.crank("replay", export, "--kernel", kernel, "--until", until))
-
-    segment = stage.chance.choice(sorted(export.glob("kernels/0/history/*")))
-    data = bytearray(segment.read_bytes())
-    data[stage.chance.randrange(len(data))] ^= 1
-    segment.write_bytes(data)
-    record.observe("replay", "one flipped bit fails a replay", {"exit": 1, "report": {"ok": False}}, cluster.crank("replay", export, "--kernel", 0))
-    shutil.rmtree(export)

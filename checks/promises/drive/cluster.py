@@ -3,7 +3,10 @@
 import contextlib
 import json
 import os
+import random
 import signal
+import socket
+import ssl
 import struct
 import subprocess
 import time
@@ -11,6 +14,7 @@ from pathlib import Path
 
 from .network import Network
 from .record import PATIENCE_S, Stuck
+from .world import open_witness
 
 # Longer than any run, and shorter than the jumps that clocks are given.
 KEY_WINDOW_MS = 2 * 3600 * 1000
@@ -26,24 +30,52 @@ def _thread_states(pid):
     return states
 
 
+def _free_address():
+    """Below the ports that the system gives to connections, one of which would take it during a restart."""
+    while True:
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", random.randrange(10_000, 20_000))) as listener:
+            return "%s:%d" % listener.getsockname()
+
+
 class Cluster:
     def __init__(self, programs, folder, record):
         self.programs, self.folder, self.record = programs, folder, record
         self.nodes, self.processes, self.dev = {}, {}, None
         # A user's own CRANK_* settings must not reach the nodes.
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("CRANK_")}
+        self.tls, self.headers, self.credentials = None, {}, {}
+        self.witness, self.store = open_witness(record), folder / "store"
 
-    def found(self, nodes, replicas, kernels):
-        flags = dict(nodes=nodes, replicas=replicas, kernels=kernels, port=0, dir=self.folder / "dev", app=self.programs.app)
+    def found(self, story):
+        flags = dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0, dir=self.folder / "dev", app=self.programs.app)
         flags |= {"checkpoint-bytes": 30_000, "key-window-ms": KEY_WINDOW_MS, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
-        command = [self.programs.crank, "dev", "--allow-faults", *(f"--{name}={value}" for name, value in flags.items())]
+        flags |= {"allow-outbound": self.witness} | ({"archive": self.store, "local-batches": 20} if story.archived else {})
+        if story.relayed:
+            self.environment |= {"CRANK_PACKETS": "10", "CRANK_DIRECT_PACKETS": "10"}
+        command = [self.programs.crank, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
         with open(self.folder / "dev.log", "w") as log:
             self.dev = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
         described = self.folder / "dev" / "cluster.json"
         self.record.wait("commands", "crank dev writes cluster.json", described.exists)
-        self.nodes = {node["id"]: node for node in json.loads(described.read_text())["nodes"]}
-        self.ids, self.kernels = sorted(self.nodes), range(kernels)
+        description = json.loads(described.read_text())
+        if story.secure:
+            self.tls = ssl.create_default_context(cafile=description["ca_cert"])
+            self.headers = {"Authorization": f"Bearer {description['token']}"}
+            self.credentials = {"CRANK_TOKEN": description["token"], "CRANK_CA_CERT": description["ca_cert"]}
+        self.nodes = {node["id"]: node for node in description["nodes"]}
+        self.ids, self.kernels = sorted(self.nodes), range(story.kernels)
         self.network = Network({id: node["peer"] for id, node in self.nodes.items()})
+        self.record.wait("commands", "a second app is deployed", lambda: self.crank("deploy", self.programs.crier)["exit"] == 0)
+
+    def add_node(self):
+        """Starts a newcomer with the last founder's command. It has no clients of its own, and no proxies."""
+        id, last = max(self.nodes) + 1, self.nodes[self.ids[-1]]
+        own = {"--data-dir": str(self.folder / f"newcomer-{id}"), "--http": _free_address(), "--advertise": _free_address()}
+        command = [own.get(flag, word) for flag, word in zip([None, *last["command"]], last["command"])]
+        self.nodes[id] = {"command": command, "data_dir": own["--data-dir"], "url": f"{'https' if self.tls else 'http'}://{own['--http']}"}
+        self.set_machine(id)
+        self.start(id)
+        return id
 
     def move_behind_proxies(self):
         for id in self.ids:
@@ -54,7 +86,7 @@ class Cluster:
         self.start(*self.ids)
 
     def command(self, id):
-        command = self.nodes[id]["command"] + ["--via", self.network.detours_of(id)]
+        command = self.nodes[id]["command"] + (["--via", self.network.detours_of(id)] if id in self.ids else [])
         return command + ["--request-timeout-ms", str(REQUEST_TIMEOUT_MS)]
 
     def start(self, *ids):
@@ -102,13 +134,13 @@ class Cluster:
         return self.folder / f"node-{id}.log"
 
     def urls(self):
-        return ",".join(node["url"] for node in self.nodes.values())
+        return ",".join(self.nodes[id]["url"] for id in self.ids)
 
     def crank(self, *arguments):
         """Runs a command, and gives its exit status with what it reported."""
         done = subprocess.run(
             [self.programs.crank, "--json", *map(str, arguments)],
-            env=self.environment | {"CRANK_URL": self.urls(), "CRANK_TIMEOUT_MS": str(PATIENCE_S * 1000)},
+            env=self.environment | self.credentials | {"CRANK_URL": self.urls(), "CRANK_TIMEOUT_MS": str(PATIENCE_S * 1000)},
             capture_output=True, text=True, timeout=5 * PATIENCE_S,
         )
         try:

@@ -1,6 +1,7 @@
 """Disks that come back empty, old or damaged, or that fail."""
 
 import contextlib
+import ctypes
 import json
 import shutil
 
@@ -97,6 +98,17 @@ def _spoil(chance, file, how):
         file.write_bytes(data)
 
 
+def _is_sealed(file):
+    """It ends with the XXH3-128 of the rest, as the system's own libxxhash computes it."""
+    class Hash(ctypes.Structure):
+        _fields_ = [("low", ctypes.c_uint64), ("high", ctypes.c_uint64)]
+
+    digest = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+    digest.argtypes, digest.restype = [ctypes.c_char_p, ctypes.c_size_t], Hash
+    found = digest(file[:-16], len(file[:-16]))
+    return int.from_bytes(file[-16:], "little") == found.high << 64 | found.low
+
+
 def _readings(file):
     """A segment's body, with its root and signatures if it may end with those: see docs/storage.md."""
     content = file[:-16]
@@ -122,7 +134,7 @@ def _is_restored(stage, node, file, whole, spoilt):
         return all(any(part in copy for copy in known) for part in parts)
 
     ends = [end for body, end in _readings(now).items() if body in _readings(whole)]
-    return now == whole or (now != spoilt and any(now in copies or is_known(*end) for end in ends))
+    return now == whole or (now != spoilt and _is_sealed(now) and any(now in copies or is_known(*end) for end in ends))
 
 
 def _damage(stage, patterns):

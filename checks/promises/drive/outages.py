@@ -94,6 +94,16 @@ def partition_one_way(stage):
         stage.recovered()
 
 
+def slow_a_leader(stage):
+    """Its node runs for a fifth of the time, in slices too short for an election."""
+    leader = stage.cast()[1][0]
+    for _ in range(40):
+        stage.cluster.pause(leader)
+        stage.linger(0.12)
+        stage.cluster.resume(leader)
+        stage.linger(0.03)
+
+
 def _hours_out(stage, node):
     """By its log, which shows that the fault really took."""
     stamps = re.findall(r"^\d{4}-\d\d-\d\dT[\d:]{8}", stage.cluster.log(node).read_text(errors="replace"), re.MULTILINE)

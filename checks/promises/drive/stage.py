@@ -11,10 +11,25 @@ class Stage:
         self.traffic, self.chance = traffic, chance
         self.client, self.cluster, self.record = traffic.client, traffic.cluster, traffic.record
         self.network, self.nodes = self.cluster.network, self.cluster.ids
-        kernels = self.client.insist(lambda node: self.client.exchange(node, "GET", "/v1/cluster"))["body"]["kernels"]
-        self.groups = {kernel["id"]: [replica["node"] for replica in kernel["replicas"]] for kernel in kernels}
+        self.wait("recovers", "every group is whole", self.find_groups)
         self.minority = len(self.groups[0]) // 2
         self.majority = self.minority + 1
+
+    def survey(self, nodes):
+        """What one of these nodes says of each kernel, and of `control`. It goes into no record."""
+        seen = self.client.get(self.chance.choice(nodes), "/v1/cluster")
+        return {kernel["id"]: kernel for kernel in seen["kernels"]} | {"control": seen["control"]} if seen else {}
+
+    def find_groups(self, nodes=None):
+        """Learns who holds what, if nothing is on its way and all serve, the control plane included."""
+        found = self.survey(nodes or self.nodes)
+        for kernel in found.values():
+            serving = sorted(each["node"] for each in kernel["replicas"] if each["state"] == "serving")
+            if kernel["joining"] or kernel["leaving"] or serving != sorted(kernel["wanted"]) or len(serving) != kernel["size"]:
+                return False
+        if found:
+            self.groups = {id: sorted(kernel["wanted"]) for id, kernel in found.items() if id != "control"}
+        return bool(found)
 
     def others(self, nodes):
         return [node for node in self.nodes if node not in nodes]
@@ -36,7 +51,7 @@ class Stage:
         time.sleep(self.chance.uniform(0.5, 1.5) * seconds)
 
     def kernels_held_by(self, nodes):
-        return [kernel for kernel, group in self.groups.items() if len(set(group) & set(nodes)) >= self.majority]
+        return [kernel for kernel, group in self.groups.items() if len(set(group) & set(nodes)) > len(group) // 2]
 
     def goes_on(self, nodes, promise="goes-on"):
         """Every kernel that has a majority among these nodes takes new input."""
@@ -55,7 +70,7 @@ class Stage:
             replicas = self.client.replicas(node)
             return replicas and all(each["state"] == "serving" and each["history"] >= kept.get(kernel, 0) for kernel, each in replicas.items())
 
-        for node in self.nodes:
+        for node in sorted({node for group in self.groups.values() for node in group}):
             self.wait(promise, f"node {node} serves, with its history", lambda: is_whole(node))
         self.goes_on(self.nodes, promise)
 

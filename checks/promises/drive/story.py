@@ -7,7 +7,7 @@ import time
 import traceback
 from dataclasses import dataclass, replace
 
-from . import closing, contract, disks, divergence, incidents, outages
+from . import audit, changes, closing, contract, disks, divergence, incidents, outages
 from .client import Client
 from .cluster import Cluster
 from .record import Record
@@ -23,27 +23,45 @@ class Story:
     kernels: int
     faults: tuple
     afterwards: tuple = ()
+    secure: bool = False
+    archived: bool = False
+    relayed: bool = False
 
 
-EVERY_FAULT = (
+FAILURES = (
     outages.kill_minority, outages.kill_majority, outages.kill_all, outages.stop_gracefully,
     outages.wake_a_deposed_leader, outages.pause_majority, outages.partition, outages.partition_one_way,
-    outages.jump_a_clock, outages.storm,
+    outages.jump_a_clock, outages.slow_a_leader, outages.storm,
     disks.wipe_minority, disks.roll_back_minority, disks.forget_by_wipe, disks.forget_by_old_disk,
     disks.damage_log, disks.damage_archive, disks.damage_everything, disks.fail_a_sync,
     divergence.diverge_leader, divergence.diverge_followers, divergence.diverge_majority, divergence.forget_a_repair,
 )
+CHANGES = (
+    changes.move_amid_kills, changes.move_past_a_sleeper, changes.heal_amid_kills, changes.resize_amid_kills,
+    changes.join_and_leave, changes.upgrade_amid_kills, audit.export_under_load,
+)
+# Between the changes, so that these meet groups that have moved.
+BETWEEN = (
+    outages.kill_minority, outages.kill_majority, outages.partition, outages.slow_a_leader, outages.storm,
+    disks.wipe_minority, disks.roll_back_minority, disks.forget_by_old_disk, divergence.diverge_leader,
+)
+EVERY_FAULT = (*FAILURES, *CHANGES, changes.orders_outlast_a_crash)
 
-THREE = Story("three", 3, 3, 4, EVERY_FAULT, (disks.lose_most_disks, disks.leave_a_disk_out))
-FIVE = Story("five", 5, 5, 3, EVERY_FAULT, (disks.lose_most_disks, disks.leave_a_disk_out))
+THREE = Story("three", 3, 3, 4, FAILURES, (disks.lose_most_disks, disks.leave_a_disk_out))
+FIVE = Story("five", 5, 5, 3, FAILURES, (disks.lose_most_disks, disks.leave_a_disk_out))
 # Groups of three on five nodes: some kernels fail while others go on, and some nodes only forward.
-SPREAD = Story("spread", 5, 3, 5, EVERY_FAULT, (contract.everything,))
+SPREAD = Story("spread", 5, 3, 5, FAILURES, (contract.everything,))
+# As it would be run: TLS and tokens, history in a shared store, and so few packets that followers carry some.
+SECURE = Story("secure", 5, 3, 5, (*CHANGES, *BETWEEN, changes.orders_outlast_a_crash), (audit.audit_the_store,), secure=True, archived=True, relayed=True)
+# Groups of five, which can be healed while other members restart.
+ROOMY = Story("roomy", 6, 5, 3, (*CHANGES, *BETWEEN), relayed=True)
 
-FULL = (THREE, FIVE, SPREAD)
+FULL = (THREE, FIVE, SPREAD, SECURE, ROOMY)
 QUICK = (
     replace(THREE, faults=(disks.forget_by_old_disk, divergence.diverge_majority, disks.fail_a_sync, outages.kill_all)),
     replace(FIVE, faults=(divergence.diverge_leader, outages.wake_a_deposed_leader, disks.forget_by_wipe, disks.damage_everything), afterwards=()),
     replace(SPREAD, faults=(outages.kill_majority, outages.jump_a_clock)),
+    replace(SECURE, faults=(changes.move_amid_kills, changes.heal_amid_kills, changes.upgrade_amid_kills, changes.orders_outlast_a_crash)),
 )
 
 
@@ -74,10 +92,11 @@ def tell(story, programs, folder, seed):
         scene(stage)
 
     try:
-        cluster.found(story.nodes, story.replicas, story.kernels)
+        cluster.found(story)
         traffic.open()
         cluster.move_behind_proxies()
         stage = Stage(traffic, chance)
+        changes.hold_still(stage)
         stage.recovered()
         incidents.send_dead_letters(stage)
         traffic.start()
@@ -85,9 +104,10 @@ def tell(story, programs, folder, seed):
             traffic.keep_load_running()
             stage.linger(0.5)
             play(fault)
+            stage.wait("recovers", "every group is whole", stage.find_groups)
             stage.recovered()
         traffic.stop()
-        for scene in (closing.close_books, incidents.look_for_incidents, closing.audit, *story.afterwards):
+        for scene in (closing.close_books, incidents.look_for_incidents, audit.audit, *story.afterwards):
             play(scene)
         for node in cluster.ids:
             cluster.note_whether_running(node)

@@ -9,6 +9,7 @@ import threading
 from .client import FINAL, PASSING, call, poll, read
 from .market import Market, fresh_key, id_of
 from .record import PATIENCE_S, Stuck
+from .world import World
 
 LONG_NAP_MS = 3 * 3600 * 1000
 
@@ -29,6 +30,7 @@ class Traffic:
         for sink in self.sinks:
             self.market.open(sink, {"cash": 0, "holdings": {}})
         self.busy_actors.extend(self.sinks)
+        self.world = World(self)
         naps = [call(drill, "nap", {"ms": LONG_NAP_MS}, fresh_key()) | {"async": True} for drill in self.drills]
         self.long_naps = [self.client.finish(nap) for nap in naps]
 
@@ -41,7 +43,10 @@ class Traffic:
             self._repeat(0.3 * nodes, self.flood, node)
             self._repeat(0.3 * nodes, self.drill, node)
             self._repeat(0.2 * nodes, self.ask_again, node)
+            self._repeat(0.1 * nodes, self.world.cry, node)
             self._repeat(1, self.watch, node)
+        for kernel in self.cluster.kernels:
+            self._repeat(0.2, self.world.listen, kernel)
         self._repeat(0.5, lambda: len(self.market.trades) > 400 or self.market.extend())
 
     def stop(self):
@@ -65,6 +70,7 @@ class Traffic:
         thread = threading.Thread(target=guarded, daemon=True)
         thread.start()
         self._threads.append(thread)
+        return thread
 
     def _repeat(self, mean_gap_s, step, *arguments):
         def loop():
@@ -161,7 +167,7 @@ class Traffic:
         flags = dict(url=self.cluster.urls(), firms=60, contracts=300, rate=100, seconds=12, skew="clearing", threads=1)
         flags["timeout-ms"] = 3 * PATIENCE_S * 1000
         command = [self.cluster.programs.tidewater, "load", "--json", "--quiet", *(f"--{name}={value}" for name, value in flags.items())]
-        self._load = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        self._load = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=self.cluster.environment | self.cluster.credentials)
 
     def collect_load(self):
         if not self._load:

@@ -17,7 +17,7 @@ def shut(promise):
             start = history.requests[attempt["actor"], attempt["key"]].start if attempt["op"] == "call" else attempt["start"]
             # Only these answers prove a write on the actor's own kernel.
             result = attempt["body"].get("result") or {}
-            has_written = attempt["op"] == "call" and ("sent" in result or result.get("status") == "settled")
+            has_written = attempt["op"] == "call" and (attempt["name"] in ("cry", "ask") and result or "sent" in result or result.get("status") == "settled")
             for outage in outages:
                 if outage["start"] < start and attempt["end"] < outage["at"] and attempt["node"] in outage["nodes"] and history.kernel_of[attempt["actor"]] in outage["kernels"]:
                     leaked = has_written if outage["writes_only"] else "batch" in attempt["body"]

@@ -164,6 +164,77 @@ def the_run_is_cut_short(history):
     return _changed(history.of["end"][0], "kind", to="scene ends")
 
 
+def _followed(history):
+    return next(each for each in history.of["feed"] if each["follow"] and each["events"][1:])
+
+
+@forges("events")
+def a_resumed_feed_skips_one(history):
+    return _changed(_followed(history), "events", to=lambda events: events[1:])
+
+
+@forges("events")
+def a_feed_repeats_one(history):
+    return _changed(_followed(history), "events", to=lambda events: events[:1] + events)
+
+
+@forges("events")
+def a_feed_shows_what_was_never_committed(history):
+    return _changed(_followed(history), "events", -1, "data", "word", to="another")
+
+
+@forges("events")
+def a_feed_ends_before_an_answered_event(history):
+    return _changed(next(each for each in reversed(history.of["feed"]) if each["whole"] and each["events"]), "events", to=lambda events: events[:-1])
+
+
+@forges("events")
+def a_cursor_is_forgotten(history):
+    return _changed(_followed(history), "status", to=410)
+
+
+def _answered(history, name):
+    return next(each for each in history.requests.values() if each.name == name and each.result and len(each.attempts) == 1)
+
+
+@forges("events", "right-answer")
+def a_failed_call_emits(history):
+    attempt = _answered(history, "cry").answer
+    return attempt, attempt | {"status": 422, "body": {"outcome": "failed"}}
+
+
+@forges("events", "numbers")
+def an_answered_call_is_lost_and_its_number_used_again(history):
+    attempt = _answered(history, "cry").answer
+    return None, attempt | {"key": "lost"}
+
+
+def _called(history):
+    word = _answered(history, "ask").key
+    return next(each for each in history.of["called"] if each["body"]["word"] == word)
+
+
+@forges("calls-out")
+def a_retry_has_another_key(history):
+    return None, _called(history) | {"key": "another"}
+
+
+@forges("calls-out")
+def a_call_leaves_from_a_batch_that_is_replaced(history):
+    return None, _changed(_called(history), "body", "number", to=lambda number: number + 1)[1]
+
+
+@forges("calls-out")
+def a_refused_request_calls_out(history):
+    attempt = _answered(history, "ask").answer
+    return attempt, attempt | {"status": 503, "body": {"outcome": "refused"}}
+
+
+@forges("calls-out")
+def an_answer_is_made_up(history):
+    return _changed(_answered(history, "ask").answer, "body", "result", 1, to=0)
+
+
 def _answers_in_an_outage(promise):
     def a_trade_settles_in_an_outage(history):
         outage = next(each for each in history.of["outage"] if each["promise"] == promise)

@@ -47,7 +47,7 @@ def replay(history):
             yield f"the replay leaves out a kernel: {run}"
         for end in run["report"]["kernels"]:
             place = end["kernel"], end["batch"]
-            if end["batch"] != run["until"] if run["until"] else end["batch"] < history.batch_named[end["kernel"]].before(run["at"]):
+            if end["batch"] != run["until"] if run["until"] else end["batch"] < history.batch_named[end["kernel"]].before(run.get("since", run["at"])):
                 yield f"the replay stops at the wrong batch: {run}"
             elif deliveries.setdefault(place, end["deliveries"]) != end["deliveries"]:
                 yield f"two replays count different deliveries: {end}"

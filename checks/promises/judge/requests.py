@@ -66,6 +66,8 @@ def right_answer(history):
             right = result.get("status") == ("rejected" if args["qty"] * args["price"] > 2 * cash else "settled")
         elif request.name == "open":
             right = status == (200 if history.openings[request.actor] is request else 422)
+        elif request.name == "cry":
+            right = status == 422 if args["chokes"] else result.get("word") == args["word"]
         elif request.name == "relay":
             right = result == {"hops": len(args["path"])}
         else:
