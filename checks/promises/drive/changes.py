@@ -92,7 +92,7 @@ def heal_amid_kills(stage):
             stage.cluster.resume(node)
     stage.wait("heals", f"no kernel is left on node {dead}", lambda: _is_without(stage, dead, stage.groups))
     _order(stage, "heals", "policy", "--heal-after-s", 3600)
-    stage.wait("heals", "every group is whole without it", lambda: stage.find_groups(alive) and not any(dead in group for group in stage.groups.values()))
+    stage.wait("heals", "every group is whole without it", lambda: stage.find_groups([dead]))
     # Only groups that are really whole can spare a minority again.
     spared = stage.chance.sample(alive, stage.minority)
     stage.cluster.kill(*spared)

@@ -20,9 +20,12 @@ class Stage:
         seen = self.client.get(self.chance.choice(nodes), "/v1/cluster")
         return {kernel["id"]: kernel for kernel in seen["kernels"]} | {"control": seen["control"]} if seen else {}
 
-    def find_groups(self, nodes=None):
-        """Learns who holds what, if nothing is on its way and all serve, the control plane included."""
-        found = self.survey(nodes or self.nodes)
+    def find_groups(self, dead=()):
+        """Learns who holds what, if nothing is on its way and all serve.
+
+        That includes the control plane, unless some are dead: it may have no other node to go to.
+        """
+        found = {id: kernel for id, kernel in self.survey(self.others(dead)).items() if id != "control" or not dead}
         for kernel in found.values():
             serving = sorted(each["node"] for each in kernel["replicas"] if each["state"] == "serving")
             if kernel["joining"] or kernel["leaving"] or serving != sorted(kernel["wanted"]) or len(serving) != kernel["size"]:

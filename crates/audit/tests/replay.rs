@@ -249,13 +249,16 @@ fn an_export_takes_each_file_from_whoever_has_it_intact() {
 fn a_second_export_adds_to_the_first_and_never_overwrites_another_history() {
     let store = MemoryStore::default();
     let first = Cluster::new(&SCRIPTS, &[18]).export(&store).unwrap();
+    let earlier = store.files().clone();
     let second = Cluster::new(&SCRIPTS, &[30]).export(&store).unwrap();
     assert!(second.bytes < first.bytes);
     // It is what one export would have made, and has the first one's checkpoint besides.
     let both = store.files().clone();
-    let segments = |store: &MemoryStore| store.list("kernels/1/history").unwrap();
-    assert!(exported().files().iter().all(|(name, it)| name == "index.json" || both[name] == *it));
-    assert_eq!(segments(&store), segments(&exported()));
+    let mut expected = earlier;
+    expected.retain(|name, _| name.contains("/checkpoints/") || name.contains("/pieces/"));
+    expected.extend(exported().files().clone());
+    expected.insert("index.json".into(), both["index.json"].clone());
+    assert!(both == expected, "{:?}", both.keys());
     assert_ends_at(&replay(&store, FROM_START), 30);
 
     let others = [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 32, 4));

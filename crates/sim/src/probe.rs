@@ -7,9 +7,9 @@ use strum::{IntoStaticStr, VariantNames};
 /// A node's remark that a peer has broken the protocol. Here none does, so it fails the seed.
 pub(crate) const NEVER: &str = "implausible";
 
-/// Remarks that no seed can bring about, and that the archive's own tests do: there is no shared store
-/// here, and the last copy of a history is never harmed.
-const OUT_OF_REACH: [&str; 2] = ["pruned", "history_lost"];
+/// Remarks that fail a seed, unless it has wiped a majority: there is no shared store here, and the last
+/// copy of a history is never harmed. The archive's own tests bring them about.
+pub(crate) const OUT_OF_REACH: [&str; 2] = ["pruned", "history_lost"];
 
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]

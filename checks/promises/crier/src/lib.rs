@@ -46,7 +46,8 @@ impl Crier {
     async fn ask(ctx: Context<Self>, errand: Errand) -> Result<(Numbered, u64)> {
         let numbered = ctx.with(|crier| crier.number(errand.word))?;
         let request = ctx.fetch("POST", &errand.url).json(&numbered);
-        let heard = request.timeout(std::time::Duration::from_secs(600)).await?.success()?.json()?;
+        let heard =
+            request.timeout(std::time::Duration::from_secs(600)).await?.success()?.json()?;
         Ok((numbered, heard))
     }
 

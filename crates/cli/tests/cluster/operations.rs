@@ -108,11 +108,13 @@ fn without_a_control_plane_it_trades_restarts_and_replaces_a_disk_but_takes_no_o
     cluster.kill(&keepers).unwrap();
     trading.goes_on(&mut cluster);
 
+    for &node in &traders {
+        cluster.set_flag(node, "--seeds", &cluster.node(4).peer.clone()).unwrap();
+    }
     cluster.kill(&traders).and_then(|()| cluster.restart(&traders)).unwrap();
     trading.goes_on(&mut cluster);
     // Its only seed is down. It learns who it is from the peers that dial it.
     cluster.wait_until_serving().unwrap();
-    cluster.set_flag(2, "--seeds", &cluster.node(4).peer.clone()).unwrap();
     cluster.kill(&[2]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.restart(&[2])).unwrap();
     assert_eq!(cluster.wait_until_serving().unwrap().control.unwrap().leader, None);
     trading.goes_on(&mut cluster);

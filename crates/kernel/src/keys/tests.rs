@@ -82,7 +82,7 @@ fn a_running_key_never_expires() {
         Claim { digest: digest(0), fingerprint: 0, made: None, owner: Owner(0) },
         BatchIndex(1),
     );
-    run(&mut keys, 1_000_000, 0..0, None);
+    (2..3 * KEPT_MS).chain([1_000_000]).for_each(|batch| run(&mut keys, batch, 0..0, None));
     assert_eq!(keys.find(digest(0), Time(1_000_000)).unwrap().unwrap().ended, None);
 }
 

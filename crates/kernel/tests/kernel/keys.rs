@@ -11,6 +11,9 @@ fn request(cluster: &mut Cluster, id: &str, script: &[Step]) -> Request {
     cluster.request(&format!("puppet/{id}"), "perform", encode(&script))
 }
 
+/// Keys do not age by a leap of time, so a window must pass in many batches.
+const STEPS: u64 = 64;
+
 fn window_ms() -> u64 {
     Settings::new(1).key_window_ms
 }
@@ -26,7 +29,10 @@ fn a_repeat_gets_the_first_answer_whenever_it_comes() {
             cluster.step();
         }
         let first = cluster.wait(tickets[0]);
-        cluster.pass_time(window_ms() - 10_000);
+        for _ in 0..STEPS {
+            cluster.pass_time((window_ms() - 10_000) / STEPS);
+            cluster.submit(request.clone());
+        }
         assert!(tickets.iter().all(|&ticket| *cluster.fate(ticket) == first));
         assert_eq!(cluster.send(request.clone()), first);
         assert_eq!(cluster.count(&b), 1);
@@ -56,10 +62,10 @@ fn a_key_belongs_to_one_caller_one_actor_and_one_request() {
 fn a_key_is_kept_while_it_runs_and_for_the_window_after() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
     let slow = request(&mut cluster, &a, &[Add(1), Sleep(3 * window_ms())]);
-    for _ in 0..8 {
+    for _ in 0..4 * STEPS {
         cluster.submit(slow.clone());
         cluster.drain();
-        cluster.pass_time(window_ms() / 2 + 100);
+        cluster.pass_time(window_ms() / STEPS);
     }
     assert_eq!(cluster.count(&a), 1);
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use crank_node::{Instant, Members, NodeId};
 
+use super::ledger::is_quorum;
+
 /// A kernel refuses input no later than this after it has lost its majority.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -39,14 +41,14 @@ impl Contact {
     /// Whether a node has had a message from a majority of a group, itself included, lately.
     pub fn may_have_majority(&self, node: NodeId, members: &Members) -> bool {
         let now = self.listeners[&node].polled;
-        members.is_quorum(|peer| peer == node || self.has_heard(node, peer, now))
+        is_quorum(members, |peer| peer == node || self.has_heard(node, peer, now))
     }
 
     /// Whether a member of a group has heard from nobody else who ever was one, since well before a moment.
     pub fn alone(&self, node: NodeId, named: &[Arc<Members>], moment: Instant) -> bool {
         let listened = moment - self.listeners[&node].started >= GRACE;
         let is_cut_off = |members: &Arc<Members>| {
-            !members.is_quorum(|voter| voter == node)
+            !is_quorum(members, |voter| voter == node)
                 && !members.all().any(|peer| self.has_heard(node, peer, moment))
         };
         listened && named.iter().any(|it| it.contains(node)) && named.iter().all(is_cut_off)

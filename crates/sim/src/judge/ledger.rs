@@ -24,6 +24,17 @@ pub(crate) struct Proposal {
     pub cut_at: Duration,
 }
 
+/// Whether those who pass a test are most of the voters, and most of any outgoing ones. The nodes have
+/// their own way to say, and a judge that borrowed it would share its mistakes.
+pub(super) fn is_quorum(members: &Members, counts: impl Fn(NodeId) -> bool) -> bool {
+    is_majority(&members.voters, &counts)
+        && (members.outgoing.is_empty() || is_majority(&members.outgoing, &counts))
+}
+
+fn is_majority(nodes: &[NodeId], counts: impl Fn(NodeId) -> bool) -> bool {
+    2 * nodes.iter().filter(|&&node| counts(node)).count() > nodes.len()
+}
+
 /// One kernel's true log.
 pub(crate) struct Ledger {
     kernel: KernelId,
@@ -178,7 +189,7 @@ impl Ledger {
             let holds = |node| terms.get(&node) == Some(&position.term);
             let members = &self.proposals[position].members;
             let has_left = members.is_joint() && self.left.contains(&members.since);
-            members.is_quorum(holds) || (has_left && members.leave_joint(index).is_quorum(holds))
+            is_quorum(members, holds) || (has_left && is_majority(&members.voters, holds))
         })
     }
 }

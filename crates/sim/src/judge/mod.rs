@@ -56,6 +56,8 @@ pub(crate) struct Judge {
     pub last_news: Duration,
     /// An operator has written off part of a true log, so nothing more is held against the ledgers.
     pub adjourned: bool,
+    /// More disks were wiped than the promises allow for, so history may be gone.
+    pub expects_loss: bool,
     /// The terms in which each call to the outside was made, and whether as an inherited one.
     calls: BTreeMap<FetchKey, BTreeMap<u64, bool>>,
 }
@@ -72,8 +74,6 @@ struct Docket {
     sealed: BTreeMap<(NodeId, BatchIndex), Hash>,
     /// The most history that each node's archive has ever held.
     histories: BTreeMap<NodeId, BatchIndex>,
-    /// How much each has said that it holds, since its node started.
-    held: BTreeMap<NodeId, BatchIndex>,
 }
 
 impl Judge {
@@ -85,7 +85,6 @@ impl Judge {
             offered: BTreeMap::new(),
             sealed: BTreeMap::new(),
             histories: BTreeMap::new(),
-            held: BTreeMap::new(),
         };
         Self {
             clients: Attempts::default(),
@@ -95,6 +94,7 @@ impl Judge {
             key_window_ms: shape.settings.key_window_ms,
             last_news: Duration::ZERO,
             adjourned: false,
+            expects_loss: false,
             calls: BTreeMap::new(),
         }
     }
@@ -126,7 +126,6 @@ impl Judge {
 
     pub fn started(&mut self, node: NodeId, steady: Instant) {
         self.contact.started(node, steady);
-        self.dockets.values_mut().for_each(|docket| _ = docket.held.remove(&node));
     }
 
     /// The members that any leader of a kernel has last named.
@@ -134,13 +133,16 @@ impl Judge {
         self.dockets[&kernel].ledger.latest()
     }
 
-    /// A replica is about to delete its data.
+    /// A replica is about to delete its data. A group without it must hold all that it ever has, and all
+    /// that came before that group.
     pub fn retired(&mut self, node: NodeId, kernel: KernelId) {
         self.replicas.may_unhalt(node, kernel);
         let docket = self.docket(kernel);
-        let held = docket.held.remove(&node).unwrap_or_default();
+        let held = docket.histories.get(&node).copied().unwrap_or_default();
+        let has_taken_over =
+            |members: &Members| ledger::is_quorum(members, |peer| docket.has(peer, members.since));
         assert!(
-            docket.holders(held).any(|members| !members.contains(node)),
+            docket.holders(held).any(|members| !members.contains(node) && has_taken_over(members)),
             "n{node} deletes kernel {kernel}'s history up to {held}, with others up to {:?}",
             docket.histories,
         );
@@ -341,7 +343,6 @@ impl Judge {
                 }
             }
             Report::History(through) => {
-                docket.held.insert(by, *through);
                 let most = docket.histories.entry(by).or_default();
                 *most = (*most).max(*through);
             }
@@ -357,7 +358,7 @@ impl Judge {
             if self.adjourned {
                 continue;
             }
-            let is_alone = status.members.is_quorum(|node| node == by);
+            let is_alone = ledger::is_quorum(&status.members, |node| node == by);
             let docket = self.docket(status.kernel);
             assert!(
                 status.state != ReplicaState::Serving
@@ -403,8 +404,15 @@ impl Docket {
     fn holders(&self, batch: BatchIndex) -> impl Iterator<Item = &Arc<Members>> {
         let pinned = self.ledger.pinned().get((batch.0 as usize).saturating_sub(1));
         let since = pinned.map(|proposal| proposal.members.since);
-        let holds = move |node| self.histories.get(&node).copied().unwrap_or_default() >= batch;
-        self.ledger.named().iter().filter(move |it| Some(it.since) >= since && it.is_quorum(holds))
+        let holds = move |node| self.has(node, batch);
+        self.ledger
+            .named()
+            .iter()
+            .filter(move |it| Some(it.since) >= since && ledger::is_quorum(it, holds))
+    }
+
+    fn has(&self, node: NodeId, batch: BatchIndex) -> bool {
+        self.histories.get(&node).copied().unwrap_or_default() >= batch
     }
 
     fn claim(&mut self, batch: BatchIndex, claim: Claim) {

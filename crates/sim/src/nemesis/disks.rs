@@ -97,6 +97,7 @@ impl Nemesis {
                 self.shut.insert(kernel, world.now());
             }
         }
+        world.judge.expects_loss = true;
         for &node in victims {
             self.take_down(world, node, Death::PowerLoss);
             world.tell(format_args!("n{node} is wiped, with a majority"));

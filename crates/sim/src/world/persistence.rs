@@ -6,7 +6,7 @@ use crank_node::{Event, NodeId};
 
 use super::machine::Archivist;
 use super::{Chore, Death, Room, World};
-use crate::probe::{Probe, Site};
+use crate::probe::{OUT_OF_REACH, Probe, Site};
 
 impl World {
     pub(super) fn begin_sync(&mut self, node: NodeId) {
@@ -81,6 +81,10 @@ impl World {
         let handled = handled.unwrap_or_else(|error| panic!("the archive stops n{node}: {error}"));
         for remark in handled.remarks {
             self.tell(format_args!("n{node} k{kernel} archive: {remark}"));
+            assert!(
+                self.judge.expects_loss || !OUT_OF_REACH.contains(&remark.name()),
+                "n{node} says of kernel {kernel}, with no cause: {remark}"
+            );
             self.probes.remark(Site::Archive, remark.name());
         }
         for report in handled.reports {

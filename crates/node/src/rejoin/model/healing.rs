@@ -47,7 +47,9 @@ impl Healing {
 
     /// Forms a new group, in which all have met, and has seat 0 commit an entry.
     pub fn found(&self, group: &mut Group) {
-        (0..ROUNDS).find(|_| !self.ask_around(group));
+        // A seat that is no member yet goes on asking until it is named.
+        let is_silent = (0..ROUNDS).any(|_| !self.ask_around(group));
+        assert!(is_silent || !group.replica(0).plan.is_fixed(), "the group does not fall silent");
         assert!(self.elect(group, 0), "the group does not form");
         (0..ROUNDS).find(|_| !self.ask_around(group));
     }
