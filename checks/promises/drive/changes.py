@@ -1,7 +1,5 @@
 """What operators and the control plane change while nodes fail: members, code, tokens and pauses."""
 
-import json
-
 from .client import read
 from .market import fresh_key
 
@@ -56,8 +54,7 @@ def move_past_a_sleeper(stage):
     stage.network.cut([sleeper], stage.nodes)
     with stage.outage("no-majority", [sleeper], list(stage.groups)):
         stage.goes_on(awake)
-        move = json.dumps({"from": sleeper, "to": newcomer})
-        stage.wait("moves", "the move is ordered", lambda: stage.client.exchange(awake[0], "POST", f"/v1/kernels/{kernel}/move", move)["status"] == 200 or sleeper not in stage.survey(awake).get(kernel, {"wanted": [sleeper]})["wanted"])
+        _order(stage, "moves", "move", "replica", "--kernel", kernel, "--from", sleeper, "--to", newcomer, "--no-wait", "--url", stage.cluster.nodes[awake[0]]["url"])
         stage.wait("moves", f"kernel {kernel} has left node {sleeper}", lambda: _is_without(stage, sleeper, [kernel]))
         stage.pester([sleeper], stage.groups)
         stage.cluster.resume(sleeper)

@@ -100,6 +100,9 @@ def tell(story, programs, folder, seed):
         stage.recovered()
         incidents.send_dead_letters(stage)
         traffic.start()
+        if story.relayed:
+            traffic.keep_load_running()
+            stage.wait("notices", "followers carry packets", lambda: any("followers now carry" in cluster.log(node).read_text(errors="replace") for node in cluster.ids))
         for fault in chance.sample(story.faults, len(story.faults)):
             traffic.keep_load_running()
             stage.linger(0.5)

@@ -21,7 +21,7 @@ RULES = {
     "signed": ("2: keys and receipts bear out the history, and false ones do not", observed("signed")),
     "store": ("2: the shared store alone bears out every receipt", observed("store")),
     "own-hashes": ("2: every replica knows its past hashes", observed("own-hashes")),
-    "notices": ("3: messages arrive once, in order", messages.once_in_order),
+    "notices": ("3: messages arrive once, in order", together(messages.once_in_order, observed("notices"))),
     "delayed": ("3, 5: messages to an unreachable kernel arrive later", messages.delayed),
     "incidents": ("1, 3: dead letters stay listed, and faults add none and stall nothing", observed("incidents")),
     "events": ("3, 4: events come once, in order, from any node", together(outside.events, observed("events"))),
