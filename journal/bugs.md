@@ -86,6 +86,11 @@ with logs as they had been in *earlier* answers. The next round of answers put i
 lost data. It now asks afresh, and believes in a loss only if answers given after the news still lack the batch. No check failed:
 it was found by reading the errors in a chaos run's logs, twice in eight minutes on groups of five.
 
+**A replica that did not yet know its members announced that no replica had its missing history.** With a damaged log it loads its checkpoint before anyone
+has told it who the others are, and its archive took "no peers" for a group of one. It also stopped waiting for the first batch of that gap, so with a gap
+of one batch it would have been `serving` without it (read, not seen). The remark had been listed as out of the simulator's reach, and so was not counted. An
+independent check made it fail a seed instead, and 4 seeds of the first 1,000 failed (184 is one).
+
 ## Stalls
 
 **A replica that replayed from an old checkpoint stopped for good.** It runs no further while three checkpoints wait to be sealed,

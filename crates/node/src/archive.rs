@@ -44,7 +44,7 @@ pub enum Order {
     Stored(BatchIndex),
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
-    /// The nodes to fetch from, from now on. At first there are none.
+    /// The nodes to fetch from, from now on. If there are none, the replica is its whole group.
     Peers(Vec<NodeId>),
     /// The replica has left its group: give up any load, and delete every checkpoint and all history.
     Erase,

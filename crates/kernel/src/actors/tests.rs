@@ -81,7 +81,10 @@ fn damage(actors: &mut Actors, id: &str, place: &Place, large: bool) {
 #[test]
 fn the_scrub_finds_damage_in_any_root_or_row_however_small_its_steps() {
     for (id, budget) in [("", 1), ("a", 3), ("ab", 7), ("49", 2)] {
-        for (place, large) in [(Place::Root, false), (row("n", b"m"), false), (Place::Root, true)] {
+        for (place, large) in [false, true]
+            .into_iter()
+            .flat_map(|large| [(Place::Root, large), (row("n", b"m"), large)])
+        {
             let mut actors = filled();
             for id in 0..50 {
                 actors.write(&actor(&id.to_string()), Place::Root, Some(b"1"));

@@ -59,9 +59,11 @@ impl Replica {
         let former =
             self.members.former.iter().filter(|&&it| is_owed && !self.members.contains(it));
         let others = self.peers.iter().chain(former).filter(|&&node| node != cx.config.me);
-        if !self.donors.iter().eq(others.clone()) {
-            self.donors = others.copied().collect();
-            self.order(cx, Order::Peers(self.donors.clone()));
+        let is_told = self.donors.as_ref().is_some_and(|told| told.iter().eq(others.clone()));
+        if !is_told && self.members.is_known() {
+            let donors: Vec<_> = others.copied().collect();
+            self.donors = Some(donors.clone());
+            self.order(cx, Order::Peers(donors));
         }
     }
 

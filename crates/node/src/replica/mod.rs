@@ -72,7 +72,7 @@ pub struct Replica {
     members: Arc<Members>,
     peers: Vec<NodeId>,
     /// Whom the archive was last told to fetch from.
-    donors: Vec<NodeId>,
+    donors: Option<Vec<NodeId>>,
     label: Label,
     label_changed: bool,
     /// A halt takes effect at once, but is called one only when it would outlast a restart.
@@ -129,7 +129,7 @@ impl Replica {
             office: Office::new(cx, &label.members),
             members: Arc::default(),
             peers: Vec::new(),
-            donors: Vec::new(),
+            donors: None,
             label,
             label_changed: damaged,
             halt_mark: Mark::Settled,

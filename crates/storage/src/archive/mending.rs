@@ -99,6 +99,14 @@ impl Archive {
         }
     }
 
+    /// What was found missing while there was nobody to ask is asked for at once.
+    pub(super) fn meet(&mut self, peers: Vec<NodeId>) {
+        (self.peers, self.knows_peers) = (peers, true);
+        if matches!(self.phase, Phase::Keeping(_)) {
+            self.begin_mending();
+        }
+    }
+
     /// Begins a pass over all that is missing, unless one is under way.
     pub(super) fn begin_mending(&mut self) {
         if self.mending.download.is_none() {
@@ -113,7 +121,8 @@ impl Archive {
         while let Some(&after) = self.mending.lost.get(&gap) {
             gap = self.history.first_missing(after);
         }
-        (gap <= self.kept.checkpoint.batch && !self.peers.is_empty()).then_some(gap)
+        let is_alone = self.knows_peers && self.peers.is_empty();
+        (gap <= self.kept.checkpoint.batch && !is_alone).then_some(gap)
     }
 
     /// A peer says that the shared store holds the history up to a batch.
@@ -207,7 +216,10 @@ impl Archive {
         let gap = self.history.first_missing(self.mending.next_batch);
         let segment = (gap <= self.kept.checkpoint.batch).then_some(File::Segment(gap));
         if self.peers.is_empty() {
-            if segment.is_some() && self.mending.lost.insert(gap, gap.next()).is_none() {
+            if self.knows_peers
+                && segment.is_some()
+                && self.mending.lost.insert(gap, gap.next()).is_none()
+            {
                 self.remark(Remark::HistoryLost(gap));
             }
         } else if let Some(file) = piece.or(segment) {

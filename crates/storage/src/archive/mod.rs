@@ -88,6 +88,8 @@ pub struct Archive {
     store: Arc<dyn Store>,
     /// Whom it fetches from. It answers anyone, since a new member may be ahead of the news of it.
     peers: Vec<NodeId>,
+    /// Until it is told who they are, to have no peers does not mean that there are none.
+    knows_peers: bool,
     shared: Option<Arc<dyn Store>>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
@@ -145,6 +147,7 @@ impl Archive {
             config,
             store,
             peers: Vec::new(),
+            knows_peers: false,
             shared: None,
             opened: false,
             damaged: BTreeSet::new(),
@@ -178,7 +181,7 @@ impl Archive {
             Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
             Order::Stored(through) => self.prune(through)?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
-            Order::Peers(peers) => self.peers = peers,
+            Order::Peers(peers) => self.meet(peers),
             Order::Erase => self.erase()?,
             Order::Tick => self.tick()?,
         }
@@ -223,6 +226,7 @@ impl Archive {
             self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
         }
         let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
+        let blank = Self { knows_peers: self.knows_peers, ..blank };
         let Self { peers, shared, attesting, handled, .. } = std::mem::replace(self, blank);
         (self.peers, self.shared, self.attesting, self.handled) =
             (peers, shared, attesting, handled);

@@ -143,6 +143,12 @@ impl Group {
     }
 
     pub fn restart(&mut self, who: usize, at_least: u64) {
+        self.boot(who);
+        self.introduce(who);
+        self.order(who, Order::Load { at_least: BatchIndex(at_least) });
+    }
+
+    pub fn boot(&mut self, who: usize) {
         self.stop(who);
         let member = &mut self.members[who];
         member.disk.faults.lock().unwrap().dies_after = None;
@@ -152,9 +158,11 @@ impl Group {
             Some(shared) => archive.sharing(shared).signing(signer),
             None => archive,
         });
+    }
+
+    pub fn introduce(&mut self, who: usize) {
         let peers = (0..self.members.len()).filter(|&peer| peer != who);
         self.order(who, Order::Peers(peers.map(|peer| NodeId(peer as u64)).collect()));
-        self.order(who, Order::Load { at_least: BatchIndex(at_least) });
     }
 
     pub fn order(&mut self, who: usize, order: Order) {

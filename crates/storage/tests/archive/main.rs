@@ -158,6 +158,20 @@ fn a_gap_is_waited_for_until_every_peer_has_said_that_it_has_it_too() {
 }
 
 #[test]
+fn a_gap_is_not_given_up_before_the_peers_are_known() {
+    let mut group = two_ahead(40);
+    let segment = &group.files(0, "history")[2];
+    group.members[0].disk.memory.files().remove(segment);
+    group.boot(0);
+    group.order(0, Order::Load { at_least: BatchIndex(40) });
+    assert!(group.members[0].lacking == Some(9) && !group.remarked(0, "history_lost"));
+
+    group.introduce(0);
+    group.deliver(usize::MAX);
+    assert!(group.members[0].lacking.is_none() && group.same_files(0, 1));
+}
+
+#[test]
 fn a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice() {
     let mut group = two_ahead(60);
     let pieces = manifest(&group, 0).pieces().count();
