@@ -14,25 +14,29 @@ def _write(path, objects):
 
 
 def _export(stage):
-    """Each export adds to the last. It must bear out every receipt that any client had when it began."""
-    cluster, record = stage.cluster, stage.record
+    """Each export adds to the last."""
+    cluster = stage.cluster
     export, keys = cluster.folder / "export", cluster.folder / "keys.json"
     stage.wait("signed", "crank history keys", lambda: cluster.crank("history", "keys", keys)["exit"] == 0)
+    stage.record.observe("replay", "crank history export", {"exit": 0}, cluster.crank("history", "export", export))
+    return export, keys
+
+
+def export_and_replay(stage):
+    """It must bear out every receipt that any client had when it began."""
+    cluster, record = stage.cluster, stage.record
     since, receipts = time.monotonic(), list(stage.client.receipts)
-    record.observe("replay", "crank history export", {"exit": 0}, cluster.crank("history", "export", export))
+    export, keys = _export(stage)
     proof = cluster.crank("replay", export, "--keys", keys, "--receipts", _write(cluster.folder / "receipts.ndjson", receipts))
     record.add("replay", until=None, since=since, **proof)
     signed = [{"kernel": kernel} for kernel in stage.groups]
     record.observe("signed", "keys and receipts bear it out", {"exit": 0, "report": {"receipts": len(receipts), "signed": signed, "streams": {"unproved": []}}}, proof)
-    return export, keys, receipts
+    return export
 
 
-def export_under_load(stage):
-    _export(stage)
-
-
-def _forgeries_fail(stage, export, keys, receipts):
-    folder, observe = stage.cluster.folder, stage.record.observe
+def try_forgeries(stage):
+    folder, observe, receipts = stage.cluster.folder, stage.record.observe, stage.client.receipts
+    export, keys = _export(stage)
     receipt = stage.chance.choice([each for each in receipts if each.get("result") == {"status": "settled"}])
     for what, exit, change in [("a true receipt", 0, {}), ("another result", 1, {"result": {"status": "rejected"}}), ("another hash", 1, {"hash": "0" * 64})]:
         said = stage.cluster.crank("history", "verify", export, "--receipts", _write(folder / "forged.ndjson", [receipt | change]))
@@ -53,8 +57,7 @@ def audit(stage):
         beyond = stage.client.exchange(group[0], "GET", f"/v1/node/kernels/{kernel}/batches/{last + 10**6}")
         record.observe("own-hashes", "a batch that is not reached", {"status": 404}, beyond)
 
-    export, keys, receipts = _export(stage)
-    _forgeries_fail(stage, export, keys, receipts)
+    export = export_and_replay(stage)
     record.add("replay", until=None, **cluster.crank("replay", export, "--quick"))
     for kernel in stage.chance.sample(list(stage.groups), 2):
         until = stage.chance.randint(1, stage.traffic.batch_seen[kernel])

@@ -38,7 +38,7 @@ FAILURES = (
 )
 CHANGES = (
     changes.move_amid_kills, changes.move_past_a_sleeper, changes.heal_amid_kills, changes.resize_amid_kills,
-    changes.join_and_leave, changes.upgrade_amid_kills, audit.export_under_load,
+    changes.join_and_leave, changes.upgrade_amid_kills, audit.export_and_replay,
 )
 # Between the changes, so that these meet groups that have moved.
 BETWEEN = (
@@ -52,16 +52,16 @@ FIVE = Story("five", 5, 5, 3, FAILURES, (disks.lose_most_disks, disks.leave_a_di
 # Groups of three on five nodes: some kernels fail while others go on, and some nodes only forward.
 SPREAD = Story("spread", 5, 3, 5, FAILURES, (contract.everything,))
 # As it would be run: TLS and tokens, history in a shared store, and so few packets that followers carry some.
-SECURE = Story("secure", 5, 3, 5, (*CHANGES, *BETWEEN, changes.orders_outlast_a_crash), (audit.audit_the_store,), secure=True, archived=True, relayed=True)
+SECURE = Story("secure", 5, 3, 5, (*CHANGES, *BETWEEN, changes.orders_outlast_a_crash), (audit.audit_the_store, audit.try_forgeries), secure=True, archived=True, relayed=True)
 # Groups of five, which can be healed while other members restart.
 ROOMY = Story("roomy", 6, 5, 3, (*CHANGES, *BETWEEN), relayed=True)
 
 FULL = (THREE, FIVE, SPREAD, SECURE, ROOMY)
 QUICK = (
     replace(THREE, faults=(disks.forget_by_old_disk, divergence.diverge_majority, disks.fail_a_sync, outages.kill_all)),
-    replace(FIVE, faults=(divergence.diverge_leader, outages.wake_a_deposed_leader, disks.forget_by_wipe, disks.damage_everything), afterwards=()),
+    replace(FIVE, faults=(divergence.diverge_leader, outages.wake_a_deposed_leader, disks.forget_by_wipe, disks.damage_everything), afterwards=(audit.try_forgeries,)),
     replace(SPREAD, faults=(outages.kill_majority, outages.jump_a_clock)),
-    replace(SECURE, faults=(changes.move_amid_kills, changes.heal_amid_kills, changes.upgrade_amid_kills, changes.orders_outlast_a_crash)),
+    replace(SECURE, faults=(changes.move_amid_kills, changes.heal_amid_kills, changes.upgrade_amid_kills, changes.orders_outlast_a_crash), afterwards=(audit.audit_the_store,)),
 )
 
 
