@@ -33,7 +33,7 @@ a batch made after the restart, and still demands that the halt stands afterward
 
 **A forgery that was no lie** (`checks/promises/judge/doctor.py`). To show that `fresh-reads` can fail, a run's first read is repeated at its end.
 In one run that read had `min_batch` in all three clusters, so it was allowed to be stale, and the rule rightly let it pass. *The forgery was
-wrong* (run): it now takes the first plain read, and is caught in those same records. No rule changed. *Not yet checked by anyone but its author.*
+wrong* (run): it now takes the first plain read, and is caught in those same records. No rule changed. It is checked [below](#the-checkers-own-changes).
 
 ## Storage
 
@@ -114,12 +114,23 @@ Read by someone who did not write them, and all *at least as strict*: the wider 
 survivor that says so; the restored assertion on the resumed term; and the forged stale read in `judge/doctor.py`, which had been made from a read
 that was allowed to be stale. So is the last tightening of `_is_twin`, which leaves only the root, its flag and the checksum free.
 
-## Changed with the history's format, and not yet checked by anyone else
+## Changed with signed history, moving members and the keys' own clock
 
-- **`a_transfer_survives_a_restart_after_every_piece_and_writes_none_twice`** kills each life at its second write, and required the last to be still
-  running. History is now fetched at once, so that life dies too, at its first segment. The test requires that it had loaded, with the same count of
-  writes, and that the next life loads from the disk.
-- **`_is_restored`** in the independent check required a spoilt segment to become what it was, or a peer's copy. It failed once, on a replica that had made the segment anew
-  from its log, and so with only its own signature. Now the batches must be the same bytes, the file must not be the spoilt one, and its root and every other node's signature must
-  be found in a known copy. The checksum of such a new file is not checked.
-- **`a_second_export_adds_to_the_first`** required the very files of a single export. It now keeps the first one's checkpoint as well.
+Checked by someone who wrote none of them. The verdicts rest on reading unless a run is named, and every tightened test was run.
+
+| Change | Verdict |
+|---|---|
+| `…writes_none_twice` no longer demands that its last life still runs, since that life now goes on to fetch history and dies there | *As strict.* The count of writes is the same, and the next life must load with no message delivered |
+| `a_second_export_adds_to_the_first` allowed for the first export's checkpoint | *Too loose*: it allowed any other file too. The files must now be exactly one export's, and the first one's checkpoints and pieces. Only the index is not compared, and a replay reads that |
+| `_is_restored` accepted a segment that was made anew without looking at its checksum | *Too loose.* It now computes the checksum with the system's `libxxhash` (run: 75 real segments pass, and none with a bit flipped). The node's own signature in such a file is still not verified |
+| The simulator's majorities are those of the members that the entries name | *Weaker*: the judge had counted for itself, and now called the nodes' own `Members::is_quorum`, so it would have shared a mistake there. It counts for itself again. That an entry of a joint step may rest on the new voters alone, once that step is committed and left, is Raft's own rule |
+| A log may be cut where a majority of any group since that batch has held it | *Sound*, and the same as before for a group that never changes |
+| A removed replica may delete what a group without it holds | *Too loose*: what it held was forgotten at each restart, and the check then passed for any group. It now counts the most that it ever held, and that group must also hold all that came before it, as the documents say. DELETION |
+| A replica is alone if it has heard from nobody who was ever a member | *The same* for a group that never changes, and for one that does it is all that a replica with an old list can know. A leader's input is still held to the members in its own log |
+| A wound must leave whole a majority of every group that the replica was ever in | *Sound*: it is [the documented assumption](../docs/recovery.md#when-members-change), and the same as before without moves. No majority is wiped after a move, which the simulator's guide admits |
+| The remarks `pruned` and `history_lost` were not counted, as out of any seed's reach | *It hid a real bug* (run): `history_lost` was made, falsely, in 4 seeds of 1,000 ([bugs.md](bugs.md)). Either now fails a seed in which no majority was wiped |
+| The rejoin model's healing asks only the present members to catch up and fall silent | *The same* for a group that never changes, but for one assertion, now restored: that a new group falls silent. "A majority goes on alone" is not checked where members change, though [recovery.md](../docs/recovery.md) said so. It no longer does; the simulator's sieges try that |
+| `without_a_control_plane…` killed the nodes that really keep the map | *Right, but it lost a case*: the kernel's nodes had restarted with every seed down, and now were seeds themselves. All three now restart with a dead node for their only seed |
+| The keys' unit tests expect the window and one step | *As strict*: both sides of the new limit are exact, and a leap of time is tried too |
+| Tests of keys that were *not* changed | *Three had become empty*, since a leap of time no longer ages a key: `a_running_key_never_expires`, `a_key_is_kept_while_it_runs…` and `a_repeat_gets_the_first_answer…`. Their time now passes in steps |
+| The scrub's and the reader's tests of damage, rewritten for pages | *Stricter*: each kind of damage is tried alone, and after a write that was rolled back. A large row was missing, and is added |
