@@ -93,6 +93,10 @@ independent check made it fail a seed instead, and 4 seeds of the first 1,000 fa
 
 ## Stalls
 
+**A kernel that had lost every log never said that it was shut.** Since members are read from the log, none of its replicas knew any, and each took itself for a
+newcomer. Nothing was lost, but the operator's cue to vouch never came. Now, if all the wanted nodes answer and most of their disks are marked damaged, it is shut. Found
+by `lost_disks::with_every_log_lost_it_goes_on_from_a_checkpoint`.
+
 **A replica that replayed from an old checkpoint stopped for good.** It runs no further while three checkpoints wait to be sealed,
 and counted those held at its gate. The gate opens on a hash that the leader can confirm, and a leader that had itself restarted
 held none that old. Now only those with the archive count. Found by the demand for rest (seeds 455, 951 and 1270 of 2,000).

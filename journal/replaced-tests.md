@@ -134,3 +134,8 @@ Checked by someone who wrote none of them. The verdicts rest on reading unless a
 | The keys' unit tests expect the window and one step | *As strict*: both sides of the new limit are exact, and a leap of time is tried too |
 | Tests of keys that were *not* changed | *Three had become empty*, since a leap of time no longer ages a key: `a_running_key_never_expires`, `a_key_is_kept_while_it_runs…` and `a_repeat_gets_the_first_answer…`. Their time now passes in steps |
 | The scrub's and the reader's tests of damage, rewritten for pages | *Stricter*: each kind of damage is tried alone, and after a write that was rolled back. A large row was missing, and is added |
+
+## Not yet checked by anyone but its author
+
+**`bad_disks::*`** demanded 503 or 504 for a write while one node is paused and another abstains, and once got 429 on a busy machine. A leader whose queue has stood
+for 100 ms pushes back before it notices that it is alone, and that is a refusal too. The write is now sent again for as long as it gets 429, and must then get 503 or 504, as before.

@@ -39,7 +39,12 @@ fn heals((interrupt, go_on): (Act, Act), between: impl Fn(&Path), ruin: impl Fn(
     };
     cluster.wait_for("the victim to abstain", abstains).unwrap();
     for node in [1, VICTIM] {
-        let write = try_to_open(&cluster, node, &format!("through-{node}")).unwrap();
+        // A leader may push back before it has noticed that it is alone. That proves nothing.
+        let write = |cluster: &Cluster| {
+            Some(try_to_open(cluster, node, &format!("through-{node}")).unwrap())
+                .filter(|it| it.status != 429)
+        };
+        let write = cluster.wait_for("more than push-back", write).unwrap();
         let read = cluster.get(node, &format!("/v1/actors/firm/{saved}/balance")).unwrap();
         assert!(
             [write.status, read.status].iter().all(|it| [503, 504].contains(it)),

@@ -335,8 +335,10 @@ impl Rejoin {
             Verdict::Wait
         } else if self.vouched {
             verdict::on_trust(&heard)
-        } else {
+        } else if self.latest.is_known() {
             verdict::on_evidence(&heard)
+        } else {
+            verdict::on_silence(&heard, &self.hints)
         };
         if self.vouched && matches!(verdict, Verdict::Join { .. } | Verdict::Resume { .. }) {
             // The operator's word holds for those who can be reached now, not after some later cut.

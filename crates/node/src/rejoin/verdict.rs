@@ -155,6 +155,16 @@ pub(super) fn on_evidence(heard: &Heard) -> Verdict {
     Verdict::Join { term: highest_term(heard), floor }
 }
 
+/// The verdict when no log that was heard names any members. Blank disks may be newcomers, whom the members
+/// have yet to find. Damaged ones have run before.
+pub(super) fn on_silence(heard: &Heard, wanted: &[NodeId]) -> Verdict {
+    let damaged = among(heard, wanted).filter(|(_, witness)| witness.disk == Disk::Damaged);
+    if among(heard, wanted).count() < wanted.len() || damaged.count() < majority(wanted) {
+        return Verdict::Wait;
+    }
+    Verdict::Shut(Loss::Disks { nodes: lost(heard, wanted), survives: Position::default() })
+}
+
 /// The verdict once an operator has written off whatever these witnesses do not hold.
 pub(super) fn on_trust(heard: &Heard) -> Verdict {
     let members = furthest_tip(heard, Testimony::tip).members;
