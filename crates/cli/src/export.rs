@@ -1,7 +1,10 @@
 //! `crank history export`: fetches each kernel's history straight from the nodes that hold it.
 
 use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,7 +53,13 @@ impl Options {
             Some(from) => Box::new(SharedStore::open(Arc::new(ObjectStore::open(from)?))?),
             None => Box::new(Nodes::of(&self.remote, &runtime)?),
         };
+        let folder = Path::new(&self.destination);
+        let is_new = folder.is_absolute() && !folder.exists();
         let store = ObjectStore::create(&self.destination)?;
+        if is_new {
+            // It holds all that an auditor's token guards.
+            fs::set_permissions(folder, Permissions::from_mode(0o700))?;
+        }
         let exported = showing_progress("exporting", |progress| {
             crank_audit::export(&*origin, &store, progress)
         })?;

@@ -28,7 +28,7 @@ impl Report {
     pub fn result(self, json: &impl Serialize, words: impl Display) {
         let text = match self.json {
             true => serde_json::to_string(json).expect("reports are plain data"),
-            false => words.to_string(),
+            false => harmless(&words.to_string()),
         };
         // A reader that has gone, as `head` does, is no reason to panic.
         let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
@@ -36,7 +36,7 @@ impl Report {
 
     /// Says why a command failed.
     pub fn failure(self, error: &anyhow::Error) -> ExitCode {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", harmless(&format!("{error:#}")));
         if self.json && !error.is::<CheckFailed>() {
             let mut failure = json!({});
             if let Some(error) = error.downcast_ref::<crank_client::Error>() {
@@ -52,4 +52,16 @@ impl Report {
         }
         ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
     }
+}
+
+/// A name that a client has chosen, such that it can neither speak to the terminal nor begin a line.
+pub fn printable(name: impl Display) -> String {
+    let escaped =
+        |it: char| if it.is_control() { it.escape_debug().collect() } else { String::from(it) };
+    name.to_string().chars().map(escaped).collect()
+}
+
+/// Whole lines, in which there may be such names.
+fn harmless(text: &str) -> String {
+    text.split('\n').map(printable).collect::<Vec<_>>().join("\n")
 }

@@ -9,6 +9,8 @@ use crank_audit::{
 use crank_kernel::Time;
 use serde_json::value::RawValue;
 
+use crate::report::printable;
+
 /// A delivery on its own, in several lines.
 pub fn delivery(delivery: &DeliveryView) -> String {
     let details = details(delivery).into_iter().map(|line| format!("    {line}\n"));
@@ -25,7 +27,7 @@ pub fn headline(delivery: &DeliveryView, when: &str) -> String {
             format!("{actor} {method} goes on with {}", self::message(message))
         }
     };
-    format!("{what}  [{id}, {when}, {fuel} fuel]")
+    format!("{}  [{id}, {when}, {fuel} fuel]", printable(what))
 }
 
 /// What a delivery did, a line for each thing.
@@ -43,11 +45,11 @@ pub fn details(delivery: &DeliveryView) -> Vec<String> {
     let unanswered = delivery.failure.iter().filter(|_| delivery.outcome.is_none());
     lines.extend(unanswered.map(|failure| format!("is rolled back: {:?}", failure.message)));
     lines.extend(delivery.outcome.iter().map(outcome));
-    lines
+    lines.iter().map(printable).collect()
 }
 
 pub fn call(CallView { actor, method, argument }: &CallView) -> String {
-    format!("{actor} {method} {argument}")
+    format!("{} {method} {argument}", printable(actor))
 }
 
 pub fn message(message: &MessageView) -> String {

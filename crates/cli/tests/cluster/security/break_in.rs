@@ -1,6 +1,7 @@
 //! What an independent attempt to break in got away with. See `journal/break-in.md`.
 
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
 use crank_client::Method;
@@ -210,4 +211,22 @@ fn a_principal_that_fills_a_kernels_queue_is_the_only_one_refused() {
     assert_eq!(hog.ask(&settle).unwrap()["code"], "overloaded");
     cluster.resume(&followers).unwrap();
     assert_eq!(victim.next().unwrap()["result"]["status"], "settled");
+}
+
+#[test]
+fn an_export_is_private_and_a_firm_cannot_write_on_an_auditors_terminal() {
+    let cluster = start(3, &[]);
+    let settle = (Method::POST, "/v1/actors/contract/%1B%5B2J%0Aforged/settle");
+    let answer =
+        Token::of_firm(&cluster, "a", "").send(&cluster, 1, settle, r#"{"qty":1,"price":1}"#);
+    let answer: Value = serde_json::from_slice(&answer.body).unwrap();
+    let export = cluster.folder().join("export");
+    assert!(cluster.crank().args(["history", "export"]).arg(&export).status().unwrap().success());
+    assert_eq!(export.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+
+    let request = answer["request"].as_str().unwrap();
+    let trace = cluster.crank().arg("trace").arg(&export).arg(request).output().unwrap();
+    let trace = String::from_utf8(trace.stdout).unwrap();
+    assert!(trace.contains(r"contract/\u{1b}[2J\nforged settle"), "{trace:?}");
+    assert!(!trace.contains('\x1b') && !trace.contains("\nforged"), "{trace:?}");
 }
