@@ -63,6 +63,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 ## Evidence
 
 - [Bugs](bugs.md): each one, and what found it.
+- [Metrics](metrics.md): timing a node that has no clock, and alerts that cannot be silent by mistake.
 - [The simulator](simulator.md): knowing what is true without asking the nodes.
 - [The test kit](test-kit.md): an author's own test, in another process, directing one seed.
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.

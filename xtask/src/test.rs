@@ -39,6 +39,8 @@ impl Options {
         crank_forge::pypi_programs(crank_forge::MOTO)?;
         crank_forge::pypi_programs(crank_forge::DUCKDB)?;
         crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
+        crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
+        crank_forge::debian_programs("prometheus")?;
         run_tests()?;
         check_promises()?;
         crate::console::test()

@@ -9,6 +9,7 @@ mod dev;
 mod events;
 mod export;
 mod intervene;
+mod logging;
 mod node;
 mod operate;
 mod progress;
@@ -92,6 +93,8 @@ enum Command {
     /// Inject a fault, on nodes that run with --allow-faults
     #[command(subcommand)]
     Fault(Fault),
+    /// Print a script that completes these commands, such as `source <(crank completions bash)`
+    Completions { shell: clap_complete::Shell },
     /// What an app's test runs for its simulator
     #[command(hide = true)]
     Simulate,
@@ -152,6 +155,13 @@ impl Command {
             Self::Audit(audit) => audit.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),
             Self::Vouch(vouch) => block_on(vouch.run(report)),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Crank::command(), "crank", &mut script);
+                let script = String::from_utf8(script)?;
+                report.result(&serde_json::json!({"script": script}), &script);
+                Ok(())
+            }
             Self::Trial { memory_bytes, cpu_seconds } => {
                 Ok(Trial { memory_bytes, cpu_seconds }.compile()?)
             }

@@ -1,14 +1,12 @@
 //! `crank node`: one node, from flags, the environment or a file.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use crank_server::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
+use crate::logging::Logging;
 use crate::report::Usage;
 use crate::security::{SecurityFlags, SecurityLimits};
 use crate::tuning::Tuning;
@@ -66,9 +64,8 @@ pub struct Options {
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,
-    /// What to log, such as `debug` or `info,crank_server::peer=debug`
-    #[arg(long, env = "CRANK_LOG", value_name = "FILTER", default_value = "warn,crank=info")]
-    log: Targets,
+    #[command(flatten)]
+    logging: Logging,
     #[command(flatten)]
     security: SecurityFlags,
     #[command(flatten)]
@@ -79,12 +76,8 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> Result<()> {
-        let filter = self.log.clone();
+        self.logging.start();
         let settings = self.settings()?;
-        // A log that cannot be written, on a full disk for one, must not take the node down.
-        let lines = tracing_subscriber::fmt::layer().log_internal_errors(false);
-        let lines = lines.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
-        tracing_subscriber::registry().with(lines.with_target(false)).with(filter).init();
 
         // The usual soft limit of 1,024 descriptors is a few hundred clients.
         let descriptors = getrlimit(Resource::Nofile);

@@ -26,12 +26,17 @@ pub struct CheckFailed(pub String);
 impl Report {
     /// Prints one of the two forms of a result.
     pub fn result(self, json: &impl Serialize, words: impl Display) {
+        // A reader that has gone, as `head` does, is no reason to panic.
+        let _ = self.try_result(json, words);
+    }
+
+    /// The same, for a command that would go on for ever if it did not learn that nobody reads.
+    pub fn try_result(self, json: &impl Serialize, words: impl Display) -> std::io::Result<()> {
         let text = match self.json {
             true => serde_json::to_string(json).expect("reports are plain data"),
             false => harmless(&words.to_string()),
         };
-        // A reader that has gone, as `head` does, is no reason to panic.
-        let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
+        writeln!(std::io::stdout(), "{}", text.trim_end())
     }
 
     /// Says why a command failed.

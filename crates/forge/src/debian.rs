@@ -28,7 +28,7 @@ pub fn find_or_install(folder: &Path) -> Result<PathBuf, Error> {
         if folder.exists() {
             fs::remove_dir_all(folder).at(folder)?;
         }
-        unpack(folder)?;
+        unpack(folder, download)?;
         write_wrapper(folder, &rustc)?;
         build_standard_library(folder, &rustc)?;
         fs::write(&complete, "").at(&complete)?;
@@ -38,7 +38,8 @@ pub fn find_or_install(folder: &Path) -> Result<PathBuf, Error> {
     Ok(rustc)
 }
 
-fn unpack(folder: &Path) -> Result<(), Error> {
+/// Unpacks into `folder` whatever `download` puts in the folder that it is given.
+pub fn unpack(folder: &Path, download: impl Fn(&Path) -> Result<(), Error>) -> Result<(), Error> {
     let downloads = folder.join("downloads");
     fs::create_dir_all(&downloads).at(&downloads)?;
     // A fresh machine has no package lists, and an old one may list a compiler that is too old and

@@ -10,6 +10,7 @@
 //! let wasm: Vec<u8> = crank_forge::app("tidewater");
 //! ```
 
+mod apt;
 mod build;
 mod cargo;
 mod debian;
@@ -20,10 +21,11 @@ mod pypi;
 mod repository;
 mod toolchain;
 
+pub use apt::debian_programs;
 pub use build::{Build, workspace_of};
 pub use error::{At, Error};
 pub use process::{cache_folder, lock_folder, run};
-pub use pypi::{DUCKDB, MOTO, PYTHON_CLIENT_TOOLS, pypi_programs};
+pub use pypi::{DEPLOY_CHECKERS, DUCKDB, MOTO, PYTHON_CLIENT_TOOLS, pypi_programs};
 pub use repository::{app, app_path, build_app};
 pub use toolchain::Toolchain;
 

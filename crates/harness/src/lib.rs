@@ -22,6 +22,7 @@ mod bucket;
 mod cluster;
 mod network;
 mod pen;
+mod prometheus;
 mod questions;
 mod setup;
 
@@ -29,5 +30,6 @@ pub use bucket::Bucket;
 pub use cluster::{Cluster, Node};
 pub use network::{Network, Way};
 pub use pen::Pen;
+pub use prometheus::Prometheus;
 pub use questions::{PATIENCE, Replayed};
 pub use setup::Setup;

@@ -9,7 +9,7 @@ use rand_pcg::Pcg64Mcg;
 use crate::lag::LagMeter;
 use crate::message::Body;
 use crate::routes::Routes;
-use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Write, WriteId};
+use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Tally, Write, WriteId};
 
 pub struct Context {
     pub config: Config,
@@ -24,6 +24,7 @@ pub struct Context {
     /// Writes that are not yet durable, oldest first, with whose they are and when they were made.
     pub unsynced: VecDeque<(WriteId, KernelId, Instant)>,
     pub lag: LagMeter,
+    pub tally: Tally,
     next_write: WriteId,
 }
 
@@ -40,6 +41,7 @@ impl Context {
             loopback: VecDeque::new(),
             unsynced: VecDeque::new(),
             lag: LagMeter::default(),
+            tally: Tally::default(),
             next_write: WriteId(1),
         }
     }

@@ -14,7 +14,7 @@ use crate::routes::{Ask, Leader};
 use crate::satchel::Satchel;
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
-    SavedLog,
+    SavedLog, Tally,
 };
 
 /// How often archives are ticked and idle kernels scrubbed.
@@ -148,6 +148,11 @@ impl Node {
     /// How each replica here is doing. One that its group has dismissed is no longer here.
     pub fn status(&self) -> Vec<ReplicaStatus> {
         self.replicas.values().filter(|it| !it.is_retired()).map(Replica::status).collect()
+    }
+
+    /// What it has counted since it started.
+    pub fn tally(&self) -> &Tally {
+        &self.cx.tally
     }
 
     /// The leader of a kernel, as last heard.

@@ -20,6 +20,8 @@ pub struct ReplicaStatus {
     pub diverged_at: Option<BatchIndex>,
     /// It halted because its kernel was reopened without it, and no repair helps.
     pub left_out: bool,
+    /// Confirmed requests may exist only on lost disks, so it waits for one of those or for an operator.
+    pub shut: bool,
     /// Its group, as of the last batch that it knows to be committed.
     pub members: Members,
     /// The leader that it knows of.
@@ -38,6 +40,8 @@ pub struct ReplicaStatus {
     pub history: BatchIndex,
     /// It knows that the shared store holds every batch up to this one.
     pub stored: BatchIndex,
+    /// Messages that its kernel has sent to others, and has had no ack for.
+    pub unacknowledged: u64,
 }
 
 /// Whether a replica serves.

@@ -77,6 +77,11 @@ impl Custody {
         }
     }
 
+    /// Whether history is also kept off this node's disk.
+    pub fn has_shared_store(&self) -> bool {
+        self.shared.is_some()
+    }
+
     /// The control plane's history is of no use without its cluster, and stays on its disks.
     fn shared_for(&self, kernel: KernelId) -> Option<&SharedStore> {
         self.shared.as_ref().filter(|shared| kernel.0 < shared.settings().kernels)
@@ -130,6 +135,7 @@ fn go_round(trip: Trip, (kernel, leads): (KernelId, bool), door: &Door, hands: &
     if courier.stored() > before {
         hands.archives.order(kernel, Order::Stored(courier.stored()));
     }
+    door.metrics.archive_failures.add(result.is_err().into());
     match &result {
         Err(error) if !had_failed => {
             let words =

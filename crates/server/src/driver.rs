@@ -113,7 +113,9 @@ impl Driver {
                     self.node.handle(now, Event::Message(from, message));
                 }
             }
-            Mail::Errands(errands, _allowance) => {
+            Mail::Errands(errands, came, _allowance) => {
+                let waited = (self.started + now.steady.0).saturating_duration_since(came);
+                self.metrics.door.count(waited, errands.len() as u64);
                 errands.into_iter().for_each(|errand| self.begin(now, errand));
             }
             Mail::Inspect(look, _allowance) => look(&self.node),

@@ -5,10 +5,12 @@
 //! other. The rest answers something that the node asked for, and is bounded by that.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crank_kernel::{KernelId, Query};
-use crank_node::{Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Write};
+use crank_node::{
+    Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Tally, Write,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
@@ -29,7 +31,8 @@ pub struct Inbox {
 pub enum Mail {
     Event(Event),
     Messages(NodeId, Vec<Message>, Allowance),
-    Errands(Vec<Errand>, Allowance),
+    /// With the moment at which they were submitted.
+    Errands(Vec<Errand>, Instant, Allowance),
     Inspect(Box<dyn FnOnce(&Node) + Send>, Allowance),
 }
 
@@ -102,11 +105,12 @@ impl Inbox {
 
     /// Starts operations. Each gets exactly one reply.
     pub async fn submit(&self, errands: Vec<Errand>) {
+        let came = Instant::now();
         let allowance = reserve(&self.clients, errands.iter().map(Errand::bytes).sum()).await;
         let sort = |errand: Errand, piles: &mut [Vec<_>]| {
             piles[self.shards.of_kernel(errand.kernel)].push(errand)
         };
-        self.deal(errands, sort, |pile| Mail::Errands(pile, allowance.clone()));
+        self.deal(errands, sort, |pile| Mail::Errands(pile, came, allowance.clone()));
     }
 
     /// Starts one operation and waits for its reply.
@@ -137,6 +141,15 @@ impl Inbox {
         let mut replicas = futures_util::future::join_all(shards).await.concat();
         replicas.sort_by_key(|replica| replica.kernel);
         replicas
+    }
+
+    /// What the shards have counted, all together.
+    pub async fn tally(&self) -> Tally {
+        let mut all = Tally::default();
+        for shard in 0..self.mail.len() {
+            all.add(&self.inspect_shard(shard, |node| node.tally().clone()).await);
+        }
+        all
     }
 
     async fn inspect_shard<T: Send + 'static>(

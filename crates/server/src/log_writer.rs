@@ -5,6 +5,7 @@
 //! follower only so much that is not yet acknowledged.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -94,9 +95,8 @@ impl Writer {
             // After a failed sync the system may drop the pages and report the next one as good.
             Err(error) => fail(format_args!("the log cannot be written: {error}")),
         }
-        self.metrics.log_syncs.add(1);
+        self.metrics.log_syncs.count(began.elapsed(), 1);
         self.metrics.log_writes.add(self.pending.len() as u64);
-        self.metrics.log_microseconds.add(began.elapsed().as_micros() as u64);
         self.pending.clear();
         true
     }
@@ -105,6 +105,7 @@ impl Writer {
         if std::mem::replace(&mut self.full, full) == full {
             return;
         }
+        self.metrics.disk_short.store(full, Relaxed);
         if full {
             tracing::error!("the disk is short of room: refusing input until some is freed");
         } else {

@@ -229,6 +229,7 @@ fn start(
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         peers: Arc::clone(&peers),
+        metrics: Arc::clone(&metrics),
     };
     let guard = match &trust {
         Some(trust) => {

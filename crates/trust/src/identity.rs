@@ -127,9 +127,16 @@ impl Identity {
 
     /// When a third of its life has passed. The rest is how long all issuers may be away.
     pub fn renew_at_s(&self) -> u64 {
-        let (not_before, not_after) = self.validity();
-        let issued = not_before + crate::authority::BACKDATING_S;
-        issued + not_after.saturating_sub(issued) / 3
+        self.issued_s() + self.lifetime_s() / 3
+    }
+
+    /// How long it was made to last.
+    pub fn lifetime_s(&self) -> u64 {
+        self.expires_s().saturating_sub(self.issued_s())
+    }
+
+    fn issued_s(&self) -> u64 {
+        self.validity().0 + crate::authority::BACKDATING_S
     }
 
     fn validity(&self) -> (u64, u64) {

@@ -97,8 +97,14 @@ impl Intake {
     }
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
-    /// client's input comes along.
-    pub fn take(&mut self, batch: BatchIndex, max_bytes: usize, max_requests: usize) -> Vec<Input> {
+    /// client's input comes along. `taken` is told of each that does.
+    pub fn take(
+        &mut self,
+        batch: BatchIndex,
+        max_bytes: usize,
+        max_requests: usize,
+        mut taken: impl FnMut(&Waiter),
+    ) -> Vec<Input> {
         let (mut inputs, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
             && let Some(packet) = self.packets.pop_front()
@@ -108,6 +114,7 @@ impl Intake {
         }
         for _ in 0..max_requests {
             let Some((input, waiter)) = self.queue.pop_front() else { break };
+            taken(&waiter);
             self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
             bytes += size(&input);
             inputs.push(input);

@@ -9,12 +9,13 @@ use rand_core::Rng;
 
 use super::Replica;
 use super::executor::Asker;
-use super::intake::Intake;
+use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
 use super::listeners::Listeners;
 use super::pace::Pace;
 use super::reads::Reads;
 use super::serve::Register;
+use super::stopwatch::{Progress, Stopwatch};
 use super::streams::Streams;
 use crate::context::Context;
 use crate::door::LONGEST_RETRY;
@@ -45,6 +46,7 @@ pub struct Lead {
     pub jury: Jury,
     pub streams: Streams,
     pub succession: super::succession::Succession,
+    stopwatch: Stopwatch,
     /// When to send heartbeats and call the roll.
     pub next_beat: Instant,
     /// When the gate last released a batch, or had none to release.
@@ -103,6 +105,7 @@ impl Replica {
             jury: Jury::new(cx.config.me, &self.members),
             streams: Streams::new(self.id, term),
             succession: Default::default(),
+            stopwatch: Stopwatch::default(),
             next_beat: now,
             progressed: now,
             stirred: now,
@@ -201,12 +204,20 @@ impl Replica {
             lead.progressed = cx.now.steady;
         }
         self.gate.release(agreed.min(self.gate.ran()));
+        let (ran, released) = (self.gate.ran(), self.gate.released());
+        lead.stopwatch.note(
+            Progress { saved: committed, ran, released },
+            cx.now.steady,
+            &mut cx.tally,
+        );
     }
 
     pub(super) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
         let Some(lead) = self.lead.as_mut().filter(|lead| outputs.batch >= lead.first) else {
             return;
         };
+        cx.tally.batches += 1;
+        cx.tally.deliveries += outputs.deliveries;
         // Packets first: another kernel's work waits on them.
         lead.streams.couriers.muster(cx, &lead.jury);
         for packet in outputs.packets {
@@ -274,8 +285,10 @@ impl Replica {
             if checkpoint {
                 lead.checkpoint = last.next();
             }
-            let inputs =
-                lead.intake.take(last.next(), limits.batch_bytes, lead.pace.requests(&limits));
+            let (now, most) = (cx.now.steady, lead.pace.requests(&limits));
+            let gathered = |waiter: &Waiter| cx.tally.gathering.count(now - waiter.since, 1);
+            let inputs = lead.intake.take(last.next(), limits.batch_bytes, most, gathered);
+            lead.stopwatch.cut(last.next(), inputs.len(), now);
             if lead.intake.is_empty() {
                 let share = inputs.len().min(BUSY_INPUTS as usize) as u32;
                 lead.gather_until = cx.now.steady + limits.gather * share / BUSY_INPUTS;

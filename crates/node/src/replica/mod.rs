@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `streams`, `keeper`, `clock`, `office`. The [`Replica`] joins them, in one file for each of its
+//! `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
 //! (towards its archive), `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
@@ -32,6 +32,7 @@ mod reads;
 mod retirement;
 mod serve;
 mod siding;
+mod stopwatch;
 mod streams;
 mod succession;
 mod upkeep;
@@ -291,6 +292,7 @@ impl Replica {
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
             members: Members::clone(self.committed_members()),
             left_out: self.is_left_out(),
+            shut: self.reported_shut,
             leader: self.leader().map(|(node, _)| node),
             term: self.consensus.term(),
             batch,
@@ -299,6 +301,7 @@ impl Replica {
             checkpoint: self.keeper.kept_batch(),
             history: self.keeper.history,
             stored: self.keeper.stored,
+            unacknowledged: self.executor.pressure().unacknowledged,
         }
     }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::{Decisions, Map, Profile, Sighting, Steward};
+use crank_control::{Decisions, Map, Profile, Sighting, Steward, is_outage};
 use crank_kernel::BatchIndex;
 use crank_node::{Intervention, NodeId, ReplicaStatus};
 use futures_util::future::join_all;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Control, Move};
 use crate::desk::Question;
+use crate::metrics::{Census, Metrics};
 use crate::peer::Peers;
 use crate::survey::{SQUAD, Survey, Surveyor};
 
@@ -35,6 +36,7 @@ pub struct Rounds {
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
     pub peers: Arc<Peers>,
+    pub metrics: Arc<Metrics>,
 }
 
 impl Rounds {
@@ -106,6 +108,7 @@ impl Rounds {
                 self.steer(&mut steward, started).await;
             } else {
                 steward = Steward::default();
+                *self.metrics.census.lock() = None;
             }
             let is_changing = map.groups().any(|(_, group)| group.is_moving() || !group.has_run);
             if map.nodes().count() > SQUAD {
@@ -121,6 +124,7 @@ impl Rounds {
     async fn steer(&self, steward: &mut Steward, started: Instant) {
         // The survey comes first: it fetches the newest copy of the map, should the registry need one.
         let survey = self.surveyor.ask_all(&self.peers, SURVEY_PATIENCE).await;
+        *self.metrics.census.lock() = Some(census(&self.control.map(), &survey));
         let deadline = Instant::now() + self.control.patience;
         let _amending = self.control.amending.lock().await;
         match self.control.sync(deadline).await {
@@ -140,6 +144,11 @@ impl Rounds {
         };
         join_all(repairs.into_iter().map(repair)).await;
     }
+}
+
+fn census(map: &Map, survey: &Survey) -> Census {
+    let nodes_down = map.nodes().filter(|&(node, _)| !survey.is_up(node)).count();
+    Census { nodes_down, is_outage: is_outage(map, |node| survey.is_up(node)) }
 }
 
 fn sightings(survey: &Survey) -> crank_control::Survey {

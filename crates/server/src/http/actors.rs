@@ -4,6 +4,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use crank_kernel::{ActorId, BatchIndex, Key, Query, Request, RequestId};
 use crank_node::{Freshness, Operation, Until};
 use crank_trust::Need;
@@ -17,6 +18,7 @@ use super::answer::{Success, interpret, interpret_state, unknown_request};
 use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
 use super::route::{Route, number, shared};
+use super::trace_context::TRACEPARENT;
 use super::{Door, Pass, Shared};
 use crank_json::Argument;
 
@@ -53,6 +55,7 @@ pub fn routes() -> Vec<Route> {
     vec![
 Route::post(ANY_ACTOR, Need::Call, call).named("call", "Call a method").fails_with(&FAILURES)
  .parameter(json!({"name": "Idempotency-Key", "in": "header", "schema": key}))
+ .parameter(json!({"name": "traceparent", "in": "header", "schema": {"type": "string"}}))
  .parameter(json!({"name": "Prefer", "in": "header", "schema": {"enum": ["respond-async"]}}))
  .takes_as("application/json", json!({}))
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
@@ -70,7 +73,7 @@ async fn call(
     target: Target,
     headers: HeaderMap,
     body: Body,
-) -> Result<Success, ApiError> {
+) -> Result<Response, ApiError> {
     let came = Instant::now();
     let was_weighed = body.size_hint().exact().is_some();
     let json = body::read(body, JSON_BYTES_MAX, came + door.settings.request_timeout).await?;
@@ -82,7 +85,15 @@ async fn call(
     let key = key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;
     let action = Action::Call { method, key: key_of(key)?, until_saved: prefers_async(&headers) };
     let argument = Argument::parse(&json).map_err(ApiError::bad_json)?;
-    grant(&door, &pass, Wish { actor: ActorId { actor_type, id }, argument, action }, came).await
+    let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
+    let answer = grant(&door, &pass, wish, came).await;
+    let request = answer.as_ref().map_or_else(ApiError::request, Success::request);
+    let mut response = answer.into_response();
+    // Only for the span's sake, since an extension costs an allocation.
+    if let Some(request) = request.filter(|_| headers.contains_key(TRACEPARENT)) {
+        response.extensions_mut().insert(request);
+    }
+    Ok(response)
 }
 
 async fn read(
@@ -127,7 +138,7 @@ async fn grant(door: &Door, pass: &Pass, wish: Wish, came: Instant) -> Result<Su
     let kernel = door.kernel_of(&wish.actor, vats);
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
     let reply = door.inbox.perform(kernel, wish.into_operation(pass), patience).await;
-    door.metrics.pulse.count(&reply, came.elapsed());
+    door.metrics.reply(&reply, came.elapsed());
     interpret(kernel, reply)
 }
 

@@ -107,6 +107,11 @@ impl Success {
         Self { result: None, receipt }
     }
 
+    /// Its request, if it is a call's.
+    pub fn request(&self) -> Option<RequestId> {
+        self.receipt.request
+    }
+
     fn status(&self) -> StatusCode {
         if self.result.is_some() { StatusCode::OK } else { StatusCode::ACCEPTED }
     }

@@ -4,7 +4,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{Code, Problem};
+use crank_kernel::{Code, Problem, RequestId};
 
 use super::receipt::Receipt;
 use crank_json::{write_integer, write_string};
@@ -78,6 +78,11 @@ impl ApiError {
 
     pub fn status(&self) -> StatusCode {
         self.0.status
+    }
+
+    /// The request that failed or stalled.
+    pub fn request(&self) -> Option<RequestId> {
+        self.0.receipt.as_ref()?.request
     }
 
     /// Appends the members of its JSON object, all but `status`.

@@ -26,6 +26,7 @@ mod receipt;
 mod route;
 mod stream;
 mod tokens;
+mod trace_context;
 mod traffic;
 
 use std::sync::Arc;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::error::ApiError;
 use super::route::{Route, text};
 use super::{Door, Phase, Shared};
+use crate::metrics::Scrape;
 
 const LOOK_SPACING: Duration = Duration::from_millis(2);
 
@@ -26,7 +27,7 @@ pub fn routes() -> Vec<Route> {
             .named("readiness", "Whether every replica here serves")
             .answers_as(200, "text/plain", "All do.", text()),
         Route::get("/metrics", Need::Watch, metrics)
-            .named("metrics", "Counters and gauges")
+            .named("metrics", "Counters, gauges and histograms")
             .answers_as(200, "text/plain", "In Prometheus's text format.", text()),
     ]
 }
@@ -75,8 +76,15 @@ async fn obstacle(door: &Door) -> Option<String> {
 }
 
 async fn metrics(State(door): Shared) -> impl IntoResponse {
-    let replicas = door.inbox.status().await;
-    let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4")];
-    let certificate_expires_s = door.trust.as_ref().map(|trust| trust.expires_s());
-    (content_type, door.metrics.render(door.me, &replicas, certificate_expires_s))
+    let (replicas, tally) = tokio::join!(door.inbox.status(), door.inbox.tally());
+    let scrape = Scrape {
+        me: door.me,
+        metrics: &door.metrics,
+        tally,
+        replicas,
+        map: &door.control.map(),
+        trust: door.trust.as_deref(),
+        has_shared_store: door.custody.has_shared_store(),
+    };
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], scrape.render())
 }

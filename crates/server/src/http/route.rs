@@ -16,6 +16,7 @@ use crank_trust::Need;
 use serde_json::{Value, json};
 
 use super::guard::Visit;
+use super::trace_context::Span;
 use super::{Door, body};
 
 /// Parameters of these names are numbers, in whichever path they stand.
@@ -140,6 +141,7 @@ async fn guard<T: 'static>(
     if need != Need::Nothing {
         door.guard.ready().await;
     }
+    let span = Span::begin(&request);
     let is_multiplexed = request.version() >= Version::HTTP_2;
     let (places, watch) = match door.guard.admit(&request, need) {
         Ok(admitted) => admitted.map_or_else(Default::default, |(pass, places)| {
@@ -156,6 +158,9 @@ async fn guard<T: 'static>(
         true => tokio::spawn(answer).await.expect("a panic ends the process"),
         false => answer.await,
     };
+    if let Some(span) = span {
+        span.end(&mut response);
+    }
     if need == Need::Nothing {
         // Or another site could put the console in a frame, and steer the user's clicks.
         response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));

@@ -158,7 +158,7 @@ impl Stream {
                     self.unread.reserve(ready.len() * 256);
                     let now = Instant::now();
                     for LineReply { index, came, kernel, reply } in ready.drain(..) {
-                        door.metrics.pulse.count(&reply, now - came);
+                        door.metrics.reply(&reply, now - came);
                         self.answer(index, &interpret(kernel, reply));
                     }
                 }

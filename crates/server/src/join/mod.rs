@@ -35,6 +35,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Between log lines about what the node waits for.
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+/// Machines that are started together come up within about this long of each other.
+const WARNING_PAUSE: Duration = Duration::from_secs(60);
 /// A caller's certificate may be that of a node that was removed, which only a map could tell.
 const SEEDS_HEAD_START: Duration = Duration::from_secs(5);
 /// Members that are knocked at besides the seeds.
@@ -63,6 +65,7 @@ async fn join(
     let lobby = Arc::new(Lobby::new(ours.clone(), trust.cloned()));
     let mut hosting = std::pin::pin!(Arc::clone(&lobby).host(listener));
     let mut progress = interval_at(Instant::now() + PROGRESS_PAUSE, PROGRESS_PAUSE);
+    let (mut told, mut warned) = (String::new(), Instant::now());
     loop {
         tokio::select! {
             never = &mut hosting => match never {},
@@ -93,7 +96,14 @@ async fn join(
                 knocks.push(knock_after(pause, address));
             }
             _ = progress.tick() => {
-                tracing::warn!("waiting to join: {}{}", lobby.describe(), recount(&heard));
+                let words = format!("waiting to join: {}{}", lobby.describe(), recount(&heard));
+                if warned.elapsed() >= WARNING_PAUSE {
+                    warned = Instant::now();
+                    tracing::warn!("{words}");
+                } else if words != told {
+                    tracing::info!("{words}");
+                }
+                told = words;
             }
         }
     }

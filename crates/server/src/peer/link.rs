@@ -5,6 +5,7 @@
 //! the lower id dialled.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -16,8 +17,14 @@ use super::socket::Writing;
 #[derive(Default)]
 pub struct Link {
     state: Mutex<State>,
-    /// Why the last dial failed, unless there has been a connection since.
-    failure: Mutex<Option<String>>,
+    /// How dials have failed, unless there has been a connection since.
+    failure: Mutex<Option<Failure>>,
+}
+
+struct Failure {
+    since: Instant,
+    /// The reason that the operator was last given.
+    told: Option<String>,
 }
 
 #[derive(Default)]
@@ -113,9 +120,17 @@ impl Link {
         self.failure.lock().is_some()
     }
 
-    /// Notes why a dial failed. Whether that is news.
-    pub fn note_failure(&self, why: &str) -> bool {
-        self.failure.lock().replace(why.to_owned()).as_deref() != Some(why)
+    /// Whether the operator has been told that they fail.
+    pub fn is_known_to_fail(&self) -> bool {
+        self.failure.lock().as_ref().is_some_and(|failure| failure.told.is_some())
+    }
+
+    /// Notes why a dial failed. Whether dials have failed for longer than `grace`, and that reason is news.
+    pub fn note_failure(&self, why: &str, grace: Duration) -> bool {
+        let mut failure = self.failure.lock();
+        let Failure { since, told } =
+            failure.get_or_insert_with(|| Failure { since: Instant::now(), told: None });
+        since.elapsed() >= grace && told.replace(why.to_owned()).as_deref() != Some(why)
     }
 
     fn reset_if(&self, condition: impl FnOnce(&State) -> bool) -> bool {

@@ -48,6 +48,8 @@ const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 /// Between dials to a peer that does not answer. One that comes back usually dials us first.
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// Nodes that are founded or restarted together take a while to answer, which is not worth a warning.
+const DIAL_GRACE: Duration = Duration::from_secs(15);
 /// Callers that have yet to say who they are, or to be told.
 const HANDSHAKES_MAX: usize = 4096;
 /// Peers' questions that are being answered. One more is dropped.
@@ -269,8 +271,11 @@ impl Peers {
             }
             Err(PeerError::Dismissed) => self.dismissed.notify_one(),
             Err(error) if link.abandon_dial() => {
-                if link.note_failure(&error.to_string()) {
-                    tracing::warn!("cannot reach node {peer} at {address} ({channel:?}): {error}");
+                if link.note_failure(&error.to_string(), DIAL_GRACE) {
+                    tracing::warn!(
+                        peer = peer.0,
+                        "cannot reach node {peer} at {address} ({channel:?}): {error}"
+                    );
                 }
                 if matches!(error, PeerError::Io(io) if io.kind() == io::ErrorKind::ConnectionRefused)
                 {
@@ -348,9 +353,12 @@ impl Peers {
     ) {
         let link = self.link(peer, channel);
         let (reading, writing) = stream.into_split();
+        match link.is_known_to_fail() {
+            true => tracing::info!(peer = peer.0, "reaches node {peer} again ({channel:?})"),
+            false => tracing::debug!(peer = peer.0, "connected to node {peer} ({channel:?})"),
+        }
         let connection = link.adopt(writing, origin);
         self.open.fetch_add(1, Relaxed);
-        tracing::info!("connected to node {peer} ({channel:?})");
         let receive = |frames, bytes| self.receive(peer, frames, bytes);
         let mut maps = self.desk.control.watch();
         let error = tokio::select! {
@@ -360,7 +368,7 @@ impl Peers {
         };
         self.open.fetch_sub(1, Relaxed);
         if link.closed(&connection) && !matches!(error, PeerError::Idle) {
-            tracing::warn!("lost node {peer} ({channel:?}): {error}");
+            tracing::warn!(peer = peer.0, "lost node {peer} ({channel:?}): {error}");
             self.report_lost(peer, channel);
         }
     }

@@ -46,6 +46,7 @@ pub struct Trust {
     /// From when the node has joined.
     maps: OnceLock<watch::Receiver<Arc<Map>>>,
     expires_s: AtomicU64,
+    lifetime_s: AtomicU64,
 }
 
 /// Who has dialled the peer port.
@@ -84,6 +85,7 @@ impl Trust {
             lifetime: security.certificate_lifetime,
             maps: OnceLock::new(),
             expires_s: AtomicU64::new(0),
+            lifetime_s: AtomicU64::new(0),
         };
         if let Some(authority) = &trust.authority {
             // The founder hears knocks before it has an id itself.
@@ -102,6 +104,11 @@ impl Trust {
         self.expires_s.load(Relaxed)
     }
 
+    /// How long that certificate was made to last.
+    pub fn lifetime_s(&self) -> u64 {
+        self.lifetime_s.load(Relaxed)
+    }
+
     /// From now on it knows which nodes belong, and which tokens are revoked.
     pub fn follow(&self, maps: watch::Receiver<Arc<Map>>) {
         let _ = self.maps.set(maps);
@@ -110,6 +117,7 @@ impl Trust {
     fn show(&self, identity: &Identity) {
         self.tls.show(identity);
         self.expires_s.store(identity.expires_s(), Relaxed);
+        self.lifetime_s.store(identity.lifetime_s(), Relaxed);
     }
 
     /// Takes a call on the peer port. Nothing if it was for the issuer, and has been dealt with.

@@ -1,0 +1,39 @@
+//! What a node logs, and in which form.
+
+use std::io::IsTerminal;
+
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(clap::Args)]
+pub struct Logging {
+    /// What to log, such as `debug` or `info,crank_server::peer=debug`. `spans=info` adds a line for
+    /// each request that has a sampled traceparent
+    #[arg(long, env = "CRANK_LOG", value_name = "FILTER", default_value = "warn,crank=info")]
+    log: Targets,
+    /// How to write each line
+    #[arg(long, env = "CRANK_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Logging {
+    /// Sends the process's log to standard error.
+    pub fn start(&self) {
+        // A log that cannot be written, on a full disk for one, must not take the node down.
+        let lines = tracing_subscriber::fmt::layer().log_internal_errors(false);
+        let lines = lines.with_writer(std::io::stderr);
+        let lines = match self.log_format {
+            Format::Text => {
+                lines.with_ansi(std::io::stderr().is_terminal()).with_target(false).boxed()
+            }
+            Format::Json => lines.json().flatten_event(true).boxed(),
+        };
+        tracing_subscriber::registry().with(lines).with(self.log.clone()).init();
+    }
+}

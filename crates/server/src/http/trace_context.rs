@@ -1,0 +1,101 @@
+//! [W3C trace context](https://www.w3.org/TR/trace-context/): a request's place in its caller's trace.
+//!
+//! A request with a `traceparent` becomes one span of that trace. The response names the span, and a
+//! line in the log ties it to the request's id, from which `crank trace` finds every delivery. The
+//! context goes no further than the door: it is in no batch, so it cannot bear on a hash.
+
+use std::num::NonZeroU64;
+use std::time::Instant;
+
+use axum::extract::Request;
+use axum::http::{HeaderName, HeaderValue, Method, Uri};
+use axum::response::Response;
+use crank_kernel::RequestId;
+
+pub const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
+const TRACERESPONSE: HeaderName = HeaderName::from_static("traceresponse");
+const SAMPLED: u8 = 1;
+
+/// This node's part in a trace.
+pub struct Span {
+    parent: Parent,
+    method: Method,
+    uri: Uri,
+    began: Instant,
+}
+
+#[derive(Debug, PartialEq)]
+struct Parent {
+    trace: u128,
+    span: u64,
+    is_sampled: bool,
+}
+
+impl Span {
+    /// None without a header. One that is malformed or doubled is ignored, as the standard asks.
+    pub fn begin(request: &Request) -> Option<Self> {
+        let mut headers = request.headers().get_all(TRACEPARENT).iter();
+        let header = headers.next().filter(|_| headers.next().is_none())?;
+        let parent = Parent::parse(header.to_str().ok()?)?;
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        Some(Self { parent, method, uri, began: Instant::now() })
+    }
+
+    /// Names the span in the response, and logs it if the caller records this trace.
+    pub fn end(self, response: &mut Response) {
+        let (Parent { trace, span: parent, is_sampled }, span) =
+            (self.parent, rand::random::<NonZeroU64>());
+        let header = format!("00-{trace:032x}-{span:016x}-{:02x}", u8::from(is_sampled));
+        let header = HeaderValue::try_from(header).expect("it is all digits and dashes");
+        response.headers_mut().insert(TRACERESPONSE, header);
+        if is_sampled {
+            // Outside `crank`, so that no client can fill a log unless its operator asked for these.
+            tracing::info!(
+                target: "spans",
+                trace_id = %format_args!("{trace:032x}"),
+                span_id = %format_args!("{span:016x}"),
+                parent_id = %format_args!("{parent:016x}"),
+                request = response.extensions().get::<RequestId>().map(tracing::field::display),
+                status = response.status().as_u16(),
+                duration_us = self.began.elapsed().as_micros() as u64,
+                "{} {}", self.method, self.uri.path(),
+            );
+        }
+    }
+}
+
+impl Parent {
+    fn parse(header: &str) -> Option<Self> {
+        let mut fields = header.split('-');
+        let mut field = |digits| {
+            let is_hex = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+            let text = fields.next().filter(|it| it.len() == digits && it.bytes().all(is_hex))?;
+            u128::from_str_radix(text, 16).ok()
+        };
+        let (version, trace, span, flags) = (field(2)?, field(32)?, field(16)?, field(2)?);
+        // A later version may add fields, and keeps these.
+        let is_known = version != 0xff && (version > 0 || fields.next().is_none());
+        let parent = Self { trace, span: span as u64, is_sampled: flags as u8 & SAMPLED != 0 };
+        (is_known && trace != 0 && span != 0).then_some(parent)
+    }
+}
+
+#[test]
+fn only_what_the_standard_allows_is_a_parent() {
+    let (trace, span) = (format!("{:032x}", 0xab), format!("{:016x}", 7));
+    let parent = |is_sampled| Some(Parent { trace: 0xab, span: 7, is_sampled });
+    for (header, expected) in [
+        (format!("00-{trace}-{span}-01"), parent(true)),
+        (format!("00-{trace}-{span}-02"), parent(false)),
+        (format!("01-{trace}-{span}-01-more"), parent(true)),
+        (format!("00-{trace}-{span}-01-more"), None),
+        (format!("ff-{trace}-{span}-01"), None),
+        (format!("00-{}-{span}-01", trace.to_uppercase()), None),
+        (format!("00-{:032}-{span}-01", 0), None),
+        (format!("00-{trace}-{:016}-01", 0), None),
+        (format!("00-{trace}-{span}-+1"), None),
+        (format!("00-{trace}-{span}"), None),
+    ] {
+        assert_eq!(Parent::parse(&header), expected, "{header}");
+    }
+}

@@ -1,0 +1,145 @@
+//! What the server counts as it goes. `docs/monitoring.md` describes it for its users.
+//!
+//! Whatever happens once a request is counted by atomic addition here, or by plain addition in the
+//! node's [`Tally`](crank_node::Tally). All else is looked up only when somebody asks for a [`Scrape`].
+
+mod page;
+mod process;
+mod scrape;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use crank_kernel::{Answer, KernelId, Outcome};
+use crank_node::{Histogram, Reply};
+use parking_lot::Mutex;
+use strum::{EnumCount, VariantNames};
+use tracing::Level;
+
+pub use self::scrape::Scrape;
+use crate::pulse::Pulse;
+
+/// A number that only grows.
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+/// A [`Histogram`] that several threads fill.
+#[derive(Default)]
+pub struct Timer {
+    counts: [Counter; Histogram::BUCKETS],
+    sum_us: Counter,
+}
+
+/// Counts since the process started.
+#[derive(Default)]
+pub struct Metrics {
+    pub pulse: Pulse,
+    pub rounds: Counter,
+    /// From an operation being handed to the node until its thread takes it up.
+    pub door: Timer,
+    pub log_syncs: Timer,
+    pub log_writes: Counter,
+    pub disk_short: AtomicBool,
+    pub archive_failures: Counter,
+    pub peer_messages_dropped: Counter,
+    pub peer_connections_refused: Counter,
+    /// What this node last saw as the steward, for as long as it is that.
+    pub census: Mutex<Option<Census>>,
+    calls: Timer,
+    reads: Timer,
+    endings: [Counter; Ending::COUNT],
+    /// Apart from the other answers, so that the usual one takes no lock.
+    answers_ok: Counter,
+    answers: Mutex<BTreeMap<u16, u64>>,
+    remarks: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+/// What a survey of all nodes found.
+#[derive(Clone, Copy)]
+pub struct Census {
+    pub nodes_down: usize,
+    pub is_outage: bool,
+}
+
+/// What a client was told of a call or a read.
+#[derive(EnumCount, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+enum Ending {
+    Ok,
+    Refused,
+    Failed,
+    Stalled,
+    Unknown,
+}
+
+impl Counter {
+    /// Counts so many more.
+    pub fn add(&self, count: u64) {
+        self.0.fetch_add(count, Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Timer {
+    /// Counts so many waits of this length.
+    pub fn count(&self, wait: Duration, times: u64) {
+        self.counts[Histogram::bucket_of(wait)].add(times);
+        self.sum_us.add(wait.as_micros() as u64 * times);
+    }
+
+    fn get(&self) -> Histogram {
+        let counts = self.counts.each_ref().map(Counter::get);
+        Histogram { counts, sum: Duration::from_micros(self.sum_us.get()) }
+    }
+}
+
+impl Metrics {
+    /// Counts the reply to a call or a read that reached this node so long ago.
+    pub fn reply(&self, reply: &Reply, waited: Duration) {
+        self.pulse.count(reply, waited);
+        let (ending, timer) = match reply {
+            Reply::Finished(finished) => match finished.outcome {
+                Outcome::Returned(_) => (Ending::Ok, Some(&self.calls)),
+                Outcome::Failed(_) => (Ending::Failed, Some(&self.calls)),
+                Outcome::Stalled(_) => (Ending::Stalled, Some(&self.calls)),
+            },
+            Reply::Refused(_) | Reply::Read(Answer::Refused(_), _) => (Ending::Refused, None),
+            Reply::Read(Answer::View(Err(_)), _) => (Ending::Failed, Some(&self.reads)),
+            Reply::Read(..) => (Ending::Ok, Some(&self.reads)),
+            // These are the longest waits of all, and leaving them out would flatter.
+            Reply::Unknown(_) => (Ending::Unknown, Some(&self.calls)),
+            // A call that is only saved has yet to end.
+            _ => (Ending::Ok, None),
+        };
+        self.endings[ending as usize].add(1);
+        if let Some(timer) = timer {
+            timer.count(waited, 1);
+        }
+    }
+
+    /// Counts an HTTP response, or one line of a stream.
+    pub fn answer(&self, status: StatusCode) {
+        match status {
+            StatusCode::OK => self.answers_ok.add(1),
+            _ => *self.answers.lock().entry(status.as_u16()).or_default() += 1,
+        }
+    }
+
+    /// Counts and logs something that a replica or its archive remarked on.
+    pub fn remark(&self, kernel: KernelId, kind: &'static str, level: Level, remark: &dyn Display) {
+        *self.remarks.lock().entry(kind).or_default() += 1;
+        let kernel = kernel.0;
+        match level {
+            Level::ERROR => tracing::error!(kernel, kind, "kernel {kernel}: {remark}"),
+            Level::WARN => tracing::warn!(kernel, kind, "kernel {kernel}: {remark}"),
+            Level::INFO => tracing::info!(kernel, kind, "kernel {kernel}: {remark}"),
+            _ => tracing::debug!(kernel, kind, "kernel {kernel}: {remark}"),
+        }
+    }
+}

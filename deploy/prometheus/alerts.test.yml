@@ -1,0 +1,212 @@
+# promtool test rules alerts.test.yml
+#
+# Each check lists every alert that fires at that moment, so none can fire unnoticed.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: a restart is no alarm, but staying down is
+    interval: 1m
+    input_series:
+      - {series: 'up{job="crank", instance="a"}', values: 1 0 1 0x9}
+      - {series: 'up{job="other", instance="a"}', values: 0x9}
+      - {series: 'crank_control_nodes_down{job="crank", instance="b"}', values: 0 1 0 1x9}
+    promql_expr_test:
+      - expr: &firing count by (alertname, instance, kernel) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankNodeDown", instance="a"}'}
+          - {value: 1, labels: '{alertname="CrankNodeCutOff", instance="b"}'}
+
+  - name: a node of ours keeps restarting
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="crank", instance="a"}', values: 1 2 2 3 4}
+      - {series: 'crank_node_info{job="crank", instance="a"}', values: 1x4}
+      - {series: 'process_start_time_seconds{job="other", instance="a"}', values: 1+1x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankNodeRestarting", instance="a"}'}
+
+  - name: an outage, a full disk and a halt
+    interval: 1m
+    input_series:
+      - {series: 'crank_control_outage{job="crank", instance="a"}', values: 0 1x4}
+      - {series: 'crank_node_disk_short{job="crank", instance="a"}', values: 0 1x4}
+      - {series: 'crank_replica_halted{job="crank", instance="a", kernel="0"}', values: 0 1x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankOutage", instance="a"}'}
+          - {value: 1, labels: '{alertname="CrankDiskShort", instance="a"}'}
+          - {value: 1, labels: '{alertname="CrankReplicaHalted", instance="a", kernel="0"}'}
+
+  - name: a drain is stuck only if nothing leaves
+    interval: 1m
+    input_series:
+      - {series: 'crank_node_draining{job="crank", instance="a"}', values: 1x40}
+      - {series: 'crank_node_replicas{job="crank", instance="a"}', values: 3x40}
+      - {series: 'crank_node_draining{job="crank", instance="b"}', values: 1x40}
+      - {series: 'crank_node_replicas{job="crank", instance="b"}', values: 50-1x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankDrainStuck", instance="a"}'}
+
+  - name: a certificate passes half its life
+    interval: 1m
+    input_series:
+      - {series: 'crank_certificate_lifetime_seconds{job="crank", instance="a"}', values: 6000x20}
+      - {series: 'crank_certificate_expires_seconds{job="crank", instance="a"}', values: 3500-60x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankCertificateNotRenewed", instance="a"}'}
+
+  - name: a shut replica is not called one that catches up
+    interval: 1m
+    input_series:
+      - {series: 'crank_replica_serving{job="crank", instance="a", kernel="0"}', values: 0x20}
+      - {series: 'crank_replica_halted{job="crank", instance="a", kernel="0"}', values: 0x20}
+      - {series: 'crank_replica_shut{job="crank", instance="a", kernel="0"}', values: 0x20}
+      - {series: 'crank_replica_serving{job="crank", instance="a", kernel="1"}', values: 0x20}
+      - {series: 'crank_replica_halted{job="crank", instance="a", kernel="1"}', values: 0x20}
+      - {series: 'crank_replica_shut{job="crank", instance="a", kernel="1"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankKernelShut", kernel="1"}'}
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankKernelShut", kernel="1"}'}
+          - {value: 1, labels: '{alertname="CrankReplicaCatchingUp", instance="a", kernel="0"}'}
+
+  - name: one leader is enough, and none is not
+    interval: 1m
+    input_series:
+      - {series: 'crank_replica_leads{job="crank", instance="a", kernel="0"}', values: 1 1 0x5}
+      - {series: 'crank_replica_leads{job="crank", instance="b", kernel="0"}', values: 0 0 1 1 0x3}
+      - {series: 'crank_control_leads{job="crank", instance="a"}', values: 1x3 0x3}
+      - {series: 'crank_control_leads{job="crank", instance="b"}', values: 0x7}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankKernelLeaderless", kernel="0"}'}
+          - {value: 1, labels: '{alertname="CrankControlPlaneDown"}'}
+
+  - name: every replica of a kernel goes
+    interval: 1m
+    input_series:
+      - {series: 'crank_map_kernels{job="crank", instance="a"}', values: 1x9}
+      - {series: 'crank_replica_leads{job="crank", instance="a", kernel="1"}', values: 1x9}
+      - {series: 'crank_replica_leads{job="crank", instance="b", kernel="0"}', values: 1x3 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankKernelUnseen"}'}
+
+  - name: a kernel does not get where it should be
+    interval: 1m
+    input_series:
+      - {series: 'crank_replica_moving{job="crank", instance="a", kernel="0"}', values: 1x40}
+      - {series: 'crank_replica_misfit{job="crank", instance="a", kernel="0"}', values: 1x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankKernelMoving", kernel="0"}'}
+          - {value: 1, labels: '{alertname="CrankKernelMisfit", kernel="0"}'}
+
+  - name: an archive that stands still, one that trails, and one with nothing to do
+    interval: 1m
+    input_series:
+      - {series: 'crank_archive_lag_batches{job="crank", instance="a", kernel="0"}', values: 0+100x20}
+      - {series: 'crank_replica_stored{job="crank", instance="a", kernel="0"}', values: 7x20}
+      - {series: 'crank_archive_lag_batches{job="crank", instance="a", kernel="1"}', values: 500x20}
+      - {series: 'crank_replica_stored{job="crank", instance="a", kernel="1"}', values: 0+100x20}
+      - {series: 'crank_archive_lag_batches{job="crank", instance="a", kernel="2"}', values: 0x20}
+      - {series: 'crank_replica_stored{job="crank", instance="a", kernel="2"}', values: 7x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankArchiveStalled", kernel="0"}'}
+
+  - name: the shared store fails once, and later for good
+    interval: 1m
+    input_series:
+      - {series: 'crank_archive_failures_total{job="crank", instance="a"}', values: 0 1x9 2+10x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankArchiveFailing"}'}
+
+  - name: calls turn slow
+    interval: 1m
+    input_series:
+      - {series: 'crank_request_duration_seconds_count{job="crank", instance="a", kind="call"}', values: 0+1000x30}
+      - {series: 'crank_request_duration_seconds_bucket{job="crank", instance="a", kind="call", le="0.05"}', values: 0+995x9 9935+980x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankCallsSlow"}'}
+
+  - name: requests are refused, and one stalls
+    interval: 1m
+    input_series:
+      - {series: 'crank_requests_total{job="crank", instance="a", outcome="ok"}', values: 0+1000x30}
+      - {series: 'crank_requests_total{job="crank", instance="a", outcome="refused"}', values: 0+5x9 65+20x20}
+      - {series: 'crank_requests_total{job="crank", instance="a", outcome="stalled"}', values: 0x24 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankRequestsTurnedAway"}'}
+          - {value: 1, labels: '{alertname="CrankRequestStalled"}'}
