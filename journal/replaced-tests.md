@@ -125,7 +125,7 @@ Checked by someone who wrote none of them. The verdicts rest on reading unless a
 | `_is_restored` accepted a segment that was made anew without looking at its checksum | *Too loose.* It now computes the checksum with the system's `libxxhash` (run: 75 real segments pass, and none with a bit flipped). The node's own signature in such a file is still not verified |
 | The simulator's majorities are those of the members that the entries name | *Weaker*: the judge had counted for itself, and now called the nodes' own `Members::is_quorum`, so it would have shared a mistake there. It counts for itself again. That an entry of a joint step may rest on the new voters alone, once that step is committed and left, is Raft's own rule |
 | A log may be cut where a majority of any group since that batch has held it | *Sound*, and the same as before for a group that never changes |
-| A removed replica may delete what a group without it holds | *Too loose*: what it held was forgotten at each restart, and the check then passed for any group. It now counts the most that it ever held, and that group must also hold all that came before it, as the documents say. 4,000 seeds pass |
+| A removed replica may delete what a group without it holds | *Too loose*: what it held was forgotten at each restart, and the check then passed for any group. It now counts the most that it ever held, and that group must also hold all that came before it, as the documents say. 4,000 seeds pass, and a planted early dismissal, which its author could not get the simulator to find, falls at seed 141 |
 | A replica is alone if it has heard from nobody who was ever a member | *The same* for a group that never changes, and for one that does it is all that a replica with an old list can know. A leader's input is still held to the members in its own log |
 | A wound must leave whole a majority of every group that the replica was ever in | *Sound*: it is [the documented assumption](../docs/recovery.md#when-members-change), and the same as before without moves. No majority is wiped after a move, which the simulator's guide admits |
 | The remarks `pruned` and `history_lost` were not counted, as out of any seed's reach | *It hid a real bug* (run): `history_lost` was made, falsely, in 4 seeds of 1,000 ([bugs.md](bugs.md)). Either now fails a seed in which no majority was wiped |
