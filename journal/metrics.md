@@ -43,7 +43,8 @@ with the same belief, passed. Lag now ends at the checkpoint, and a count of fai
 ## Logs
 
 A connection is news only if the operator was told that it had failed, and a failed dial only once it has lasted 15 seconds. A node
-that waits to join says so when the reason changes, and warns once a minute. The counts at 320 nodes were not taken again.
+that waits to join says so when the reason changes, and warns once a minute. Forty nodes with 20 kernels then wrote 144 lines
+between them as they formed, none a warning, and none in ten idle seconds. The counts at 320 nodes were not taken again.
 
 Spans are logged only on request. Most tracing libraries sample everything by default, so otherwise the first instrumented client would
 write a line for each settlement.
