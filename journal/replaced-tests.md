@@ -135,7 +135,15 @@ Checked by someone who wrote none of them. The verdicts rest on reading unless a
 | Tests of keys that were *not* changed | *Three had become empty*, since a leap of time no longer ages a key: `a_running_key_never_expires`, `a_key_is_kept_while_it_runs…` and `a_repeat_gets_the_first_answer…`. Their time now passes in steps |
 | The scrub's and the reader's tests of damage, rewritten for pages | *Stricter*: each kind of damage is tried alone, and after a write that was rolled back. A large row was missing, and is added |
 
-## Not yet checked by anyone but its author
+## Push-back before a leader knows that it is alone
 
-**`bad_disks::*`** demanded 503 or 504 for a write while one node is paused and another abstains, and once got 429 on a busy machine. A leader whose queue has stood
-for 100 ms pushes back before it notices that it is alone, and that is a refusal too. The write is now sent again for as long as it gets 429, and must then get 503 or 504, as before.
+**`bad_disks::*`** demanded 503 or 504 for a write while one node is paused and another abstains, and once got 429 on a busy machine. The write is now sent again
+for as long as it gets 429, and must then get 503 or 504, as before. Checked by someone who wrote neither, by reading alone.
+
+*The test was wrong.* Trading goes on during the pause, so the leader's pipeline fills and its queue stands. It pushes back once that has lasted an eighth of an
+election timeout (half, if the queue is short), but can know that it is alone only after a whole one. The victim can restart and abstain in less. In between, 429 is a true
+refusal, and the promise gives two seconds for the other.
+
+*It is as strict.* What the test is for is a write that succeeds with the victim's help. Every try is looked at, and any answer but 429 ends the loop and must be 503 or 504, so
+a 200 at any try fails it. A node that pushes back for ever fails it too, when the wait runs out. The read, the victim's readiness and its abstaining are demanded as before. It
+sets no tight limit on how long 429 may last; the simulator and chaos hold a leader to refusing in time.
