@@ -46,6 +46,8 @@ Built, as two defences that do not rely on each other:
    can make a retry apply twice. It costs 3% more memory for keys, and a quiet kernel keeps its few keys longer.
 
 What remains cannot be told from the inside: if the only follower has restarted during the sleep and the sleeper's wall clock is behind too, it is one wall clock against another.
+An independent reading found more that remains, though no run has shown it. A sleeper that restarts forgets that it had let its batches go. A follower that restarts takes
+them for its floor, and so votes for no shorter log. Either way the sleeper may win, and commit them late. Neither loses a batch.
 The simulator's `hibernation` fault puts the first defence among all the others. My first tolerance was ten seconds, and it failed 2 seeds in 10,000:
 a shorter sleep went unnoticed, and where the key window was shorter still, fresh keys were refused as dated ahead. Then 3 in 5,000 showed that a follower
 which has restarted has kept no time to object with; it now goes by the two wall clocks, where both say that the kept time is late.
