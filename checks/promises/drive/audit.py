@@ -84,5 +84,5 @@ def audit_the_store(stage):
 
     stage.record.wait("store", "the store has every batch that was named", holds_them_all, lambda: said)
     stage.record.observe("store", "it replays, and bears out every receipt", {"exit": 0, "report": {"receipts": len(stage.client.receipts)}}, cluster.crank("replay", export, "--receipts", receipts))
-    on_disk = [file.name for node in stage.groups[0] for file in cluster.disk(node).glob("kernels/0/history/*")]
-    stage.record.observe("store", "so nodes have pruned", {"pruned": True}, {"pruned": min(file.name for file in cluster.store.glob("kernels/0/history/*")) not in on_disk})
+    first = min(cluster.store.glob("kernels/0/history/*")).relative_to(cluster.store)
+    stage.wait("store", "nodes prune what it holds", lambda: not any((cluster.disk(node) / first).exists() for node in stage.groups[0]))
