@@ -40,6 +40,26 @@ Two changes were kept without a measurement of their own:
 
 Longer runs of the result bear that doubt out: over 8 s at 12,000 a second, p99 is 90 to 104 ms, against 188 to 377 for the first version.
 
+## Later: one queue after all
+
+With 64 kernels, a thread for each means 192 threads on one machine, each with a cold guest instance. One build with switches, on three separate 8-core machines, three nodes
+and 32 kernels on each, 600 settlements in flight; thousands settled a second on each machine, in one 4 s run. The machines' own noise is about a tenth.
+
+| Threads for kernels, on each node | | | |
+|---|---|---|---|
+| One for each kernel | 12.6 | 10.6 | 13.2 |
+| 3, with kernels dealt out | 14.3 | 11.9 | 14.0 |
+| 8, one queue, the last to sleep woken first | 13.9 | 12.3 | 13.8 |
+| **3, the same** | 14.7 | 12.3 | 14.5 |
+| 8, the same, woken only for a backlog | 14.0 | 11.3 | 14.4 |
+| 8, the same, at nice 10 | 14.8 | 12.5 | 13.6 |
+| 8, the same, at idle priority | 11.4 | 10.0 | 11.3 |
+| 3, the same, and the node's rounds 500 µs apart | 15.0 | 12.0 | 15.0 |
+
+So there is now one queue (2cbb279), and `crank dev` divides the cores among its nodes. Spacing the rounds cut p99 by about 6% at saturation, but adds milliseconds at
+light load, and was dropped. Lower priority let the other threads wake more often and do less each time. None of it is a large gain: kernels are 60 to 70% of the CPU, and
+[their own cost](cold-state.md) is what moved the figures. Two earlier rounds were void, because a script's variable had overwritten the switch.
+
 ## Wrong guesses
 
 - That the node's thread would be the first wall. It is the kernels: 65 to 86% of a node's time, at about 100 µs a settlement on each replica,

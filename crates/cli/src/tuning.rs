@@ -133,7 +133,7 @@ impl Tuning {
         set(&mut limits.queued_requests, self.queued_requests);
         set(&mut limits.batches_in_flight, self.batches_in_flight);
         set(&mut limits.packets, self.packets);
-        limits.without_couriers = std::env::var_os("CRANK_WITHOUT_COURIERS").is_some();
+
         set(&mut limits.gather, self.gather_us.map(Duration::from_micros));
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.batch_fuel, self.batch_fuel);

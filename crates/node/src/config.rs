@@ -45,8 +45,7 @@ pub struct Limits {
     /// Packets a second that one replica should send to other kernels. Beyond that, a leader has its
     /// followers carry them, and then lets inputs gather for longer.
     pub packets: u64,
-    /// Only let inputs gather, to compare the two designs.
-    pub without_couriers: bool,
+
     /// A batch takes no more inputs once it is this large.
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
@@ -78,7 +77,7 @@ impl Default for Limits {
             batches_in_flight: 4,
             gather: Duration::from_millis(2),
             packets: 8_000,
-            without_couriers: false,
+
             batch_bytes: 1 << 20,
             batch_fuel: crank_kernel::BATCH_FUEL,
             checkpoint_bytes: 8 << 20,

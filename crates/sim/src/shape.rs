@@ -92,7 +92,7 @@ impl Shape {
                 queued_requests: chance.scale(2..=500) as usize,
                 batches_in_flight: chance.between(1..=6),
                 packets: chance.pick(&[0, 50, 200, 8_000]),
-                without_couriers: false,
+
                 gather: std::time::Duration::from_micros(chance.between(0..=3000)),
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=20_000_000),

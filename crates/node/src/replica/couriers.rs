@@ -66,7 +66,7 @@ impl Couriers {
     pub fn muster(&mut self, cx: &Context, jury: &Jury) {
         let is_recent = |heard| cx.since(heard) < cx.config.timing.heartbeat / SILENCE_DIVISOR;
         self.followers.clear();
-        if self.engaged && !cx.config.limits.without_couriers {
+        if self.engaged {
             let best = jury.jurors().map(|(_, juror)| juror.said.lag).min().unwrap_or_default();
             self.followers.extend(jury.jurors().map(|(node, juror)| {
                 (
