@@ -27,6 +27,10 @@ the time forward. A follower now ignores a word that sets the time back, if its 
 sleep longer than the key window a retry could apply twice. Found by reading the clock after that seed, and shown by the story `suspended_leader`.
 [batch-time.md](batch-time.md) has the two fixes.
 
+**Two gaps, found by an independent reading.** A sleeper that learned the time sent what it had queued under the corrected time, so a follower could
+take a late batch after all; it now drops those messages. And of two early packets with the same numbers, the one with the older ack could be kept,
+which might stall a full stream until its peer next spoke. Neither was seen in a run.
+
 **A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
 term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken
 after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one

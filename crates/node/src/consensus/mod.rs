@@ -230,6 +230,12 @@ impl Consensus {
         self.tenure.iter_mut().for_each(|tenure| tenure.disowned = true);
     }
 
+    /// Loses the messages that are ready to go, as the network might.
+    pub fn drop_unsent(&mut self) {
+        self.raw.raft.msgs.clear();
+        self.outgoing.clear();
+    }
+
     /// Whether the log ends in entries that had better be replaced.
     pub fn has_disowned(&self) -> bool {
         self.end_without_disowned().is_some_and(|end| end < self.last())

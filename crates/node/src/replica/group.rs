@@ -67,6 +67,8 @@ impl Replica {
             Comparison::PeerIsLate => return self.say(cx, from, Speech::LookAtTheTime),
             Comparison::WeWereLate => {
                 cx.remark(self.id, Remark::Overslept(from));
+                // What is yet to be sent would now bear the right time, and be believed.
+                self.consensus.drop_unsent();
                 self.resign(cx);
                 self.consensus.disown_uncommitted();
             }

@@ -27,7 +27,10 @@ impl Siding {
     /// Passes on a packet and those that waited for it, or keeps it until `due` at the latest.
     pub fn admit(&mut self, packet: Packet, due: Instant, mut pass: impl FnMut(Packet)) {
         if self.is_early(&packet) && !packet.probe && !packet.resend {
-            self.waiting.insert((packet.first, packet.count), packet);
+            let place = (packet.first, packet.count);
+            if self.waiting.get(&place).is_none_or(|twin| twin.ack <= packet.ack) {
+                self.waiting.insert(place, packet);
+            }
             self.due.get_or_insert(due);
             if self.waiting.len() > PACKETS_MAX {
                 self.give_up(pass);
