@@ -31,6 +31,9 @@ sleep longer than the key window a retry could apply twice. Found by reading the
 take a late batch after all; it now drops those messages. And of two early packets with the same numbers, the one with the older ack could be kept,
 which might stall a full stream until its peer next spoke. Neither was seen in a run.
 
+**For a moment a replica was called serving beside a stale figure for its history.** It did hold the history, but its archive said so in two reports, in the wrong
+order. Found by the simulator (seed 1799091514009819, one of 20,000).
+
 **A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
 term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken
 after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one

@@ -197,8 +197,12 @@ impl Archive {
         let standing = Some((complete, lacking, stored));
         if matches!(self.phase, Phase::Keeping(_)) && self.reported != standing {
             self.reported = standing;
-            let reports =
+            let mut reports =
                 [Report::Lacking(lacking), Report::History(complete), Report::Stored(stored)];
+            // Bad news first and good news last, so that between them a replica never looks better than it is.
+            if lacking.is_none() {
+                reports.reverse();
+            }
             self.handled.reports.splice(..0, reports);
         }
     }
