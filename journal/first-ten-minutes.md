@@ -19,32 +19,31 @@ and followed its events at the first try; the TypeScript client was not tried.
 Each app was written with a check before an await and its change after. `crank test` caught both, at seeds 2 and 0, with a story that
 showed the cause, and both passed once the change came first and had an undo.
 
-## Stumbles that the docs now prevent
+## Stumbles that were mended
 
 | The stumble | What was said | Now |
 |---|---|---|
+| `@internal("Book")`, for the type `book` | Nothing. It built and was deployed, naming a caller that does not exist | The build fails, and lists the app's types |
 | Putting other actors in the template's place, in both languages | That `counter` is gone, and how to start afresh. Its test then fails too | The tutorial warns of both |
-| A new field | That it needs a migration, but not where to read of those | The tutorial links to them |
+| A new field | That it needs a migration. The only advice was to delete the state, and `crank dev` gave that after *any* failed deploy | It says where a migration is listed, and advises deleting only when the module does not fit |
 | `Err("..".into())` | A trait error. The guide knew only `ensure!` | The guide names `bail!` and `Error::new` |
 | `use serde_json::json` in a test | No such crate | The guide says that the kit exports it |
-| `-d ada`, or `crank call .. ada` | `expected value at line 1 column 1` | The tutorial says that a string has quotes |
-| `dueOf?member=ada` | `expected a string, found null` | It says that the argument goes in `?args=` |
-| `give_back` for `giveBack` | That there is no such method | It says how names are spelled |
-| `crank status`, with the cluster on another port | `Connection refused` | It names `CRANK_URL` |
+| `-d ada`, or `crank call .. ada` | `expected value at line 1 column 1` | A string needs its quotes |
+| `dueOf?member=ada` | `expected a string, found null` | The argument goes in `?args=` |
+| `give_back` for `giveBack`, or a `GET` of a method | What was wrong, but not where to look or which verb to use | It points to `/openapi.json`, and the guides say how names are spelled |
+| `/v1/events?type=book&id=dune` | `Failed to deserialize query string` | Add `kernel=K`, and where to find K |
+| `crank call book/dune/giveBack '"ada"'`, pasted from a URL | That `book` has no method `"ada"` | The name comes after a space |
+| `crank status`, with the cluster on another port | `Connection refused` | It names `--url`, `CRANK_URL` and `crank dev` |
 | Finding `crank events`, `crank trace` and the clients | The tutorial had none of them | It has |
 
-The messages themselves should give these remedies, and do not yet. That is for the server and `crank` to add, not the kernel: a
-failure's words can reach an actor, and are then part of the history.
+The advice is added by the server and by `crank`, not by the kernel. A failure's words can reach an actor, and are then part of
+the history, which is no place for the names of routes.
 
 Five other mistakes in TypeScript were each caught at their line, with the remedy: a call that is never sent, a `Date` in the state,
 `setTimeout`, two arguments, and a view that writes.
 
 ## Stumbles that remain
 
-- **`@internal("Book")`, for the type `book`, builds and is deployed**, though it names a caller that does not exist. The compiler should refuse it.
-- `crank dev` advises deleting the state after *any* failed deploy, and not just when the module does not fit.
-- `/v1/events` without `kernel=` says only `Failed to deserialize query string`, and the field's name.
-- `crank call book/dune/giveBack '"ada"'`, pasted from a URL, says that `book` has no method `"ada"`.
 - **Starting afresh is three steps**: stop, delete `.crank`, start. Nearly everyone will need it once, on replacing the template. A flag would
   save little, and `crank dev` should not drop state unasked.
 - `book/dune does not exist` does not name the constructor. The guides now explain it. Apps pass those words on to their own

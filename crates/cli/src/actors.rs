@@ -13,6 +13,7 @@ use crate::report::Report;
 pub struct Call {
     #[arg(value_name = "TYPE/ID", value_parser = actor)]
     actor: ActorId,
+    #[arg(value_parser = name)]
     method: String,
     /// The argument [default: null]
     #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
@@ -31,6 +32,7 @@ pub struct Call {
 pub struct Read {
     #[arg(value_name = "TYPE/ID", value_parser = actor)]
     actor: ActorId,
+    #[arg(value_parser = name)]
     view: String,
     /// The argument [default: null]
     #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
@@ -82,6 +84,17 @@ pub fn actor(text: &str) -> Result<ActorId, &'static str> {
     Ok(ActorId::new(actor_type, id))
 }
 
-fn json(text: &str) -> serde_json::Result<Box<RawValue>> {
-    serde_json::from_str(text)
+/// An id may have slashes, so a path pasted from a URL shows only by the argument that then stands here.
+fn name(text: &str) -> Result<String, &'static str> {
+    match text.starts_with(|first: char| first.is_ascii_digit() || "\"[{".contains(first)) {
+        true => Err("this is no name: write TYPE/ID, a space, the name, and then the argument"),
+        false => Ok(text.to_owned()),
+    }
+}
+
+fn json(text: &str) -> Result<Box<RawValue>, String> {
+    serde_json::from_str(text).map_err(|error| match text.starts_with(char::is_alphabetic) {
+        true => format!("a string needs its double quotes, as in '\"{text}\"'"),
+        false => error.to_string(),
+    })
 }

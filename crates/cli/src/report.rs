@@ -42,9 +42,13 @@ impl Report {
     /// Says why a command failed.
     pub fn failure(self, error: &anyhow::Error) -> ExitCode {
         eprintln!("error: {}", harmless(&format!("{error:#}")));
+        let refusal = error.downcast_ref::<crank_client::Error>();
+        if refusal.is_some_and(|it| it.problem.code == "unreachable") {
+            eprintln!("--url or CRANK_URL says where the cluster is. `crank dev` starts one here.");
+        }
         if self.json && !error.is::<CheckFailed>() {
             let mut failure = json!({});
-            if let Some(error) = error.downcast_ref::<crank_client::Error>() {
+            if let Some(error) = refusal {
                 failure = json!(error.problem);
                 failure["outcome"] = json!(error.outcome());
             }

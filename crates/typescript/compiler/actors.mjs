@@ -15,7 +15,19 @@ export function describeActors(checker, files, complaints) {
     if (names.has(description.name)) complaints.add(node, `another actor type is named \`${description.name}\` too`);
     names.add(description.name);
   }
+  // A class with a mistake is left out, and would be taken for missing.
+  if (complaints.isEmpty) checkCallers(actors.filter((actor) => actor && !actor.description.isForeign), complaints);
   return actors.filter(Boolean);
+}
+
+/** A misspelled caller would otherwise show only when the real one is turned away. */
+function checkCallers(actors, complaints) {
+  const names = actors.map((actor) => actor.description.name);
+  for (const { node, manifest } of actors.flatMap((actor) => actor.methods)) {
+    const unknown = manifest.access.Only?.find((name) => !names.includes(name));
+    if (unknown === undefined) continue;
+    complaints.add(node, `\`@internal\` names "${unknown}", but this app's types of actor are "${names.join('", "')}"`);
+  }
 }
 
 /** `crank_abi::Manifest`, as serde reads it. */

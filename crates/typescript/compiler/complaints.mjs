@@ -40,7 +40,11 @@ export class Complaints {
     }
   }
 
+  get isEmpty() {
+    return this.#all.size === 0;
+  }
+
   quitIfAny() {
-    if (this.#all.size > 0) quit([...this.#all].join("\n\n"));
+    if (!this.isEmpty) quit([...this.#all].join("\n\n"));
   }
 }

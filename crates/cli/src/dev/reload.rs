@@ -16,6 +16,9 @@ use tokio::time::sleep;
 use crate::deploy::read_module;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(150);
+const MIGRATE: &str = "To keep the state, write a migration, and list it on the actor with \
+                       `actor(migrations(..))` in Rust or `@migrations(..)` in TypeScript. \
+                       Each guide shows one, under \"Changing the state's shape\".";
 const START_AFRESH: &str = "If the state so far does not matter, stop, delete the cluster's folder \
                             (`.crank`), and start again: the first version need fit nothing.";
 
@@ -40,7 +43,7 @@ impl Reload {
         self.built_from = self.project.sources();
         let deployed = async {
             let module = self.build().await?;
-            client.deploy(module).await.map_err(|error| anyhow!("{error}\n{START_AFRESH}"))
+            client.deploy(module).await.map_err(with_advice)
         };
         match deployed.await {
             Ok(app) => eprintln!("deployed {} {}, module {}", app.name, app.version, app.module),
@@ -69,5 +72,16 @@ impl Reload {
         let built = built.await??;
         built.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         read_module(&built.module)
+    }
+}
+
+/// Only a module that does not fit is a reason to give up the state.
+fn with_advice(error: crank_client::Error) -> anyhow::Error {
+    match error.problem.code.as_str() {
+        "incompatible" if error.problem.detail.contains("needs a migration") => {
+            anyhow!("{error}\n{MIGRATE}\n{START_AFRESH}")
+        }
+        "incompatible" => anyhow!("{error}\n{START_AFRESH}"),
+        _ => error.into(),
     }
 }

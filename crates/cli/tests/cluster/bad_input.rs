@@ -8,6 +8,7 @@ use crank_client::api::Outcome::{Failed, Refused};
 use crank_harness::{Cluster, PATIENCE};
 use serde_json::Value;
 
+use crate::events::puppets;
 use crate::stage::{Trading, is_open, post, problem, start};
 
 fn while_trading(abuse: impl FnOnce(&mut Cluster)) {
@@ -130,6 +131,27 @@ fn unknown_actors_and_methods_are_turned_away_by_name() {
         let trade = r#"{"qty": 1, "price": 1}"#;
         problem(&post(cluster, 2, "contract/unopened/settle", &[], trade), 422, Failed);
     });
+}
+
+#[test]
+fn ordinary_mistakes_are_told_their_remedy() {
+    let cluster = puppets(3, 1).start().unwrap();
+    let says = |response, status, words: &str| {
+        let detail = problem(&response, status, Refused).detail;
+        assert!(detail.contains(words), "{detail}");
+    };
+    says(post(&cluster, 1, "puppet/a/perform", &[], "ada"), 400, "double quotes");
+    says(post(&cluster, 1, "puppet/a/preform", &[], "[]"), 404, "/openapi.json");
+    says(cluster.get(1, "/v1/events?type=puppet&id=a").unwrap(), 400, "add `kernel=K`");
+
+    for (command, words) in [
+        (&["call", "puppet/a", "perform", "ada"][..], r#"'"ada"'"#),
+        (&["call", "puppet/a/perform", "[]"], "TYPE/ID, a space"),
+        (&["status", "--url", "http://127.0.0.1:1"], "`crank dev` starts one"),
+    ] {
+        let said = cluster.crank().args(command).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains(words), "{command:?}");
+    }
 }
 
 #[test]

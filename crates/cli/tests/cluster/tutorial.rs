@@ -35,7 +35,14 @@ fn the_tutorial_holds_in_rust() {
 
 #[test]
 fn the_tutorial_holds_in_typescript() {
-    Reader::follow("typescript", "ts");
+    let mut reader = Reader::follow("typescript", "ts");
+    let (source, field) = ("src/counter.ts", "total: u64 = 0n;");
+    let said = reader.edit(source, field, &format!("{field} limit = 100;"));
+    assert!(said.contains("`@migrations(..)`"), "{said}");
+
+    reader.edit(source, "limit = 100;", "@view over(limit: u64) { return this.total > limit; }");
+    let printed = reader.shell("curl localhost:7401/v1/actors/counter/visits/over?limit=1");
+    assert!(printed.contains("goes in `?args=`"), "{printed}");
 }
 
 struct Reader {

@@ -84,7 +84,7 @@ async fn call(
     let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()));
     let key = key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;
     let action = Action::Call { method, key: key_of(key)?, until_saved: prefers_async(&headers) };
-    let argument = Argument::parse(&json).map_err(ApiError::bad_json)?;
+    let argument = argument(&json)?;
     let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
     let answer = grant(&door, &pass, wish, came).await;
     let request = answer.as_ref().map_or_else(ApiError::request, Success::request);
@@ -104,16 +104,22 @@ async fn read(
 ) -> Result<Success, ApiError> {
     let Path((actor_type, id, view)) = target?;
     let extract::Query(ReadParameters { args, min_batch }) = parameters?;
-    let argument =
-        Argument::parse(args.unwrap_or_default().as_bytes()).map_err(ApiError::bad_json)?;
+    let argument = argument(args.as_deref().unwrap_or_default().as_bytes())?;
     let action = Action::Read { view, min_batch };
-    grant(
-        &door,
-        &pass,
-        Wish { actor: ActorId { actor_type, id }, argument, action },
-        Instant::now(),
-    )
-    .await
+    let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
+    grant(&door, &pass, wish, Instant::now()).await.map_err(|error| match args {
+        None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
+        Some(_) => error,
+    })
+}
+
+fn argument(json: &[u8]) -> Result<Argument, ApiError> {
+    Argument::parse(json).map_err(|error| match json.first() {
+        Some(byte) if byte.is_ascii_alphabetic() => {
+            ApiError::bad_json(error).advising("bad_json", "a string needs its double quotes")
+        }
+        _ => ApiError::bad_json(error),
+    })
 }
 
 async fn request(
@@ -139,7 +145,9 @@ async fn grant(door: &Door, pass: &Pass, wish: Wish, came: Instant) -> Result<Su
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
     let reply = door.inbox.perform(kernel, wish.into_operation(pass), patience).await;
     door.metrics.reply(&reply, came.elapsed());
-    interpret(kernel, reply)
+    interpret(kernel, reply).map_err(|error| {
+        error.advising("unknown_method", "/openapi.json lists the methods (POST) and views (GET)")
+    })
 }
 
 /// The key that a client gave or, if it gave none, a fresh one.

@@ -43,6 +43,14 @@ impl ApiError {
         Self::refused(StatusCode::BAD_REQUEST, "bad_json", format!("fix the JSON: {error}"))
     }
 
+    /// Adds what to do about it, if it has that code. Kernels know nothing of HTTP, so this is left to us.
+    pub fn advising(mut self, code: &str, advice: &str) -> Self {
+        if self.0.code == code {
+            self.0.detail = format!("{}; {advice}", self.0.detail);
+        }
+        self
+    }
+
     pub fn too_large(what: &str, limit: usize) -> Self {
         Problem::new(Code::TooLarge, format!("{what} may have at most {limit} bytes")).into()
     }

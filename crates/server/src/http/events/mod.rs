@@ -42,7 +42,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 // A misspelled `after` must not pass for a wish to hear everything again.
 #[serde(deny_unknown_fields)]
 struct Wish {
-    kernel: u32,
+    kernel: Option<u32>,
     after: Option<String>,
     #[serde(rename = "type")]
     actor_type: Option<String>,
@@ -54,6 +54,7 @@ struct Wish {
 struct Listener {
     door: Arc<Door>,
     pass: Pass,
+    kernel: KernelId,
     wish: Wish,
     /// How far it has read, and how far the client knows that it has.
     cursor: Cursor,
@@ -90,7 +91,12 @@ async fn open(
     wish: Result<Query<Wish>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let Query(wish) = wish?;
-    let kernel = door.kernel_numbered(wish.kernel)?;
+    let kernel = door.kernel_numbered(wish.kernel.ok_or_else(|| {
+        ApiError::bad_request(
+            "each kernel has its own events, so add `kernel=K`: /v1/route/{type}/{id} names an \
+             actor's, and `crank events` hears them all",
+        )
+    })?)?;
     // A browser that reconnects repeats its first URL, and says in this header how far it has got since.
     let resumed = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
     let since = match resumed.as_deref().filter(|id| !id.is_empty()).or(wish.after.as_deref()) {
@@ -111,7 +117,8 @@ async fn open(
         Since::Now => None,
     };
     let (cursor, last_sent) = (first.after, Instant::now());
-    let listener = Listener { door, pass, wish, cursor, told, out, last_sent, _places: places };
+    let listener =
+        Listener { door, pass, kernel, wish, cursor, told, out, last_sent, _places: places };
     tokio::spawn(listener.run(first));
     let chunks = futures_util::stream::poll_fn(move |context| chunks.poll_recv(context));
     let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")];
@@ -134,7 +141,7 @@ impl Listener {
     }
 
     async fn relay(&mut self, first: Page) -> Result<(), ApiError> {
-        let (door, kernel) = (Arc::clone(&self.door), KernelId(self.wish.kernel));
+        let (door, kernel) = (Arc::clone(&self.door), self.kernel);
         self.mark_progress().await;
         self.pass_on(&first.frames).await?;
         let mut tail = Tail::none();
