@@ -14,6 +14,10 @@ use super::{Archive, Remark, Result};
 use crate::StoreError;
 use crate::checkpoint::{Manifest, PieceId, landmark};
 
+/// The least time from one pass of the scrub to the next. Its pace is in bytes, which would let it
+/// list and open a few small files at every tick, for a third of all that an idle node does.
+const TICKS_BETWEEN_PASSES: u64 = 8;
+
 #[derive(Default)]
 pub(super) struct Landmarks {
     /// How many checkpoints have been kept since the last landmark.
@@ -22,6 +26,8 @@ pub(super) struct Landmarks {
     pieces: BTreeSet<PieceId>,
     /// The files that the scrub has yet to read in this pass.
     unscrubbed: Vec<String>,
+    /// The first tick at which it may begin another.
+    next_pass: u64,
 }
 
 impl Archive {
@@ -46,7 +52,8 @@ impl Archive {
 
     /// Checks the next manifest or piece, and says how much was read.
     pub(super) fn scrub_landmark(&mut self) -> Result<usize> {
-        if self.landmarks.unscrubbed.is_empty() {
+        if self.landmarks.unscrubbed.is_empty() && self.ticks >= self.landmarks.next_pass {
+            self.landmarks.next_pass = self.ticks + TICKS_BETWEEN_PASSES;
             let pieces = self.store.list(landmark::PIECES)?;
             self.landmarks.unscrubbed = [self.store.list(landmark::FOLDER)?, pieces].concat();
         }
