@@ -67,8 +67,15 @@ suspect, but ten heartbeats a second for each group, and a wake-up a second for 
 heartbeat, which leaves every timeout as it was, and an idle kernel saves up eight seconds of checks. That gave 1.1%, on the crowded machine. Letting groups
 rest on one heartbeat between their nodes would cost less still, but needs a second way to detect failure; it was only reasoned about.
 
+It crept back to 2.5% once there were landmarks, and this time it was the archive's scrub: 1.2% by thread, mostly looking up paths. I guessed that it kept listing
+empty folders, made it remember them, and gained nothing. `strace` showed that they were not empty. The scrub's pace is in bytes, so it listed and read
+one small landmark three times a second for every kernel. A pass now begins at most every eight seconds. Side by side on the crowded machine, the busiest node took 1.92, 1.79
+and 1.65% against 2.51, 2.60 and 2.25. Kernels with long histories scrub at their full pace, which will cost more; that has not been measured.
+
 ## Steady load
 
 Only a short run was made: 150 s at 6,000 a second, with keys kept for 60 s. Memory rose to 620 MiB in the first 45 s and stayed between 596 and 656.
 The slope gave 415 B a key, far above the kernel's own 50 to 100 B, because logs and checkpoints were still growing to their usual size: it takes the full half
 hour to mean anything. p99 rose from 23 to 66 ms, but a test suite started on the same machine meanwhile, so flat latency is not shown.
+
+The full half hour has since been run, and gave 94 B a key: see [performance.md](../docs/performance.md#over-time).
