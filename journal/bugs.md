@@ -34,6 +34,12 @@ which might stall a full stream until its peer next spoke. Neither was seen in a
 **For a moment a replica was called serving beside a stale figure for its history.** It did hold the history, but its archive said so in two reports, in the wrong
 order. Found by the simulator (seed 1799091514009819, one of 20,000).
 
+**Batch time drifted with the leader's steady clock, while one replica was down and another's clock was wrong.** At half speed it fell four seconds behind, and a
+seed with a short window had fresh keys refused as dated ahead. The time now follows whichever of the two wall clocks bears it out (seed 1799091514016272).
+
+**An idle kernel passed its lead back and forth for ever.** The one write of an election kept a slow machine's lag on record for a second, longer than a short election
+timeout let it lead. A lag now lapses after one election timeout (seed 1799091514018969). Both were among the same 20,000.
+
 **A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
 term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken
 after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one

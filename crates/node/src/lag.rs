@@ -9,10 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 
-/// The average reaches back about this many writes...
+/// The average reaches back about this many writes.
 const MEMORY: u32 = 32;
-/// ...and says nothing once there has been none for this long.
-const SHELF_LIFE: Duration = Duration::from_secs(1);
 
 /// A leader has more to do than its followers, which on a small machine doubles its lag.
 const SLOWER_TIMES: u32 = 3;
@@ -40,8 +38,9 @@ impl LagMeter {
         self.last = now;
     }
 
-    pub fn read(&self, now: Instant) -> Lag {
+    /// Says nothing unless there was a write `within` so long.
+    pub fn read(&self, now: Instant, within: Duration) -> Lag {
         let micros = self.average.as_micros().try_into().unwrap_or(u32::MAX);
-        Lag(if now - self.last < SHELF_LIFE { micros } else { 0 })
+        Lag(if now - self.last < within { micros } else { 0 })
     }
 }

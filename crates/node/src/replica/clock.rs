@@ -2,7 +2,7 @@
 //!
 //! One wrong clock must not move batch time, or it would fire every timer and expire every key. With
 //! all three replicas up, the median ignores it. With two up, one of them is right and there is no
-//! telling which, so the time goes on as it was going, kept between the two. A leader that has never
+//! telling which, so the time goes on as it was going, with the one that bears that out. A leader that has never
 //! known the time cuts no batch until it has heard from a third.
 //!
 //! A suspended machine loses time without knowing it, and on waking its peers' readings still look
@@ -123,7 +123,13 @@ impl Clock {
         let Reverse(high) = members.reached(|node| time_of(node).map(Reverse))??;
         let low = members.reached(time_of)??.min(high);
         let time = match self.known {
-            Some(known) => advanced(known).clamp(low, high),
+            Some(known) => {
+                let kept = advanced(known).clamp(low, high);
+                // One of two is far off, so the one that bears us out is right, and corrects our drift.
+                let nearer = if kept.0 - low.0 <= high.0 - kept.0 { low } else { high };
+                let is_clear = high.0 - low.0 > 4 * AGREEMENT_MS;
+                if is_clear && nearer.0.abs_diff(kept.0) <= AGREEMENT_MS { nearer } else { kept }
+            }
             None if high.0 - low.0 <= AGREEMENT_MS => low,
             // A guess that is hours behind would be put right later, and that jump would fire the
             // timers set meanwhile and expire the keys.

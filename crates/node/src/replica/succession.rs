@@ -72,7 +72,8 @@ impl Replica {
             let stays = |node: &NodeId| members.voters.contains(node);
             let ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
             let ready = ready.filter(|&it| stays(&it) || (members.is_voter(it) && !can_lead));
-            let (lag, said) = (cx.lag.read(now), |node| &lead.jury.juror(node).said);
+            let (lag, said) =
+                (cx.lag.read(now, timing.election), |node| &lead.jury.juror(node).said);
             let willing =
                 |node: &NodeId| !said(*node).reluctant && !said(*node).lag.is_much_worse_than(lag);
             let quicker = ready.clone().filter(|&node| lag.is_much_worse_than(said(node).lag));
