@@ -35,7 +35,7 @@ which might stall a full stream until its peer next spoke. Neither was seen in a
 order. Found by the simulator (seed 1799091514009819, one of 20,000).
 
 **Batch time drifted with the leader's steady clock, while one replica was down and another's clock was wrong.** At half speed it fell four seconds behind, and a
-seed with a short window had fresh keys refused as dated ahead. The time now follows whichever of the two wall clocks bears it out (seed 1799091514016272).
+seed with a short window had fresh keys refused as dated ahead. The time now follows whichever of the two wall clocks is much the nearer (seed 1799091514016272; and 1799091798003536, where the leader had slept instead).
 
 **An idle kernel passed its lead back and forth for ever.** The one write of an election kept a slow machine's lag on record for a second, longer than a short election
 timeout let it lead. A lag now lapses after one election timeout (seed 1799091514018969). Both were among the same 20,000.

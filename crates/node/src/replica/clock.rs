@@ -127,8 +127,8 @@ impl Clock {
                 let kept = advanced(known).clamp(low, high);
                 // One of two is far off, so the one that bears us out is right, and corrects our drift.
                 let nearer = if kept.0 - low.0 <= high.0 - kept.0 { low } else { high };
-                let is_clear = high.0 - low.0 > 4 * AGREEMENT_MS;
-                if is_clear && nearer.0.abs_diff(kept.0) <= AGREEMENT_MS { nearer } else { kept }
+                let is_clear = (high.0 - low.0) / 4 > nearer.0.abs_diff(kept.0).max(AGREEMENT_MS);
+                if is_clear { nearer } else { kept }
             }
             None if high.0 - low.0 <= AGREEMENT_MS => low,
             // A guess that is hours behind would be put right later, and that jump would fire the
