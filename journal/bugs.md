@@ -40,6 +40,10 @@ seed with a short window had fresh keys refused as dated ahead. The time now fol
 **An idle kernel passed its lead back and forth for ever.** The one write of an election kept a slow machine's lag on record for a second, longer than a short election
 timeout let it lead. A lag now lapses after one election timeout (seed 1799091514018969). Both were among the same 20,000.
 
+**A leader that had removed itself from a group of one served a stale read.** This broke promise 4. With a single voter raft-rs confirms a read without asking anyone, even
+if the leader is not that voter, so one that had missed the news of its successor went on answering. A leader that is not a voter now confirms no read by heartbeats. Found by the
+simulator (seed 1799092089015211, one of 20,000); it needs a change to one replica, on another node than the leader's.
+
 **A replica without peers could lead twice in one term.** It elects itself without waiting for any sync, so a crash could lose the
 term. Nothing committed was at risk, but a forward is taken once *for each term*: one that had been refused could have been taken
 after the restart. It now skips a term at every start, and syncs that first. Found by the ledger, which saw two batches at one

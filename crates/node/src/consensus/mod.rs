@@ -308,6 +308,12 @@ impl Consensus {
         self.last().index
     }
 
+    /// Whether heartbeats can confirm that it leads. Where there is one voter, raft-rs takes the leader to be it and asks nobody,
+    /// which would let a leader that has removed itself answer for ever.
+    pub fn can_confirm_leadership(&self) -> bool {
+        self.raw.raft.prs().conf().voters().contains(self.raw.raft.id)
+    }
+
     /// Asks a majority whether this replica still leads. `round` must be new in this term, and an
     /// entry of this term must be committed.
     pub fn confirm_leadership(&mut self, round: u64) {

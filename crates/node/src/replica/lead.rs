@@ -319,6 +319,7 @@ impl Replica {
         if let Some(lead) = &mut self.lead
             && !batch_is_coming
             && self.consensus.committed() >= lead.first
+            && self.consensus.can_confirm_leadership()
             && let Some(round) = lead.reads.start_round()
         {
             lead.stirred = cx.now.steady;
