@@ -73,7 +73,7 @@ pub async fn serve(lie: Option<Lie>, troubled: bool) -> String {
     let cluster = json!({"nodes": [{"id": 1, "url": url, "up": true}],
                          "kernels": [{"id": 0, "leader": 1, "replicas": []}]});
     let types = ["firm", "contract"].map(|name| {
-        json!({"name": name, "docs": "", "vats": "OneEach", "state_schema": "", "methods": []})
+        json!({"name": name, "docs": "", "vats": "OneEach", "state_schema": "", "methods": [], "maps": [], "migrations": [], "retired": []})
     });
     let manifest = json!({"name": "tidewater", "version": "", "types": types});
     let apps = json!({"kernels": 1, "apps": [{"module": "", "manifest": manifest}]});
