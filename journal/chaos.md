@@ -70,12 +70,27 @@ final books were not judged. We could have taught the check to overlook a panic 
 The forgotten halt needed a kill within a few milliseconds of the report, and came once, after some 100 others had halted as they should in that pair of runs. It too
 was fixed in the node, and the runs were made again with the same seeds and load.
 
-Those last two runs had these faults. No long run has been made on a later commit.
+Those last two runs had these faults.
 
 | Group | Kills (of all nodes) | Pauses | Clean stops | Partitions (one-way) | Wipes | Old disks | Damage | Divergences |
 |---|---|---|---|---|---|---|---|---|
 | 3 | 146 (36) | 72 | 40 | 212 (60) | 22 | 22 | 22 | 45 |
 | 5 | 126 (37) | 58 | 26 | 186 (52) | 19 | 19 | 19 | 37 |
+
+### With TLS, upgrades and moves
+
+Three runs of b8ca3fc, of 21 minutes each, had an 8-core machine apiece, `--secure` and `--rate 1500`. No long run has been made on a later
+commit, so the fixes to batch time, to a self-removed leader's reads and to streams that came after it have had none.
+
+| Group, seed | Faults | Moves | Upgrades and rollbacks | Attempts | Linearized | Alongside | Result |
+|---|---|---|---|---|---|---|---|
+| 3, 103 | 335 | | 256 | 348,544 | 239,991 | 1,689,935 | passed |
+| 3, 107, `--moves` | 172 | 85 | 347 | 452,009 | 386,587 | 1,703,587 | passed |
+| 5, 105 | 327 | | 272 | 429,216 | 335,793 | | **failed to close**: the machine's disk filled |
+
+The run on groups of five had all its faults, and then filled the 24 GB that were free, a minute into closing. We had allowed 0.4 GB a minute,
+and it took 1; why it now takes more was not looked into. Its record, judged as far as it goes, breaks only *progress*, for not reaching its end. But its final books,
+its replay and `tidewater load` were never judged, and the nodes' logs were lost, so it is no evidence that nothing saved was lost. It was not run again.
 
 ## Runs on separate machines
 
