@@ -88,8 +88,19 @@ seeds), a replica with no checkpoint to be had (37) and an abandoned transfer (7
 
 | Earlier sweep | Failed |
 |---|---|
-| d95bf2a, 20,000 from 400,000,000 | **One**: 400001658, a suspended leader's late time. 299d05e is its fix, and [bugs.md](bugs.md) says what part of it remains |
+| d95bf2a, 20,000 from 400,000,000 | **One**: 400001658, a suspended leader's late time. 299d05e is its fix in part, and [batch-time.md](batch-time.md) has the rest |
 | 4b6435c, 20,000 from 200,000,000 | None |
 | Two on earlier builds | Five of 30,000, and one of 25,000 |
 
 Three sweeps of five found something, so more seeds would probably find more.
+
+## After membership, upgrades and couriers
+
+| Sweep | Failed |
+|---|---|
+| 36733ce, 20,000 from 1799091514000000 | **Three**: a stale figure for history, a drifting batch time, a lead passed back and forth |
+| bf00532, stopped early, from 1799091798000000 | **One**: a late batch time after a sleep |
+| With those fixed, 20,000 from 1799092089000000 | **One**: a stale read from a leader that had removed itself |
+| 29fc80d, 20,000 from 1799092458000000 | None, and every probe was reached |
+
+Each is in [bugs.md](bugs.md), and passes since its fix. One clean sweep after three that were not is thin evidence.
