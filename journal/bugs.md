@@ -186,3 +186,6 @@ move. Found by running the test of changed addresses with TLS on.
 **A node hung up without warning after an early answer.** Over HTTP/1.1, a 404, a 405 or a route that takes no body answered before the
 body had come, and the connection was then closed under the client's next write. Only the guard's refusals read what was left; now every
 request's body does so when it is dropped. Found by Schemathesis on a busy machine, which lost one request in 2,188 to a closed connection.
+
+**`crank replay --receipts` could hang.** It restored kernels on rayon's threads, and the one that compiled a module stole a job that waited for that module.
+Receipts are now checked one segment after another. Found by the independent check, which hung on it once.

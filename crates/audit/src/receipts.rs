@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use crank_kernel::{BatchIndex, Hash, KernelId, Notice, Outcome, RequestId};
 use crank_storage::segment::Span;
-use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::index::Text;
@@ -49,7 +48,8 @@ impl Auditor<'_> {
                 Err(finding) => results[place] = Err(finding),
             }
         }
-        let checked = by_segment.into_par_iter().flat_map_iter(|((kernel, span), receipts)| {
+        // Not on rayon: a thread that compiles a module would steal a job that waits for that module.
+        let checked = by_segment.into_iter().flat_map(|((kernel, span), receipts)| {
             let named = receipts.iter().filter(|(_, receipt)| receipt.request.is_some());
             let facts = self.facts(kernel, span, named.map(|(_, receipt)| receipt.batch).max());
             receipts.into_iter().map(move |(place, receipt)| {
