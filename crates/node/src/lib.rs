@@ -26,6 +26,7 @@ mod routes;
 mod run;
 mod satchel;
 mod shard;
+pub mod sizes;
 mod status;
 mod tally;
 

@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const HEADER_BYTES: usize = 16;
 
-/// The largest payload: several times the largest module, which travels as one log entry.
-pub const PAYLOAD_BYTES_MAX: usize = 64 << 20;
+/// The largest payload.
+pub const PAYLOAD_BYTES_MAX: usize = crank_node::sizes::FRAME_BYTES_MAX;
 
 /// The bytes are not a frame. Nothing after them can be trusted either.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
