@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub const VERSION: u16 = 1;
 
 /// Nothing unpacks to more than this, whatever its bytes claim.
-const UNPACKED_BYTES_MAX: u64 = 1 << 30;
+pub(crate) const UNPACKED_BYTES_MAX: usize = 1 << 30;
 
 /// How hard to compress: zstd's level. This runs on the same cores as the kernels.
 #[derive(Clone, Copy)]
@@ -70,12 +70,12 @@ pub(crate) fn pack(bytes: &[u8], effort: Effort) -> Bytes {
     zstd::bulk::compress(bytes, effort as i32).expect("compressing to memory cannot fail").into()
 }
 
-/// The reverse of [`pack`].
-pub(crate) fn unpack(packed: &[u8]) -> Result<Bytes, Damage> {
+/// The reverse of [`pack`], unless that gives more than `bytes_max`.
+pub(crate) fn unpack(packed: &[u8], bytes_max: usize) -> Result<Bytes, Damage> {
     let mut bytes = Vec::new();
     let decoder = zstd::Decoder::with_buffer(packed).map_err(Damage::new)?;
-    decoder.take(UNPACKED_BYTES_MAX + 1).read_to_end(&mut bytes).map_err(Damage::new)?;
-    Damage::unless(bytes.len() as u64 <= UNPACKED_BYTES_MAX, "it unpacks to too much")?;
+    decoder.take(bytes_max as u64 + 1).read_to_end(&mut bytes).map_err(Damage::new)?;
+    Damage::unless(bytes.len() <= bytes_max, "it unpacks to too much")?;
     Ok(bytes.into())
 }
 

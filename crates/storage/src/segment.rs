@@ -14,6 +14,9 @@ use crate::{Signature, Statement, Summary};
 /// The folder that holds a kernel's segments.
 pub const FOLDER: &str = "history";
 
+/// The most that a segment's batches and their hashes may take up before compression.
+pub const BYTES_MAX: usize = envelope::UNPACKED_BYTES_MAX;
+
 const KIND: Kind = *b"CWHS";
 
 /// The batches in a segment: never none, and never batch 0.
@@ -178,7 +181,12 @@ impl Segment {
 
     /// Its batches.
     pub fn batches(&self) -> Result<Vec<Recorded>, Damage> {
-        let bytes = envelope::unpack(&self.packed)?;
+        self.batches_within(BYTES_MAX)
+    }
+
+    /// Its batches, as read under a lower limit than [`BYTES_MAX`].
+    pub fn batches_within(&self, bytes_max: usize) -> Result<Vec<Recorded>, Damage> {
+        let bytes = envelope::unpack(&self.packed, bytes_max.min(BYTES_MAX))?;
         let rows: Vec<(Hash, &[u8])> = postcard::from_bytes(&bytes).map_err(Damage::new)?;
         let indexes = self.span.first.0..=self.span.last.0;
         let count = indexes.end() - indexes.start() + 1;

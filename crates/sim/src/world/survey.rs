@@ -65,7 +65,8 @@ impl World {
                 let mut history = Vec::new();
                 for name in store.list(segment::FOLDER).expect("the power is on") {
                     let file = store.get(&name).expect("the power is on").expect("it is listed");
-                    let batches = Segment::decode(kernel, &file).and_then(|found| found.batches());
+                    let batches = Segment::decode(kernel, &file)
+                        .and_then(|found| found.batches_within(self.shape.tuning.segment_bytes));
                     history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
                 }
                 history.extend(process.node.of(kernel).tail(kernel));

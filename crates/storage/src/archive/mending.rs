@@ -143,8 +143,12 @@ impl Archive {
         let Some(download) = &mut self.mending.download else { return Ok(()) };
         let is_intact = |bytes: &[u8]| match file {
             File::Piece(id) => id.names(bytes),
-            File::Segment(batch) => Segment::decode(self.config.kernel, bytes)
-                .is_ok_and(|segment| segment.span().contains(batch) && segment.batches().is_ok()),
+            File::Segment(batch) => {
+                Segment::decode(self.config.kernel, bytes).is_ok_and(|segment| {
+                    segment.span().contains(batch)
+                        && segment.batches_within(self.config.tuning.segment_bytes).is_ok()
+                })
+            }
         };
         let step = download.receive(peer, file, chunk, is_intact, &mut self.handled);
         self.step_mending(step)

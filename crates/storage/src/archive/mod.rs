@@ -68,6 +68,9 @@ pub struct ArchiveConfig {
 pub struct Tuning {
     /// A piece takes no more records once it is this large. Reading a checkpoint holds one for each layer.
     pub piece_bytes: usize,
+    /// The most that a segment may unpack to. Only tests lower it from [`segment::BYTES_MAX`]. It must hold
+    /// four times a node's `checkpoint_bytes`, and one more of the largest batches than its `batches_in_flight`.
+    pub segment_bytes: usize,
     /// The most of a file that goes in one message.
     pub chunk_bytes: usize,
     /// How much it sends to peers in a tick, so that a transfer leaves the disk and the network to clients.
@@ -313,6 +316,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             piece_bytes: 2 << 20,
+            segment_bytes: segment::BYTES_MAX,
             chunk_bytes: 512 << 10,
             supply_bytes_per_tick: 32 << 20,
             scrub_bytes_per_tick: 256 << 10,

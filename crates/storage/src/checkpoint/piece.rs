@@ -67,7 +67,7 @@ impl Rows {
     pub fn open(id: PieceId, pieces: Pieces<'_>) -> Result<Self, CheckpointError> {
         let file = pieces(id)?.filter(|file| id.names(file)).ok_or(CheckpointError::Piece(id))?;
         let packed: Bytes = envelope::unwrap(KIND, &file)?;
-        Ok(Self(envelope::unpack(&packed)?))
+        Ok(Self(envelope::unpack(&packed, envelope::UNPACKED_BYTES_MAX)?))
     }
 
     pub fn take(&mut self) -> Result<Option<Record>, Damage> {
