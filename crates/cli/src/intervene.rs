@@ -1,4 +1,4 @@
-//! `crank repair` and `crank fault diverge`: what an operator can do to replicas.
+//! `crank repair` and `crank fault`: what an operator can do to replicas.
 
 use anyhow::Result;
 use crank_client::Method;
@@ -26,6 +26,10 @@ impl Replica {
 
     pub async fn diverge(self, report: Report) -> Result<()> {
         self.order("diverge", "will alter its next state write", report).await
+    }
+
+    pub async fn panic(self, report: Report) -> Result<()> {
+        self.order("panic", "will panic in its next run", report).await
     }
 
     async fn order(self, intervention: &str, effect: &str, report: Report) -> Result<()> {

@@ -119,6 +119,8 @@ enum History {
 enum Fault {
     /// Silently alter a replica's next state write
     Diverge(intervene::Replica),
+    /// Make a replica's kernel panic in its next run
+    Panic(intervene::Replica),
 }
 
 fn main() -> ExitCode {
@@ -166,6 +168,7 @@ impl Command {
                 Ok(Trial { memory_bytes, cpu_seconds }.compile()?)
             }
             Self::Fault(Fault::Diverge(replica)) => block_on(replica.diverge(report)),
+            Self::Fault(Fault::Panic(replica)) => block_on(replica.panic(report)),
         }
     }
 }

@@ -59,4 +59,6 @@ pub enum Intervention {
     Vouch,
     /// As a drill, silently alter its next state write.
     Diverge,
+    /// As a drill, panic in its kernel's next run.
+    Panic,
 }

@@ -17,6 +17,8 @@ pub struct Run {
     pub(crate) scrub: usize,
     /// The salt of a divergence drill.
     pub(crate) diverge: Option<u64>,
+    /// Whether to panic, as a drill.
+    pub(crate) panics: bool,
 }
 
 /// The kernel coming back, with what it produced.
@@ -59,6 +61,7 @@ impl Run {
     }
 
     fn produce(self) -> Result<Produce, Fault> {
+        assert!(!self.panics, "an operator asked for a panic, as a drill");
         let mut kernel = self.kernel;
         if let Some(salt) = self.diverge {
             kernel.diverge(salt);

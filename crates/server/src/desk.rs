@@ -112,7 +112,9 @@ impl Desk {
         let replicas = self.inbox.status().await;
         let replica = replicas.iter().find(|replica| replica.kernel == kernel);
         match intervention {
-            Intervention::Diverge if !self.allow_faults => Response::FaultsNotAllowed,
+            Intervention::Diverge | Intervention::Panic if !self.allow_faults => {
+                Response::FaultsNotAllowed
+            }
             Intervention::Repair if replica.is_none_or(|it| it.state != ReplicaState::Halted) => {
                 Response::NotHalted
             }

@@ -41,6 +41,7 @@ pub struct Executor {
     queries: Vec<(BatchIndex, Query, Asker)>,
     scrub: usize,
     diverge: Option<u64>,
+    panics: bool,
 }
 
 /// What came back from a run.
@@ -53,7 +54,8 @@ pub struct Results {
 impl Executor {
     pub fn new() -> Self {
         let pressure = Pressure::default();
-        Self { seat: Seat::Empty, pressure, queries: Vec::new(), scrub: 0, diverge: None }
+        let queries = Vec::new();
+        Self { seat: Seat::Empty, pressure, queries, scrub: 0, diverge: None, panics: false }
     }
 
     pub fn has_kernel(&self) -> bool {
@@ -82,7 +84,7 @@ impl Executor {
     /// Drops the kernel, and returns whoever waited for an answer from it.
     pub fn unseat(&mut self) -> Vec<Asker> {
         let mut askers = self.drop_queries();
-        self.diverge = None;
+        (self.diverge, self.panics) = (None, false);
         self.seat = match std::mem::replace(&mut self.seat, Seat::Empty) {
             Seat::Empty | Seat::Idle(_) => Seat::Empty,
             Seat::Disowned => Seat::Disowned,
@@ -117,6 +119,11 @@ impl Executor {
         self.diverge = self.has_kernel().then_some(salt);
     }
 
+    /// The same goes for this drill.
+    pub fn panic_in_next_run(&mut self) {
+        self.panics = self.has_kernel();
+    }
+
     /// Lends the idle kernel out to run these batches and the queries that they make ready, unless
     /// that is nothing at all.
     pub fn lend(&mut self, id: KernelId, batches: Vec<Bytes>) -> Option<Run> {
@@ -131,7 +138,8 @@ impl Executor {
             unreachable!("it was idle a moment ago")
         };
         let scrub = std::mem::take(&mut self.scrub).max(SCRUB_EACH_RUN);
-        Some(Run { id, kernel, batches, queries, scrub, diverge: self.diverge.take() })
+        let (diverge, panics) = (self.diverge.take(), std::mem::take(&mut self.panics));
+        Some(Run { id, kernel, batches, queries, scrub, diverge, panics })
     }
 
     /// Takes the kernel back. Gives nothing if it was disowned meanwhile. After a fault there is no

@@ -247,6 +247,7 @@ impl Replica {
             Intervention::Repair => self.repair(cx),
             Intervention::Vouch => self.vouch(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
+            Intervention::Panic => self.executor.panic_in_next_run(),
         }
         self.obey_rejoin(cx);
     }

@@ -45,7 +45,7 @@ pub fn schema() -> Value {
 pub fn routes() -> Vec<Route> {
     let leader = json!({"type": ["integer", "null"]});
     let home = object(json!({"vat": text(), "kernel": number(), "leader": leader}));
-    let orders = json!({"enum": ["repair", "vouch", "diverge"]});
+    let orders = json!({"enum": ["repair", "vouch", "diverge", "panic"]});
     let replica = object(json!({"node": number(), "kernel": number()}));
     vec![
         Route::get("/v1/cluster", Need::Token, describe)
@@ -111,7 +111,12 @@ async fn intervene(
         "repair" => Intervention::Repair,
         "vouch" => Intervention::Vouch,
         "diverge" => Intervention::Diverge,
-        _ => return Err(ApiError::not_found("the interventions are repair, vouch and diverge")),
+        "panic" => Intervention::Panic,
+        _ => {
+            return Err(ApiError::not_found(
+                "the interventions are repair, vouch, diverge and panic",
+            ));
+        }
     };
     if !door.holders(kernel).contains(&node) {
         return Err(no_replica(node, kernel));

@@ -171,7 +171,7 @@ impl World {
         match intervention {
             Intervention::Diverge => self.judge.replicas.may_halt(node, kernel),
             Intervention::Repair => self.judge.replicas.may_unhalt(node, kernel),
-            Intervention::Vouch => {}
+            Intervention::Vouch | Intervention::Panic => {}
         }
         self.post(node, Event::Intervene(kernel, intervention));
     }
