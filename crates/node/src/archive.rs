@@ -79,6 +79,8 @@ pub enum Report {
     Stored(BatchIndex),
     /// The checkpoints here are damaged and cannot be built on. Seals are ignored until the next `Load`.
     Broken(String),
+    /// From the driver: the archive panicked, and has forgotten all that is not on disk, any `Load` included.
+    Panicked(String),
     /// For the archive of the same kernel on another node. At most about a megabyte.
     Send(NodeId, Bytes),
 }
@@ -141,6 +143,7 @@ impl std::fmt::Debug for Report {
             Self::Stored(batch) => write!(formatter, "Stored({batch})"),
             Self::Lacking(batch) => write!(formatter, "Lacking({batch:?})"),
             Self::Broken(reason) => write!(formatter, "Broken({reason})"),
+            Self::Panicked(message) => write!(formatter, "Panicked({message})"),
             Self::Send(node, bytes) => write!(formatter, "Send({node}, {} bytes)", bytes.len()),
         }
     }

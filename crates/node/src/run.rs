@@ -24,7 +24,8 @@ pub struct Run {
 /// The kernel coming back, with what it produced.
 pub struct Ran {
     pub(crate) id: KernelId,
-    pub(crate) result: Result<Produce, Fault>,
+    /// The error says why the replica must halt.
+    pub(crate) result: Result<Produce, String>,
 }
 
 pub(crate) struct Produce {
@@ -43,6 +44,11 @@ pub(crate) struct RanBatch {
 }
 
 impl Ran {
+    /// What a driver reports of a run that panicked. The kernel is lost with it.
+    pub fn panicked(kernel: KernelId, message: &str) -> Self {
+        Self { id: kernel, result: Err(format!("its kernel panicked: {message}")) }
+    }
+
     /// Whose run it was.
     pub fn kernel(&self) -> KernelId {
         self.id
@@ -57,7 +63,7 @@ impl Run {
 
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.
     pub fn perform(self) -> Ran {
-        Ran { id: self.id, result: self.produce() }
+        Ran { id: self.id, result: self.produce().map_err(|fault| fault.to_string()) }
     }
 
     fn produce(self) -> Result<Produce, Fault> {

@@ -9,12 +9,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crank_kernel::{KernelId, Sandbox};
-use crank_node::archive::Order;
+use crank_node::archive::{Order, Report};
 use crank_node::{Event, Placement};
-use crank_storage::{Archive, ArchiveConfig, Folder, Reader, Store};
+use crank_storage::{Archive, ArchiveConfig, Folder, Handled, Reader, Store};
 use parking_lot::Mutex;
 
-use crate::crash::fail;
+use crate::crash::{catch_panic, fail};
 use crate::custody::Custody;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -115,9 +115,14 @@ impl Archives {
 impl Turn {
     fn take(self, pool: &Pool<Self>, inbox: &Inbox, metrics: &Metrics) {
         let Self { kernel, mut archive, order, seat } = self;
-        let handled = archive
-            .handle(order)
-            .unwrap_or_else(|error| fail(format_args!("kernel {kernel}'s archive: {error}")));
+        let handled = match catch_panic(|| archive.handle(order)) {
+            Ok(Ok(handled)) => handled,
+            Ok(Err(error)) => fail(format_args!("kernel {kernel}'s archive: {error}")),
+            Err(message) => {
+                archive.restart();
+                Handled { reports: vec![Report::Panicked(message)], ..Handled::default() }
+            }
+        };
         for remark in handled.remarks {
             metrics.remark(kernel, remark.name(), remark.level(), &remark);
         }
@@ -129,5 +134,61 @@ impl Turn {
             Some(order) => pool.submit(Self { kernel, archive, order, seat: Arc::clone(&seat) }),
             None => waiting.idle = Some(archive),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use crank_kernel::{BatchIndex, Optimize};
+    use crank_node::Shard;
+    use crank_storage::{MemoryStore, StoreError, Tuning};
+
+    use super::*;
+    use crate::inbox::Mail;
+
+    /// Panics at the first read.
+    #[derive(Default)]
+    struct PanicsOnce(MemoryStore, AtomicBool);
+
+    impl Store for PanicsOnce {
+        fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+            assert!(self.1.swap(true, Relaxed), "a bug");
+            self.0.get(name)
+        }
+
+        fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+            self.0.put(name, bytes)
+        }
+
+        fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+            self.0.list(folder)
+        }
+
+        fn delete(&self, name: &str) -> Result<(), StoreError> {
+            self.0.delete(name)
+        }
+    }
+
+    #[test]
+    fn a_panic_in_a_restore_is_reported_and_the_next_restore_works() {
+        let (inbox, mail) = Inbox::new(Shard::whole().shards);
+        let (kernel, settings) = (KernelId(0), crank_kernel::Settings::new(1));
+        let sandbox = Sandbox::new(Optimize::None).unwrap();
+        let config = ArchiveConfig { kernel, settings, sandbox, tuning: Tuning::default() };
+        let idle = Some(Box::new(Archive::new(config, Arc::new(PanicsOnce::default()))));
+        let seat = Arc::new(Mutex::new(Seat { idle, orders: VecDeque::new() }));
+        let pool = Pool::start("archive", 0, |_: Turn, _: &_| {}).unwrap();
+        let load = || {
+            let archive = seat.lock().idle.take().expect("the archive came back");
+            let (order, seat) = (Order::Load { at_least: BatchIndex(0) }, Arc::clone(&seat));
+            Turn { kernel, archive, order, seat }.take(&pool, &inbox, &Metrics::default());
+            match mail[0].try_iter().last() {
+                Some(Mail::Event(Event::Archive(_, report))) => format!("{report:?}"),
+                _ => panic!("there is no report"),
+            }
+        };
+        assert_eq!(load(), "Panicked(a bug)");
+        assert!(load().starts_with("Loaded"));
     }
 }

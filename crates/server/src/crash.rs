@@ -1,6 +1,16 @@
-//! The two ways in which the process ends at once, rather than go on with a part missing.
+//! The two ways in which the process ends at once, rather than go on with a part missing, and the
+//! exception for work that concerns one kernel alone.
 
+use std::cell::Cell;
 use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// A panic's message is saved with the halt, and may quote a value of any size.
+const MESSAGE_CHARACTERS_MAX: usize = 500;
+
+thread_local! {
+    static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Ends the process, because something that the node relies on has failed.
 pub(crate) fn fail(what: impl Display) -> ! {
@@ -8,13 +18,28 @@ pub(crate) fn fail(what: impl Display) -> ! {
     std::process::exit(1)
 }
 
-/// From now on a panic on any thread ends the process, unless storage is ready to catch it.
+/// From now on a panic on any thread ends the process, unless storage or [`catch_panic`] is ready to catch it.
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         if !crank_storage::catches_panics() {
             report(panic);
-            std::process::abort();
+            if !IS_CATCHING.get() {
+                std::process::abort();
+            }
         }
     }));
+}
+
+/// Does one kernel's work, and returns the message if it panics. The caller must then discard whatever
+/// the work could change, and have that replica halt.
+pub(crate) fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+    let was_catching = IS_CATCHING.replace(true);
+    let result = catch_unwind(AssertUnwindSafe(work));
+    IS_CATCHING.set(was_catching);
+    result.map_err(|panic| {
+        let formatted = panic.downcast_ref::<String>().map(String::as_str);
+        let message = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        message.chars().take(MESSAGE_CHARACTERS_MAX).collect()
+    })
 }

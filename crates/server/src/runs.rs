@@ -6,8 +6,9 @@
 use std::io;
 use std::sync::Arc;
 
-use crank_node::{Event, Run};
+use crank_node::{Event, Ran, Run};
 
+use crate::crash::catch_panic;
 use crate::inbox::Inbox;
 use crate::pool::Pool;
 
@@ -18,7 +19,12 @@ impl Runs {
     /// Starts the threads.
     pub fn start(threads: usize, inbox: &Inbox) -> io::Result<Self> {
         let inbox = inbox.clone();
-        let perform = move |run: Run, _: &_| inbox.report(run.kernel(), Event::Ran(run.perform()));
+        let perform = move |run: Run, _: &_| {
+            let kernel = run.kernel();
+            let ran = catch_panic(|| run.perform());
+            let ran = ran.unwrap_or_else(|message| Ran::panicked(kernel, &message));
+            inbox.report(kernel, Event::Ran(ran));
+        };
         Pool::start("run", threads, perform).map(Self)
     }
 

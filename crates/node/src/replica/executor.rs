@@ -1,7 +1,7 @@
 //! Keeps a replica's kernel busy: lends it out with work, and takes it back.
 
 use bytes::Bytes;
-use crank_kernel::{Answer, BatchIndex, Fault, Kernel, KernelId, Pressure, Query};
+use crank_kernel::{Answer, BatchIndex, Kernel, KernelId, Pressure, Query};
 
 use super::intake::Origin;
 use crate::run::{Produce, RanBatch};
@@ -144,7 +144,7 @@ impl Executor {
 
     /// Takes the kernel back. Gives nothing if it was disowned meanwhile. After a fault there is no
     /// kernel, and no answer for those who asked.
-    pub fn take_back(&mut self, ran: Ran) -> Result<Option<Results>, (Fault, Vec<Asker>)> {
+    pub fn take_back(&mut self, ran: Ran) -> Result<Option<Results>, (String, Vec<Asker>)> {
         let Seat::Lent(askers) = std::mem::replace(&mut self.seat, Seat::Empty) else {
             return Ok(None);
         };

@@ -234,8 +234,8 @@ impl Replica {
                     self.gate.hold_answer(asker, answer);
                 }
             }
-            Err((fault, askers)) => {
-                self.halt(cx, fault.to_string(), None);
+            Err((reason, askers)) => {
+                self.halt(cx, reason, None);
                 self.disappoint(cx, askers);
             }
         }

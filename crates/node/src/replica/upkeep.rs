@@ -38,6 +38,15 @@ impl Replica {
             Report::History(through) => self.keeper.history = through,
             Report::Stored(through) => self.keeper.stored = through,
             Report::Lacking(batch) => self.keeper.lacking = batch,
+            Report::Panicked(message) => {
+                self.loading = false;
+                if self.label.halt.is_none() && !self.is_retired() {
+                    self.halt(cx, format!("its archive panicked: {message}"), None);
+                }
+            }
+            // A load that was queued behind a panic has been answered as well as the repair's. The
+            // archive has started over since the kernel that is here was loaded.
+            Report::Loaded { .. } if !self.loading => self.drop_kernel(cx),
             Report::Loaded { kernel, checkpoint } => {
                 self.loading = false;
                 if checkpoint.batch >= self.consensus.base() && self.label.halt.is_none() {

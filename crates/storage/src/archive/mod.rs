@@ -192,6 +192,14 @@ impl Archive {
         Ok(std::mem::take(&mut self.handled))
     }
 
+    /// Forgets what it has read and what it was doing, as a restart of the process would.
+    pub fn restart(&mut self) {
+        let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
+        let blank = Self { knows_peers: self.knows_peers, ..blank };
+        let Self { peers, shared, attesting, .. } = std::mem::replace(self, blank);
+        (self.peers, self.shared, self.attesting) = (peers, shared, attesting);
+    }
+
     /// Ahead of the order's other reports, so that a replica never knows of a checkpoint without
     /// knowing how the history stands that leads to it.
     fn report_history(&mut self) {
@@ -232,11 +240,9 @@ impl Archive {
         for folder in [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER] {
             self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
         }
-        let blank = Self::new(self.config.clone(), Arc::clone(&self.store));
-        let blank = Self { knows_peers: self.knows_peers, ..blank };
-        let Self { peers, shared, attesting, handled, .. } = std::mem::replace(self, blank);
-        (self.peers, self.shared, self.attesting, self.handled) =
-            (peers, shared, attesting, handled);
+        let handled = std::mem::take(&mut self.handled);
+        self.restart();
+        self.handled = handled;
         self.report(Report::Erased);
         Ok(())
     }
