@@ -106,7 +106,7 @@ impl Options {
             data_dir: self.data_dir,
             kernel: self.tuning.kernel(self.kernels),
             timing: self.tuning.timing()?,
-            limits: self.tuning.limits(),
+            limits: self.tuning.limits()?,
             request_timeout: self.tuning.request_timeout(),
             trial: self.tuning.trial(),
             explaining: self.tuning.explaining(),

@@ -4,6 +4,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crank_node::sizes::BATCH_BYTES_MAX;
 use crank_node::{Limits, Timing};
 use crank_server::{Archiving, Explaining, Threads, Trial};
 use serde::Serialize;
@@ -127,7 +128,7 @@ impl Tuning {
         settings
     }
 
-    pub fn limits(&self) -> Limits {
+    pub fn limits(&self) -> Result<Limits, Usage> {
         let mut limits = Limits::default();
         set(&mut limits.operations, self.operations);
         set(&mut limits.queued_requests, self.queued_requests);
@@ -139,7 +140,10 @@ impl Tuning {
         set(&mut limits.batch_fuel, self.batch_fuel);
         set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);
         set(&mut limits.checkpoint_fuel, self.checkpoint_fuel);
-        limits
+        if limits.batch_bytes > BATCH_BYTES_MAX {
+            return Err(Usage(format!("--batch-bytes may be at most {BATCH_BYTES_MAX}")));
+        }
+        Ok(limits)
     }
 
     pub fn archiving(&self, signing_key: Option<PathBuf>) -> Archiving {

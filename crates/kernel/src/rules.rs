@@ -51,7 +51,7 @@ pub(crate) const BYTE_FUEL: u64 = 8;
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// The largest module.
-pub const MODULE_BYTES_MAX: usize = 16 << 20;
+pub const MODULE_BYTES_MAX: usize = crank_sandbox::rules::MAX_MODULE_BYTES;
 /// The longest name: of an app, type, actor, method, map, topic, principal or idempotency key.
 pub const NAME_BYTES_MAX: usize = 255;
 /// The longest key of a row.

@@ -46,7 +46,7 @@ pub struct Limits {
     /// followers carry them, and then lets inputs gather for longer.
     pub packets: u64,
 
-    /// A batch takes no more inputs once it is this large.
+    /// A batch takes no more inputs once it is this large. At most [`BATCH_BYTES_MAX`](crate::sizes::BATCH_BYTES_MAX).
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
     pub batch_fuel: u64,

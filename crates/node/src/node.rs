@@ -12,6 +12,7 @@ use crate::message::{Body, Waybill};
 use crate::replica::Replica;
 use crate::routes::{Ask, Leader};
 use crate::satchel::Satchel;
+use crate::sizes::BATCH_BYTES_MAX;
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
     SavedLog, Tally,
@@ -40,6 +41,7 @@ pub struct Node {
 impl Node {
     /// A node that has just started, with whatever logs its disk held.
     pub fn new(config: Config, mut logs: BTreeMap<KernelId, SavedLog>, now: Now) -> Self {
+        assert!(config.limits.batch_bytes <= BATCH_BYTES_MAX, "a batch must fit in a frame");
         let hosts = |id: &KernelId| {
             let is_saved = logs.get(id).is_some_and(|log| log.label.is_some() || log.damaged);
             config.shard.has(*id) && (is_saved || config.placement.group(*id).contains(&config.me))

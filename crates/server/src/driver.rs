@@ -27,6 +27,7 @@ use crate::runs::Runs;
 const MAIL_PER_ROUND_MAX: usize = 4096;
 /// The node bounds how many operations are in progress. This bounds their size.
 const OPERATION_BYTES_MAX: usize = 128 << 20;
+const _: () = assert!(2 * crank_node::sizes::INPUT_BYTES_MAX <= OPERATION_BYTES_MAX);
 
 /// Those who carry out the node's effects.
 pub struct Hands {

@@ -7,7 +7,8 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use crank_kernel::{KernelId, Query};
+use crank_kernel::KernelId;
+use crank_node::sizes::encoded_bytes;
 use crank_node::{
     Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Tally, Write,
 };
@@ -196,18 +197,7 @@ impl Inbox {
 impl Errand {
     /// Roughly how much memory it holds until it is answered.
     pub fn bytes(&self) -> usize {
-        let contents = match &self.operation {
-            Operation::Call(request, _) => {
-                request.argument.len() + request.actor.id.len() + request.method.len()
-            }
-            Operation::Read(Query::View { argument, actor, view, .. }, _) => {
-                argument.len() + actor.id.len() + view.len()
-            }
-            Operation::Command(command) => command.payload_bytes(),
-            Operation::Directive(directive) => directive.command.payload_bytes(),
-            Operation::Read(..) => 0,
-        };
-        OVERHEAD_BYTES + contents
+        OVERHEAD_BYTES + encoded_bytes(&self.operation)
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use crank_node::sizes::LOG_WRITE_BYTES_MAX;
 use crank_node::{Event, Write};
 use crank_storage::{Log, LogError, Space};
 use tokio::sync::oneshot;
@@ -85,19 +86,25 @@ impl Writer {
 
     /// Whether there was room for what is pending.
     fn sync(&mut self) -> bool {
-        if self.pending.is_empty() {
-            return true;
+        while !self.pending.is_empty() {
+            if !self.sync_first(writes_in_one_sync(&self.pending)) {
+                return false;
+            }
         }
-        let began = Instant::now();
-        match self.log.write(&self.pending) {
-            Ok(()) => self.inbox.written(&self.pending),
+        true
+    }
+
+    fn sync_first(&mut self, count: usize) -> bool {
+        let (began, writes) = (Instant::now(), &self.pending[..count]);
+        match self.log.write(writes) {
+            Ok(()) => self.inbox.written(writes),
             Err(LogError::Full) => return false,
             // After a failed sync the system may drop the pages and report the next one as good.
             Err(error) => fail(format_args!("the log cannot be written: {error}")),
         }
         self.metrics.log_syncs.count(began.elapsed(), 1);
-        self.metrics.log_writes.add(self.pending.len() as u64);
-        self.pending.clear();
+        self.metrics.log_writes.add(count as u64);
+        self.pending.drain(..count);
         true
     }
 
@@ -120,4 +127,25 @@ impl Writer {
         }
         let _ = done.send(());
     }
+}
+
+/// How many of these go into the next sync. Later writes never make it fewer, as the log requires of a second try.
+fn writes_in_one_sync(writes: &[Write]) -> usize {
+    let mut bytes = 0;
+    let fills = |write: &Write| {
+        bytes += write.entries.iter().map(|entry| entry.batch.len()).sum::<usize>();
+        bytes >= LOG_WRITE_BYTES_MAX
+    };
+    writes.iter().position(fills).map_or(writes.len(), |last| last + 1)
+}
+
+#[test]
+fn a_backlog_of_writes_is_synced_in_parts() {
+    let batch = bytes::Bytes::from(vec![0; LOG_WRITE_BYTES_MAX / 16]);
+    let entries = vec![crank_node::Entry { position: Default::default(), batch }];
+    let (id, label) = Default::default();
+    let write =
+        Write { id, kernel: crank_kernel::KernelId(0), clear: false, cut: None, entries, label };
+    let counts = [1, 16, 200].map(|count| writes_in_one_sync(&vec![write.clone(); count]));
+    assert_eq!(counts, [1, 16, 16]);
 }

@@ -24,8 +24,8 @@ use crate::{Entry, Members, NodeId, Position, WriteId};
 
 /// Appends that a leader sends to one follower ahead of its acks, and the size of each: together,
 /// how fast a follower catches up and how much memory a slow one can pin.
-const APPENDS_IN_FLIGHT: usize = 32;
-const APPEND_BYTES: u64 = 512 << 10;
+pub const APPENDS_IN_FLIGHT: usize = 32;
+pub const APPEND_BYTES: u64 = 512 << 10;
 
 /// What Raft must find again after a restart, besides the entries.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

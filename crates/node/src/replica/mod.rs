@@ -55,11 +55,10 @@ pub use self::outbound::Outbound;
 use self::serve::Register;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::message::Response;
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
 use crate::{
     Effect, Instant, Intervention, Members, NodeId, Position, Ran, Remark, ReplicaState,
-    ReplicaStatus, Reply, SavedLog,
+    ReplicaStatus, SavedLog,
 };
 
 /// The most batches in one run. The first one's outputs wait for the last, so it is few, unless the
@@ -341,7 +340,7 @@ impl Replica {
                 Held::Outputs(outputs) => self.publish(cx, outputs),
                 Held::Checkpoint(delta) => self.seal(cx, delta),
                 Held::Answer(Asker::Client(origin), answer) => {
-                    self.respond(cx, origin, Response::Reply(Reply::Read(answer, batch)));
+                    self.send_answer(cx, origin, answer, batch);
                 }
                 Held::Answer(Asker::Streams { term }, answer) => {
                     let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) else {

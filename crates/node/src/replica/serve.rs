@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, Code, Command, Input, Problem, RULES};
+use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, RULES};
 
 use super::Replica;
 use super::executor::Asker;
@@ -11,6 +11,7 @@ use super::hog::Sender;
 use super::intake::{Origin, Waiter};
 use crate::context::Context;
 use crate::message::{Body, Forward, Response};
+use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, NodeId, Operation, Remark, Reply, Until};
 
 /// More requests than the batches in flight take from a kernel that is behind.
@@ -76,6 +77,24 @@ impl Replica {
     pub(super) fn respond(&self, cx: &mut Context, origin: Origin, response: Response) {
         let body = Body::Return { slip: origin.slip, response, leading: self.leading() };
         cx.send(origin.node, self.id, body);
+    }
+
+    /// Sends a read's answer to its door, unless no frame would hold it.
+    pub(super) fn send_answer(
+        &self,
+        cx: &mut Context,
+        origin: Origin,
+        answer: Answer,
+        batch: BatchIndex,
+    ) {
+        let me = cx.config.me;
+        let reply = if origin.node == me || encoded_bytes(&answer) <= ANSWER_BYTES_MAX {
+            Reply::Read(answer, batch)
+        } else {
+            let detail = format!("the answer is too large to pass between nodes; ask node {me}");
+            Reply::Refused(Problem::new(Code::TooLarge, detail))
+        };
+        self.respond(cx, origin, Response::Reply(reply));
     }
 
     /// Tells clients that their queries will not be answered here.

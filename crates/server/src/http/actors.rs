@@ -25,7 +25,7 @@ use crank_json::Argument;
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 /// The statuses of `failed` and `stalled`.
 const FAILURES: [u16; 2] = [422, 500];
-const KEY_BYTES_MAX: usize = 255;
+const KEY_BYTES_MAX: usize = crank_kernel::NAME_BYTES_MAX;
 
 /// `{type}/{id}/{method or view}`.
 type Target = Result<Path<(String, String, String)>, PathRejection>;

@@ -19,6 +19,8 @@ use super::{Door, Pass, body};
 use crank_json::write_json;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
+const _: () =
+    assert!(crank_kernel::NOTE_BYTES_MAX + crank_kernel::REMEDY_BYTES_MAX < BODY_BYTES_MAX);
 
 /// The `{kernel}` of a path.
 pub type InKernel = Result<Path<u32>, PathRejection>;

@@ -26,6 +26,9 @@ pub const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LAST_PAUSE: Duration = Duration::from_secs(10);
 const HEADER_BYTES_MAX: usize = 16 << 10;
+// Twice, for the encoding of many small headers.
+const _: () =
+    assert!(2 * (FETCH_BYTES_MAX + HEADER_BYTES_MAX) <= crank_node::sizes::PACKET_INPUT_BYTES_MAX);
 
 /// These say where a request goes or where it ends, which is not for an actor to say.
 const RESERVED: [&str; 9] = [
