@@ -145,8 +145,23 @@ pub(crate) struct Verdict {
     pub archived: BatchIndex,
     /// The group's time, if the leader knows it.
     pub time: Option<Time>,
+    /// Why the leader can take no operation, if it cannot.
+    pub blocked: Option<Obstacle>,
     /// The leader wants a testimony, even one with no news.
     pub roll_call: bool,
+}
+
+/// Why a leader refuses operations.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Obstacle {
+    #[error("no majority of its replicas is running")]
+    NotRunning,
+    #[error("no majority of its replicas has saved its last batch")]
+    NotSaved,
+    #[error("no majority of its replicas has agreed on its last batch")]
+    NotAgreed,
+    #[error("its disks are full")]
+    DisksFull,
 }
 
 /// A leader's word that a replica is no member, and holds nothing that the members lack.

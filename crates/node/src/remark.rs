@@ -32,6 +32,8 @@ pub enum Remark {
     SteppedDown(u64),
     #[error("has not heard from a majority, and resigns")]
     LostMajority,
+    #[error("makes no progress, and steps down: {0}")]
+    Stuck(&'static str),
     #[error("sends so many packets that its followers now carry them")]
     CouriersEngaged,
     #[error("gives up the lead, because this machine is much slower than a follower's")]
@@ -111,7 +113,7 @@ impl Remark {
         match self {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
             Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
-            | HandoverFailed | TooSlow | ArchiveBroken(_) => Level::WARN,
+            | HandoverFailed | TooSlow | Stuck(_) | ArchiveBroken(_) => Level::WARN,
             CouriersEngaged | Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_)
             | Repairing => Level::INFO,
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {

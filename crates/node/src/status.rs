@@ -51,6 +51,7 @@ pub enum ReplicaState {
     /// It keeps up with its group, and holds its history.
     Serving,
     /// It has yet to confirm its disk, load its kernel, reach its group's last batch or fetch its history.
+    /// Or its leader can take no operation.
     CatchingUp,
     /// It was outvoted or found damage, and waits for repair.
     Halted,

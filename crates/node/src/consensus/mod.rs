@@ -163,6 +163,12 @@ impl Consensus {
         Position { term, index: BatchIndex(index) }
     }
 
+    /// For a leader, a number that changes whenever a follower is found to have saved more.
+    pub fn saved_by_followers(&self) -> u64 {
+        let followers = self.raw.raft.prs().iter().filter(|(id, _)| **id != self.raw.raft.id);
+        followers.fold(0, |sum, (_, progress)| sum.wrapping_add(progress.matched))
+    }
+
     pub fn is_plausible(&self, message: &RaftMessage) -> bool {
         message.is_plausible(self.term(), self.last().index)
     }

@@ -22,6 +22,7 @@ impl Replica {
         if self.consensus.leader() == Some(from) {
             self.called |= verdict.roll_call;
             self.archived = verdict.archived;
+            self.blocked = verdict.blocked;
             self.leader_released = verdict.leading.map(|_| verdict.released);
             if let Some(time) = verdict.time {
                 self.clock.follow(time, cx.now);

@@ -13,6 +13,7 @@ use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
 use super::listeners::Listeners;
 use super::pace::Pace;
+use super::progress::Standstill;
 use super::reads::Reads;
 use super::serve::Register;
 use super::stopwatch::{Progress, Stopwatch};
@@ -50,7 +51,8 @@ pub struct Lead {
     /// When to send heartbeats and call the roll.
     pub next_beat: Instant,
     /// When the gate last released a batch, or had none to release.
-    progressed: Instant,
+    pub progressed: Instant,
+    pub standstill: Standstill,
     /// When it last cut a batch, or served a read that needs heartbeats.
     stirred: Instant,
     /// The last batch that was told to take a checkpoint.
@@ -108,6 +110,7 @@ impl Replica {
             stopwatch: Stopwatch::default(),
             next_beat: now,
             progressed: now,
+            standstill: Standstill::default(),
             stirred: now,
             checkpoint: BatchIndex::default(),
             wake: None,
@@ -150,22 +153,6 @@ impl Replica {
         self.leave_office(cx);
         for &peer in &self.peers {
             self.say(cx, peer, Speech::Resigned { term });
-        }
-    }
-
-    /// Why this leader can take no new operation, if it cannot.
-    pub(super) fn obstacle(&self, cx: &Context, writes: bool) -> Option<&'static str> {
-        let lead = self.lead.as_ref()?;
-        let with_us =
-            |test: fn(&Juror) -> bool| self.members.is_quorum(|it| lead.has(cx, it, test));
-        if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
-            Some("no majority of its replicas is running")
-        } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
-            Some("no majority of its replicas has agreed on its last batch")
-        } else if writes && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
-            Some("its disks are full")
-        } else {
-            None
         }
     }
 
@@ -362,6 +349,8 @@ impl Replica {
         }
         self.reassure_listeners(now);
         self.agree_on_archive(cx);
+        self.blocked = self.obstacle(cx, false);
+        self.step_down_if_stuck(cx);
         calls
     }
 
@@ -409,6 +398,7 @@ impl Replica {
                 released: self.gate.released(),
                 archived: self.archived,
                 time: self.group_time(cx),
+                blocked: self.blocked,
                 roll_call,
             };
             self.say(cx, peer, Speech::Verdict(verdict));

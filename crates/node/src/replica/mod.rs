@@ -7,7 +7,7 @@
 //!
 //! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `listeners`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
-//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `succession`, `upkeep`
+//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `progress`, `succession`, `upkeep`
 //! (towards its archive), `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
@@ -28,6 +28,7 @@ mod membership;
 mod office;
 mod outbound;
 mod pace;
+mod progress;
 mod reads;
 mod retirement;
 mod serve;
@@ -55,6 +56,7 @@ pub use self::outbound::Outbound;
 use self::serve::Register;
 use crate::consensus::Consensus;
 use crate::context::Context;
+use crate::message::Obstacle;
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
 use crate::{
     Effect, Instant, Intervention, Members, NodeId, Position, Ran, Remark, ReplicaState,
@@ -103,6 +105,8 @@ pub struct Replica {
     reluctant_until: Instant,
     /// How far the leader's gate was when it last said.
     leader_released: Option<BatchIndex>,
+    /// Why the leader could take no operation at its last heartbeat.
+    blocked: Option<Obstacle>,
     /// Whether there is news for the leader, and whether it has called the roll.
     owes_testimony: bool,
     called: bool,
@@ -145,6 +149,7 @@ impl Replica {
             register: Register::default(),
             reluctant_until: Instant::default(),
             leader_released: None,
+            blocked: None,
             owes_testimony: false,
             called: false,
             reported_shut: false,
@@ -274,9 +279,12 @@ impl Replica {
             }
             Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
             // Operators take `serving` as leave to replace the next disk, which may hold the last copy.
-            None if self.is_serving() => match self.keeper.lacking {
-                None => (ReplicaState::Serving, None),
-                Some(batch) => {
+            None if self.is_serving() => match (self.blocked, self.keeper.lacking) {
+                (None, None) => (ReplicaState::Serving, None),
+                (Some(why), _) => {
+                    (ReplicaState::CatchingUp, Some(format!("its kernel is unavailable: {why}")))
+                }
+                (None, Some(batch)) => {
                     let reason = format!("answers, but is fetching its history from batch {batch}");
                     (ReplicaState::CatchingUp, Some(reason))
                 }

@@ -1,6 +1,7 @@
 //! A replica and the doors: which operations it takes, and how it answers them.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, RULES};
@@ -151,13 +152,13 @@ impl Replica {
                 self.listen(seen, cx.now.steady + cx.config.timing.election / 2, query, origin);
             }
             Operation::Read(_, Freshness::AtLeast(batch) | Freshness::News(batch)) => {
-                return Err(self.unavailable(&format!("it has not reached batch {batch}")));
+                return Err(self.unavailable(format!("it has not reached batch {batch}")));
             }
         }
         Ok(())
     }
 
-    pub(super) fn unavailable(&self, why: &str) -> Problem {
+    pub(super) fn unavailable(&self, why: impl Display) -> Problem {
         Problem::new(
             Code::Unavailable,
             format!("kernel {} is unavailable: {why}; retry later", self.id),

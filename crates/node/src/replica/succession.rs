@@ -13,7 +13,7 @@ const NEAR_ENOUGH: u64 = 16;
 /// In election timeouts: for how long a leader must be much slower than a follower before it gives way,
 /// and for how long it then stays away. A handover costs its clients a few round trips.
 const SLOW_FOR: u32 = 4;
-const RELUCTANT_FOR: u32 = 30;
+pub const RELUCTANT_FOR: u32 = 30;
 
 #[derive(Default)]
 pub struct Succession {

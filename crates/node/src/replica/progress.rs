@@ -1,0 +1,79 @@
+//! A leader that gets nowhere: why it takes no input, and when it steps down.
+//!
+//! Heartbeats are small, so they can arrive while batches do not. Without this such a leader would lead for ever.
+
+use std::time::Duration;
+
+use crank_kernel::BatchIndex;
+
+use super::Replica;
+use super::jury::Juror;
+use super::succession::RELUCTANT_FOR;
+use crate::context::Context;
+use crate::message::Obstacle;
+use crate::{Instant, Remark};
+
+/// In election timeouts: for how long nothing may move before a leader steps down. Slow disks and large
+/// batches take far less.
+const STUCK_FOR: u32 = 8;
+
+/// Measures for how long a leader has waited with nothing moving.
+#[derive(Default)]
+pub struct Standstill {
+    /// How much the followers had saved, and the leader had run.
+    reached: (u64, BatchIndex),
+    since: Option<Instant>,
+}
+
+impl Standstill {
+    fn measure(&mut self, reached: (u64, BatchIndex), now: Instant) -> Duration {
+        if std::mem::replace(&mut self.reached, reached) != reached {
+            self.since = None;
+        }
+        now - *self.since.get_or_insert(now)
+    }
+}
+
+impl Replica {
+    /// Why this leader can take no new operation, if it cannot.
+    pub(super) fn obstacle(&self, cx: &Context, writes: bool) -> Option<Obstacle> {
+        let lead = self.lead.as_ref()?;
+        let with_us =
+            |test: fn(&Juror) -> bool| self.members.is_quorum(|it| lead.has(cx, it, test));
+        if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
+            Some(Obstacle::NotRunning)
+        } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
+            let is_saved = self.consensus.committed() > self.gate.released();
+            Some(if is_saved { Obstacle::NotAgreed } else { Obstacle::NotSaved })
+        } else if writes && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
+            Some(Obstacle::DisksFull)
+        } else {
+            None
+        }
+    }
+
+    /// Steps down if nothing has moved for long, and another leader might do better. None would where
+    /// the replicas disagree on a hash, or all take long over a batch.
+    pub(super) fn step_down_if_stuck(&mut self, cx: &mut Context) {
+        let Some(lead) = &mut self.lead else { return };
+        let (me, ran, election) = (cx.config.me, self.gate.ran(), cx.config.timing.election);
+        let is_unsaved = self.consensus.committed() < self.consensus.last().index;
+        let is_ahead = |node| node != me && lead.jury.juror(node).said.hashes.last() > ran;
+        let why = if is_unsaved {
+            "its followers answer, but do not save its batches"
+        } else if self.members.is_quorum(is_ahead) {
+            "its kernel does not run the batches that its followers have run"
+        } else {
+            lead.standstill = Standstill::default();
+            return;
+        };
+        let reached = (self.consensus.saved_by_followers(), ran);
+        if lead.standstill.measure(reached, cx.now.steady) > election * STUCK_FOR {
+            cx.remark(self.id, Remark::Stuck(why));
+            self.reluctant_until = cx.now.steady + election * RELUCTANT_FOR;
+            self.resign(cx);
+            // Otherwise its longer log would win it the next election, with the same batches to send.
+            self.consensus.disown_uncommitted();
+        }
+    }
+}
