@@ -1,9 +1,12 @@
 //! What clients ask of a node, and what they get back.
 
 use crank_kernel::{
-    Answer, BatchIndex, Command, Directive, Finished, Hash, Problem, Query, Request, RequestId,
+    ActorId, Answer, BatchIndex, Code, Command, Directive, Finished, Hash, Key, NAME_BYTES_MAX,
+    Problem, Query, Request, RequestId, VALUE_BYTES_MAX,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::sizes::{INPUT_BYTES_MAX, encoded_bytes};
 
 /// The driver's name for one operation. Each gets exactly one [`Reply`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +23,44 @@ pub enum Operation {
     Command(Command),
     /// The same, on an operator's word.
     Directive(Box<Directive>),
+}
+
+impl Operation {
+    /// Refuses what is too large. A kernel would too, but only after the log and the network had carried it.
+    pub(crate) fn check_sizes(&self) -> Result<(), Problem> {
+        match self {
+            Self::Call(Request { principal, key, actor, method, argument }, _) => {
+                if let Key::Text(key) = key {
+                    check_size("an idempotency key", key.len(), NAME_BYTES_MAX)?;
+                }
+                check_call(principal, actor, method, argument)
+            }
+            Self::Read(Query::View { principal, actor, view, argument }, _) => {
+                check_call(principal, actor, view, argument)
+            }
+            _ => check_size("an operation", encoded_bytes(self), INPUT_BYTES_MAX),
+        }
+    }
+}
+
+fn check_call(
+    principal: &str,
+    actor: &ActorId,
+    method: &str,
+    argument: &[u8],
+) -> Result<(), Problem> {
+    check_size("a principal", principal.len(), NAME_BYTES_MAX)?;
+    check_size("an actor's type", actor.actor_type.len(), NAME_BYTES_MAX)?;
+    check_size("an actor's id", actor.id.len(), NAME_BYTES_MAX)?;
+    check_size("a method's name", method.len(), NAME_BYTES_MAX)?;
+    check_size("an argument", argument.len(), VALUE_BYTES_MAX)
+}
+
+fn check_size(what: &str, bytes: usize, limit: usize) -> Result<(), Problem> {
+    if bytes > limit {
+        return Err(Problem::new(Code::TooLarge, format!("{what} may have at most {limit} bytes")));
+    }
+    Ok(())
 }
 
 /// How long a call waits.

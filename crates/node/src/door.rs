@@ -59,7 +59,7 @@ impl Door {
             cx.remark(kernel, Remark::DoorFull);
             Some(Problem::new(Code::Overloaded, "this node is full; retry after a pause"))
         } else {
-            None
+            operation.check_sizes().err()
         };
         if let Some(problem) = refusal {
             return cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));

@@ -7,9 +7,10 @@ use rustc_hash::FxHashMap;
 
 use super::hog::{Sender, majority};
 use crate::message::Slip;
+use crate::sizes::encoded_bytes;
 use crate::{Instant, NodeId, Reply, Until};
 
-/// What an input costs beyond its payload, roughly.
+/// What an input costs beyond its encoding, roughly.
 const INPUT_OVERHEAD_BYTES: usize = 48;
 /// So many of those that are queued, and of those in batches, are looked at to find a hog.
 const SAMPLE: usize = 16;
@@ -176,13 +177,7 @@ impl Intake {
     }
 }
 
+/// What an input counts for in the queue and in a batch. It is never less than it takes in the log.
 fn size(input: &Input) -> usize {
-    INPUT_OVERHEAD_BYTES
-        + match input {
-            Input::Request(request) => request.argument.len(),
-            Input::Packet(packet) => packet.messages.len(),
-            Input::Fetched(fetched) => fetched.answer.len(),
-            Input::Command(command) => command.payload_bytes(),
-            Input::Directive(directive) => directive.command.payload_bytes(),
-        }
+    INPUT_OVERHEAD_BYTES + encoded_bytes(input)
 }
