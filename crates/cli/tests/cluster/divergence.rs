@@ -111,6 +111,35 @@ fn a_diverged_follower_halts_until_it_is_repaired() {
 }
 
 #[test]
+fn a_kernel_that_panics_halts_and_the_nodes_other_kernels_go_on() {
+    let mut cluster = start(2);
+    let has_halted_alone = |cluster: &mut Cluster| {
+        let halted = |cluster: &Cluster| {
+            replica(cluster, 0, 1).filter(|it| it.state == ReplicaState::Halted)
+        };
+        let reason = cluster.wait_for("node 1 to halt", halted).unwrap().reason.unwrap();
+        assert!(reason.contains("panicked") && reason.contains("as a drill"), "{reason}");
+        assert_eq!(cluster.get(1, "/readyz").unwrap().status, 503);
+        open_firm_on(cluster, 0);
+        let batch = cluster.send(&actors::balance(open_firm_on(cluster, 1))).unwrap().batch;
+        let goes_on = |cluster: &Cluster| {
+            replica(cluster, 1, 1)
+                .filter(|it| it.state == ReplicaState::Serving && it.batch >= batch)
+        };
+        cluster.wait_for("the node's other replica to go on", goes_on).unwrap();
+    };
+    order(&cluster, "fault panic", 1);
+    open_firm_on(&cluster, 0);
+    has_halted_alone(&mut cluster);
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+    has_halted_alone(&mut cluster);
+
+    order(&cluster, "repair", 1);
+    cluster.wait_until_serving().unwrap();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
 fn a_repaired_halt_does_not_come_back_with_an_old_log() {
     let mut cluster = start(1);
     let (log, old_log) = (cluster.node(3).data_dir.join("log"), cluster.folder().join("old-log"));
@@ -160,6 +189,13 @@ fn with_no_majority_for_any_hash_nothing_is_released() {
         assert_ne!(replica.state, ReplicaState::Halted);
     }
     assert_eq!(notices(&cluster), 0);
+    for node in cluster.all() {
+        let says_why = |cluster: &Cluster| {
+            let response = cluster.get(node, "/readyz").ok().filter(|it| it.status == 503)?;
+            String::from_utf8_lossy(&response.body).find("has agreed on its last batch")
+        };
+        cluster.wait_for("a node to say why it is not ready", says_why).unwrap();
+    }
 
     // A restart runs the batch again, and rightly, which makes a majority against the last of them.
     cluster.kill(&[2]).and_then(|()| cluster.restart(&[2])).unwrap();

@@ -1,0 +1,169 @@
+//! A driver whose disks, kernels and network take no time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crank_kernel::{
+    ActorId, BatchIndex, Hash, Kernel, KernelId, Key, Optimize, Request, Sandbox, Settings, Time,
+};
+use crank_node::archive::{Checkpoint, Order, Report};
+use crank_node::sizes::FRAME_BYTES_MAX;
+use crank_node::{
+    Config, Effect, Event, Instant, Limits, Node, NodeId, Now, Operation, Placement, Remark,
+    ReplicaState, ReplicaStatus, Reply, Shard, Ticket, Timing, Until,
+};
+
+pub const KERNEL: KernelId = KernelId(0);
+pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+pub struct Group {
+    /// A larger message is dropped, as the server drops it.
+    pub frame_bytes: usize,
+    pub largest_message_bytes: usize,
+    /// This node's kernel never comes back from a run.
+    pub frozen: Option<NodeId>,
+    /// Every load on this node panics.
+    pub unloadable: Option<NodeId>,
+    pub replies: Vec<Reply>,
+    pub remarks: Vec<(NodeId, Remark)>,
+    nodes: BTreeMap<NodeId, Node>,
+    events: VecDeque<(NodeId, Event)>,
+    sandbox: Sandbox,
+    elapsed: Duration,
+    tickets: u64,
+}
+
+impl Group {
+    /// A group that serves, led by node 1.
+    pub fn start() -> Self {
+        let mut group = Self {
+            frame_bytes: FRAME_BYTES_MAX,
+            largest_message_bytes: 0,
+            frozen: None,
+            unloadable: None,
+            replies: Vec::new(),
+            remarks: Vec::new(),
+            nodes: BTreeMap::new(),
+            events: VecDeque::new(),
+            sandbox: Sandbox::new(Optimize::None).unwrap(),
+            elapsed: Duration::ZERO,
+            tickets: 0,
+        };
+        for me in NODES {
+            let config = Config {
+                me,
+                boot: me.0,
+                placement: Placement::spread(&NODES, 1, 3),
+                shard: Shard::whole(),
+                timing: Timing::default(),
+                limits: Limits::default(),
+            };
+            group.nodes.insert(me, Node::new(config, BTreeMap::new(), group.now()));
+        }
+        group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+        group
+    }
+
+    pub fn status(&self, node: NodeId) -> ReplicaStatus {
+        self.nodes[&node].status().remove(0)
+    }
+
+    /// Whether every replica serves under this leader.
+    pub fn is_served_by(&self, leader: NodeId) -> bool {
+        let mut statuses = NODES.into_iter().map(|node| self.status(node));
+        statuses.all(|it| (it.state, it.leader) == (ReplicaState::Serving, Some(leader)))
+    }
+
+    pub fn post(&mut self, node: NodeId, event: Event) {
+        self.events.push_back((node, event));
+    }
+
+    pub fn ask(&mut self, node: NodeId, operation: Operation) {
+        self.tickets += 1;
+        let (ticket, patience) = (Ticket(self.tickets), Duration::from_secs(5));
+        self.post(node, Event::Client { ticket, kernel: KERNEL, operation, patience });
+    }
+
+    /// Asks, and waits for the reply.
+    pub fn perform(&mut self, node: NodeId, operation: Operation) -> Reply {
+        self.replies.clear();
+        self.ask(node, operation);
+        self.wait_until("there is a reply", |group| !group.replies.is_empty());
+        self.replies.remove(0)
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let end = self.elapsed + Duration::from_secs(60);
+        while !is_so(self) {
+            let statuses = || NODES.map(|node| self.status(node));
+            assert!(self.elapsed < end, "it never came true that {what}: {:#?}", statuses());
+            self.elapsed += Duration::from_millis(10);
+            self.settle();
+        }
+    }
+
+    fn now(&self) -> Now {
+        let wall = Time(1_800_000_000_000 + self.elapsed.as_millis() as u64);
+        Now { steady: Instant(self.elapsed), wall }
+    }
+
+    fn settle(&mut self) {
+        let now = self.now();
+        loop {
+            for (node, event) in self.events.drain(..) {
+                self.nodes.get_mut(&node).unwrap().handle(now, event);
+            }
+            for node in NODES {
+                let mut effects = Vec::new();
+                self.nodes.get_mut(&node).unwrap().poll(now, &mut effects);
+                effects.into_iter().for_each(|effect| self.carry_out(node, effect));
+            }
+            if self.events.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: NodeId, effect: Effect) {
+        match effect {
+            Effect::Send(to, message) => {
+                let size = postcard::ser_flavors::Size::default();
+                let bytes = postcard::serialize_with_flavor(&message, size).unwrap();
+                self.largest_message_bytes = self.largest_message_bytes.max(bytes);
+                if bytes <= self.frame_bytes {
+                    self.post(to, Event::Message(node, message));
+                }
+            }
+            Effect::Write(write) => self.post(node, Event::Written(write.id)),
+            Effect::Run(run) if self.frozen != Some(node) => {
+                self.post(node, Event::Ran(run.perform()));
+            }
+            Effect::Archive(_, Order::Load { .. }) if self.unloadable == Some(node) => {
+                self.post(node, Event::Archive(KERNEL, Report::Panicked("in a restore".into())));
+            }
+            // No checkpoint is ever kept, so every load starts from the first batch.
+            Effect::Archive(_, Order::Load { .. }) => {
+                let kernel = Box::new(Kernel::new(KERNEL, Settings::new(1), self.sandbox.clone()));
+                let checkpoint = Checkpoint { batch: BatchIndex(0), root: Hash::default() };
+                self.post(node, Event::Archive(KERNEL, Report::Loaded { kernel, checkpoint }));
+            }
+            Effect::Reply(_, reply) => self.replies.push(reply),
+            Effect::Remark(_, remark) => self.remarks.push((node, remark)),
+            _ => {}
+        }
+    }
+}
+
+/// A call, which a kernel refuses as being of an unknown type unless `change` gives it another reason.
+pub fn call(change: impl FnOnce(&mut Request)) -> Operation {
+    let mut request = Request {
+        principal: String::new(),
+        key: Key::Text("key".into()),
+        actor: ActorId::new("firm", "a"),
+        method: "open".into(),
+        argument: Default::default(),
+    };
+    change(&mut request);
+    Operation::Call(request, Until::Finished)
+}

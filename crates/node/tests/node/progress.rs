@@ -1,0 +1,44 @@
+//! A leader that gets nowhere says so, and gives way.
+
+use crank_kernel::Command;
+use crank_node::{Operation, ReplicaState, Reply};
+
+use crate::group::{Group, NODES, call};
+
+fn command() -> Operation {
+    Operation::Command(Command::AdoptRules { rules: 1 })
+}
+
+/// No replica claims to serve, and each says why. Then node 1 steps down, and another takes input.
+#[track_caller]
+fn is_reported_and_gives_way(mut group: Group, status_words: &str, remark_words: &str) {
+    group.wait_until("every replica says why it does not serve", |group| {
+        NODES.into_iter().map(|node| group.status(node)).all(|status| {
+            status.state != ReplicaState::Serving
+                && status.reason.is_some_and(|reason| reason.contains(status_words))
+        })
+    });
+    group.wait_until("another node leads", |group| {
+        let status = group.status(NODES[2]);
+        status.state == ReplicaState::Serving && status.leader.is_some_and(|it| it != NODES[0])
+    });
+    let mut remarks = group.remarks.iter().filter(|(node, _)| *node == NODES[0]);
+    assert!(remarks.any(|(_, it)| it.to_string().contains(remark_words)), "{:?}", group.remarks);
+    assert!(matches!(group.perform(NODES[2], command()), Reply::Done(_)));
+}
+
+#[test]
+fn a_leader_whose_batch_never_arrives_steps_down() {
+    let mut group = Group::start();
+    group.frame_bytes = 100_000;
+    group.ask(NODES[0], call(|it| it.argument = vec![0; 200_000].into()));
+    is_reported_and_gives_way(group, "has saved its last batch", "steps down");
+}
+
+#[test]
+fn a_leader_whose_kernel_does_not_run_steps_down() {
+    let mut group = Group::start();
+    group.frozen = Some(NODES[0]);
+    group.ask(NODES[0], command());
+    is_reported_and_gives_way(group, "has agreed on its last batch", "steps down");
+}
