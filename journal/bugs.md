@@ -189,3 +189,10 @@ request's body does so when it is dropped. Found by Schemathesis on a busy machi
 
 **`crank replay --receipts` could hang.** It restored kernels on rayon's threads, and the one that compiled a module stole a job that waited for that module.
 Receipts are now checked one segment after another. Found by the independent check, which hung on it once.
+
+**Any client could stop a kernel for good.** A batch counted only its inputs' arguments, so a burst of ids of a megabyte made one log entry that
+no frame could carry. Heartbeats still arrived, so the leader stayed, and every replica said `serving`. The door now refuses such names, a batch
+counts encoded bytes, and a leader that gets nowhere says why and steps down. Found by an independent review. [Size limits](size-limits.md) has its siblings.
+
+**A panic in one kernel ended the process, and again at every start.** The node's other kernels went with it. The server now catches a panic
+in a run or in an archive's order, and that replica halts. Found by an independent review.

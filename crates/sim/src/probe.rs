@@ -11,6 +11,9 @@ pub(crate) const NEVER: &str = "implausible";
 /// copy of a history is never harmed. The archive's own tests bring them about.
 pub(crate) const OUT_OF_REACH: [&str; 2] = ["pruned", "history_lost"];
 
+/// No fault lasts long enough for a leader to step down as stuck. The node's own tests bring that about.
+const TOO_SLOW_TO_REACH: &str = "stuck";
+
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -77,6 +80,7 @@ impl Probes {
             names
                 .iter()
                 .filter(|&&name| name != NEVER && !OUT_OF_REACH.contains(&name))
+                .filter(|&&name| name != TOO_SLOW_TO_REACH)
                 .map(move |&name| (format!("{site}.{name}"), count(name)))
         })
     }
