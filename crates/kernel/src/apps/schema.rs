@@ -133,7 +133,8 @@ impl<'a> Search<'a> {
             }
         }
         let ([least, most], [floor, ceiling]) = (write.bounds(), read.bounds());
-        if read.kind.is_some() && (least < floor || most > ceiling) {
+        let would_round = read.is_f32() && !write.is_f32();
+        if read.kind.is_some() && (least < floor || most > ceiling || would_round) {
             found.push(self.change(path, &write.describe(), &read.describe()));
         }
         match read.kind {
@@ -188,6 +189,14 @@ impl<'a> Search<'a> {
                 found.push(self.change(&path, presence(write, name), presence(read, name)));
             } else if let (Some(written), Some(taken)) = (written.or(written_rest), taken) {
                 found.extend(self.compare(written, taken, &path));
+            }
+        }
+        // A reader that has patterns of its own has been required to have the same ones.
+        if let (None, Some(taken)) = (read.get("patternProperties"), read_rest) {
+            for written in
+                write["patternProperties"].as_object().into_iter().flat_map(|it| it.values())
+            {
+                found.extend(self.compare(written, taken, &format!("{path}.*")));
             }
         }
         match (written_rest.filter(|rest| **rest != false), read_rest) {
@@ -250,6 +259,10 @@ impl Case<'_> {
         is_kind && self.constant.is_none_or(|constant| Some(constant) == write.constant)
     }
 
+    fn is_f32(&self) -> bool {
+        self.kind == Some("number") && self.schema["format"] == "float"
+    }
+
     /// On a number, or on the length of a string or an array. Fractions are rounded outwards.
     fn bounds(&self) -> [i128; 2] {
         let bound = |value: &Value, round: fn(f64) -> f64| {
@@ -290,6 +303,7 @@ impl Case<'_> {
         let (kind, [least, most]) = (self.kind.unwrap_or("anything"), self.bounds());
         match self.constant {
             Some(constant) => constant.to_string(),
+            None if self.is_f32() => "number (32 bits)".to_owned(),
             None if most < i128::MAX => format!("{kind} ({least} to {most})"),
             None if least > 0 => format!("{kind} (from {least})"),
             None => kind.to_owned(),

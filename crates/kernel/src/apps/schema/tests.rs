@@ -20,6 +20,7 @@ fn what_is_wider_may_be_an_argument_but_neither_a_result_nor_state() {
         (integer("uint32"), integer("uint64")),
         (integer("uint32"), integer("int64")),
         (integer("int64"), number.clone()),
+        (json!({"type": "number", "format": "float"}), number.clone()),
         (text.clone(), json!({"type": ["string", "null"]})),
         (text.clone(), json!(true)),
         (json!({"enum": ["a"]}), json!({"type": "string", "enum": ["a", "b"]})),
@@ -84,4 +85,17 @@ fn a_schema_that_would_take_for_ever_is_refused() {
             found(&schema("old"), &schema("new"), Same).iter().any(|it| it.contains("intricate"))
         );
     }
+}
+
+/// The Rust SDK describes a `BTreeMap<u32, _>` by a pattern, and a `BTreeMap<String, _>` without one.
+#[test]
+fn values_under_a_pattern_are_compared_too() {
+    let numbered = |kind: &str| {
+        let values = json!({"^\\d+$": {"type": kind}});
+        json!({"type": "object", "patternProperties": values, "additionalProperties": false})
+    };
+    let named = |kind: &str| json!({"type": "object", "additionalProperties": {"type": kind}});
+    assert!(found(&numbered("string"), &named("string"), NoNarrower).is_empty());
+    assert!(!found(&numbered("string"), &named("integer"), NoNarrower).is_empty());
+    assert!(!found(&named("integer"), &numbered("string"), NoWider).is_empty());
 }
