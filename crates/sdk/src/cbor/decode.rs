@@ -146,6 +146,15 @@ impl<'de> Decoder<'de> {
         self.item().map(|_| number)
     }
 
+    /// Reads an integer in place of a string, if it is a map's key.
+    #[cold]
+    fn integer_key(&mut self, expected: &dyn de::Expected) -> Result<String> {
+        if self.rest.len() != self.key_at {
+            return Err(self.mismatch(expected));
+        }
+        self.unusual_integer(expected).map(|number| number.to_string())
+    }
+
     /// Says what was found instead of what was expected.
     #[cold]
     fn mismatch(&mut self, expected: &dyn de::Expected) -> Error {
@@ -260,7 +269,8 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'de> {
     #[inline(always)]
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         if !self.is_next(major::TEXT) {
-            return Err(self.mismatch(&visitor));
+            let digits = self.integer_key(&visitor)?;
+            return visitor.visit_str(&digits);
         }
         visitor.visit_borrowed_str(self.text()?)
     }

@@ -177,7 +177,16 @@ fn garbled_bytes_never_panic_and_are_read_as_the_reference_reads_them() {
         }
         let _ = decode::<Everything>(&bytes);
         if let Ok(value) = decode::<Value>(&bytes) {
-            assert_eq!(ciborium::from_reader::<Value, _>(&bytes[..]).ok(), Some(value));
+            // It is `serde_json` that makes a string of an integer key.
+            let reference: ciborium::Value = ciborium::from_reader(&bytes[..]).unwrap();
+            assert_eq!(json!(reference), value);
         }
     }
+}
+
+#[test]
+fn an_integer_key_can_be_read_as_the_string_that_json_would_make_of_it() {
+    let numbered = BTreeMap::from([(-1, true), (300, false)]);
+    assert_eq!(decode::<Value>(&encode(&numbered).unwrap()).unwrap(), json!(numbered));
+    assert!(decode::<String>(&encode(&1).unwrap()).is_err());
 }

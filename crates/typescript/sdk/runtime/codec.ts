@@ -272,7 +272,8 @@ function record(member: Codec): Codec {
     read(depth) {
       const inner = deeper(depth), into = {};
       for (let left = cbor.readLength(Major.Map, "an object"); left > 0; left--) {
-        const name = cbor.readString();
+        // Rust keeps an integer key as an integer.
+        const name = cbor.peek() < 0x40 ? String(cbor.readBigInt()) : cbor.readString();
         try {
           // Not an assignment, which would let a member named `__proto__` be lost.
           Object.defineProperty(into, name, { value: member.read(inner), writable: true, enumerable: true, configurable: true });
