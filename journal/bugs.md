@@ -196,3 +196,26 @@ counts encoded bytes, and a leader that gets nowhere says why and steps down. Fo
 
 **A panic in one kernel ended the process, and again at every start.** The node's other kernels went with it. The server now catches a panic
 in a run or in an archive's order, and that replica halts. Found by an independent review.
+## An independent review of the SDKs and upgrades
+
+It read both SDKs, their macros and compiler, the kernel's code for apps, shapes and releases, and the deploy routes. It found no way
+for a client to stop a kernel, and nothing that differs between replicas. Each of these failed in a test before its fix.
+
+- **A migration's result was compared with nothing.** A module whose `up` made other fields than its code read was accepted, and a purse
+  of five coins read as empty. Manifests now carry that shape, and a deploy compares it with the next.
+- **A TypeScript actor whose first values came from `Date.now()`, `Math.random()` or `ctx.caller` got new ones at each delivery,** since
+  it looked unchanged and was not stored.
+- **An actor that had written only rows had no stored root,** in either SDK. It skipped its migrations, and did not exist once its type
+  gained a constructor. Writing a row now stores the root.
+- **The schema check passed two changes that lose data:** `f64` to `f32`, and any change to the values of a map whose keys went from
+  integers to strings.
+- **A Rust map with integer keys could not be read** as a TypeScript `Record`, or in Rust with string keys, though its JSON could.
+- **A `#` method or an `accessor` field of a TypeScript actor worked until the actor was stored,** and then threw. The build refuses them.
+
+One limit remains, and `docs/upgrades.md` now states it: a field that a call sets to its first value stores nothing, so it follows a
+later version's first value.
+
+Suspected from reading and not reproduced: methods are compared only with the active version, so a field that one version drops and the
+next brings back with another type could fail an older timer; a page of rows is limited by its size before migration; a TypeScript union
+of overlapping objects may choose the smaller one for a value with an unknown member; and to assign a new `Map` or `Table` to its field
+clears no rows.

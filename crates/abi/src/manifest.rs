@@ -57,6 +57,8 @@ pub struct Migration {
     pub map: Option<String>,
     /// The JSON Schema of the shape that it leads from, as JSON text.
     pub before_schema: String,
+    /// That of the shape that it leads to, which must be the next one's `before_schema`, or the code's own.
+    pub after_schema: String,
 }
 
 /// One method or view.

@@ -10,7 +10,7 @@ use schemars::JsonSchema;
 use crate::actor::schema;
 use crate::encoding::{decode_stored, encode};
 use crate::told::Told;
-use crate::{Data, Key, Scan, WriteKey, host, key};
+use crate::{Data, Key, Scan, WriteKey, host, key, root};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
 ///
@@ -45,6 +45,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         K: Borrow<Q>,
     {
         host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: Some(&encode(value)) });
+        root::note_row();
     }
 
     /// Removes a row, if it is there.

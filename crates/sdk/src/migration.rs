@@ -17,7 +17,7 @@ pub trait Migration {
 
     /// The shape as it was. Keep a copy of the old type for this.
     type Before: Data;
-    /// The shape as it became.
+    /// The shape as it became: that of the next migration's `Before`, or else the one in use.
     type After: Data;
 
     /// Makes a new value of an old one.
@@ -49,7 +49,11 @@ impl Step {
 }
 
 fn describe<M: Migration>() -> crank_abi::Migration {
-    crank_abi::Migration { map: M::MAP.map(Into::into), before_schema: schema::<M::Before>() }
+    crank_abi::Migration {
+        map: M::MAP.map(Into::into),
+        before_schema: schema::<M::Before>(),
+        after_schema: schema::<M::After>(),
+    }
 }
 
 fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {

@@ -20,6 +20,8 @@ enum Loan {
 
 thread_local! {
     static LOAN: Cell<Loan> = const { Cell::new(Loan::None) };
+    /// Whether a row has been written during this loan.
+    static WROTE_ROW: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Lends the state for reading.
@@ -31,9 +33,12 @@ pub fn read<A: Actor, R>(look: impl FnOnce(&A) -> R) -> Result<R> {
 /// Lends the state for writing, and stores it if it changed.
 pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
     let mut state = load::<A>()?;
-    // An actor that is still as it began takes no room.
     let initial = (!is_stored()).then(|| encode(&state));
     let (result, alive) = lend(|| change(&mut state));
+    // An actor that is still as it began takes no room. One with rows is stored, or a later version
+    // would take it for a new one.
+    let wrote_row = WROTE_ROW.take();
+    let initial = initial.filter(|_| !wrote_row);
     if alive {
         let root = encode(&state);
         let is_same = |before: &[u8]| bytes::equal(before, &root);
@@ -48,11 +53,16 @@ pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
 pub fn create<A: Actor>(construct: impl FnOnce() -> Result<A>) -> Result<()> {
     ensure!(!is_stored(), "{} already exists", name::<A>());
     let (state, alive) = lend(construct);
+    WROTE_ROW.set(false);
     let root = encode(&state?);
     if alive {
         store(root);
     }
     Ok(())
+}
+
+pub fn note_row() {
+    WROTE_ROW.set(true);
 }
 
 pub fn destroy() {

@@ -118,7 +118,11 @@ function describeClass(checker, node, complaints) {
       state_schema: text(state),
       methods: methods.map((method) => method.manifest),
       maps: tables.map(({ name, key, value }) => ({ name, key_schema: text(key), value_schema: text(value) })),
-      migrations: migrations.map(({ table, before }) => ({ map: table ?? null, before_schema: text(before) })),
+      migrations: migrations.map(({ table, before, after }) => ({
+        map: table ?? null,
+        before_schema: text(before),
+        after_schema: text(after),
+      })),
       retired: options.retired ?? [],
     },
   };
@@ -126,6 +130,14 @@ function describeClass(checker, node, complaints) {
 
 function describeState(checker, node, type, complaints) {
   const [fields, tables, migrations] = [[], [], describeMigrations(checker, node, undefined)];
+  // A stored actor is made without its constructor, and only that gives an object its `#` members.
+  for (const member of node.members) {
+    if (ts.isAutoAccessorPropertyDeclaration(member) && !has(member, ModifierFlags.Static)) {
+      complaints.add(member, "an `accessor` field cannot be stored: use a plain field");
+    } else if (ts.isFunctionLike(member) && member.name && ts.isPrivateIdentifier(member.name) && !has(member, ModifierFlags.Static)) {
+      complaints.add(member, "a stored actor cannot have a `#` method: use `private`");
+    }
+  }
   for (const field of type.getProperties().filter((member) => member.flags & SymbolFlags.Property)) {
     const declaration = field.valueDeclaration;
     complaints.about(declaration, () => {

@@ -5,11 +5,12 @@ import { fetch, type FetchOptions, type FetchResponse } from "./fetch.ts";
 import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
+import { bytes } from "./runtime/engine.ts";
 import { refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitReply } from "./runtime/task.ts";
-import { Ask, ask, begin, readByte, readVarint, seek, tell, writeString, writeVarint } from "./runtime/wire.ts";
+import { Ask, ask, begin, readByte, readVarint, seek, tell, VARIED, writeString, writeVarint } from "./runtime/wire.ts";
 
 /** Who sent a message. The kernel stamps it, so it cannot be forged. */
 export type Caller =
@@ -36,6 +37,7 @@ export const ctx = {
   /** Who sent the message that started this handler. */
   get caller(): Caller {
     const { callerType, callerName } = current();
+    bytes[VARIED] = 1;
     return callerType === undefined
       ? { kind: "client", principal: callerName }
       : { kind: "actor", type: callerType, id: callerName };

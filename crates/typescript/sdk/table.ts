@@ -2,7 +2,7 @@
 
 import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
-import { changes, noteChange } from "./runtime/state.ts";
+import { changes, noteChange, noteRow } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -61,7 +61,7 @@ export class Table<K extends Key, V> {
     wire.writeByte(1);
     writeValue(this.valueCodec, value, "row");
     wire.tell(start);
-    noteChange();
+    noteRow();
   }
 
   /** Removes a row, if it is there. */

@@ -25,9 +25,14 @@ impl Apps {
             // What came after it was checked against it, and is kept for the calls that it lacks.
             return Ok(());
         }
+        let mut found = Vec::new();
+        new.types.iter().for_each(|actor_type| compare_migrations(actor_type, &mut found));
+        if !found.is_empty() {
+            let heading = "a migration's result is not the shape that is read after it:";
+            return Err(refusal(heading.into(), &found));
+        }
         for kept in self.of_app(&new.name).filter(|kept| kept.career.release > 0) {
             let old = &kept.program.manifest;
-            let mut found = Vec::new();
             for was in &old.types {
                 let is = new.actor_type(&was.name);
                 is.inspect(|is| compare_state(was, is, &mut found));
@@ -36,7 +41,11 @@ impl Apps {
                 }
             }
             if !found.is_empty() {
-                return Err(refusal(old, kept.role, &found));
+                let is_active = kept.role == Role::Active;
+                let why = if is_active { "is active" } else { "may have left state behind" };
+                let Manifest { name, version, .. } = old;
+                let heading = format!("the module does not fit {name} {version}, which {why}:");
+                return Err(refusal(heading, &found));
             }
         }
         Ok(())
@@ -67,11 +76,26 @@ impl Apps {
     }
 }
 
+fn name_place(of: &ActorType, map: Option<&str>) -> String {
+    format!("{} {}", of.name, map.map_or("state".into(), |map| format!("map `{map}`")))
+}
+
+/// Each migration must make exactly what the next one takes, and the last what the code reads.
+fn compare_migrations(actor_type: &ActorType, found: &mut Vec<String>) {
+    for (map, shapes) in places(actor_type) {
+        let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
+        for (number, migration) in (1..).zip(migrations) {
+            let place = format!("{}, after its migration {number}", name_place(actor_type, map));
+            let unlike = differences(&migration.after_schema, shapes[number], Demand::Same);
+            found.extend(unlike.map(|it| format!("{place}{it}")));
+        }
+    }
+}
+
 fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
     for (map, new_shapes) in places(is) {
         let Some((_, old_shapes)) = places(was).find(|(other, _)| *other == map) else { continue };
-        let place =
-            format!("{} {}", is.name, map.map_or("state".into(), |map| format!("map `{map}`")));
+        let place = name_place(is, map);
         let (last, before) = (new_shapes.len() - 1, found.len());
         for (shape, (old, new)) in old_shapes.into_iter().zip(new_shapes).enumerate() {
             let place = match shape == last {
@@ -120,9 +144,7 @@ fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<St
     }
 }
 
-fn refusal(old: &Manifest, role: Role, found: &[String]) -> Problem {
-    let why = if role == Role::Active { "is active" } else { "may have left state behind" };
-    let mut detail = format!("the module does not fit {} {}, which {why}:", old.name, old.version);
+fn refusal(mut detail: String, found: &[String]) -> Problem {
     found.iter().take(SHOWN_MAX).for_each(|difference| detail += &format!("\n  {difference}"));
     if found.len() > SHOWN_MAX {
         detail += &format!("\n  and {} more", found.len() - SHOWN_MAX);

@@ -1,4 +1,4 @@
-//! Apps change while they run. The app `purses` has three versions, each with another shape of state.
+//! Apps change while they run. The app `purses` has several versions, with different shapes of state.
 
 use crank_abi::FailureKind;
 use crank_kernel::Role::{self, *};
@@ -147,6 +147,25 @@ fn a_module_that_does_not_fit_is_refused_with_the_difference() {
         assert!(refusal.detail.contains(difference), "no {difference:?} in {refusal}");
     }
     assert_eq!((cluster.deposit(&a, 1), cluster.kept(0)), ("1".into(), vec![(1, Active)]));
+}
+
+#[test]
+fn a_module_whose_migration_makes_another_shape_than_its_code_reads_is_refused() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    cluster.deposit(&a, 5);
+    let deployed = cluster.deploy(&version(4));
+    assert_eq!(cluster.summary(&a)[0], 5);
+    let refusal = deployed.unwrap_err();
+    assert_eq!(refusal.code, Code::Incompatible);
+    assert!(refusal.detail.contains("purse state, after its migration 1 at .pence"), "{refusal}");
+}
+
+#[test]
+fn an_actor_that_has_written_only_rows_still_exists_when_its_type_gains_a_constructor() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    cluster.call(&a, "fill", &(3, 1)).bytes();
+    cluster.upgrade(5);
+    assert_eq!(cluster.summary(&a), [0, 3, 0, 0]);
 }
 
 /// A request, a call, a timer, a sleep's end and a pair of replies all meet a value that cannot migrate.

@@ -6,9 +6,9 @@
 
 import { Failure } from "../failure.ts";
 import { readStored, writeValue } from "./codec.ts";
-import { same } from "./engine.ts";
+import { bytes, same } from "./engine.ts";
 import { scene } from "./scene.ts";
-import { Ask, at, begin, readByte, readVarint, seek, skip, tell } from "./wire.ts";
+import { Ask, at, begin, readByte, readVarint, seek, skip, tell, VARIED } from "./wire.ts";
 
 /** Where the stored value's length is in the wire, or zero if there is none. */
 let stored = 0;
@@ -26,6 +26,12 @@ export let changes = 0;
 
 export function noteChange(): void {
   changes++;
+}
+
+/** An actor with rows is stored, or a later version would take it for a new one. */
+export function noteRow(): void {
+  changes++;
+  if (stored === 0) unchangedLength = -1;
 }
 
 /** Passes over the root value in the entry. */
@@ -111,9 +117,12 @@ function read(into: object): object {
   }
 }
 
-/** Its bytes stay in the wire for the rest of the crank. */
+/** Its bytes stay in the wire for the rest of the crank, unless it must be stored: it has rows, or would not be made the same again. */
 function initial(): object {
+  const changesBefore = changes;
+  bytes[VARIED] = 0;
   const made = new (scene.type.class as new () => object)();
+  if (bytes[VARIED] === 1 || changes !== changesBefore) return made;
   unchangedStart = at + 3;
   writeValue(scene.type.state, made, "state");
   unchangedLength = at - unchangedStart;

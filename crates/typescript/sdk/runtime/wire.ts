@@ -1,6 +1,6 @@
 // The bytes that cross to the host, in postcard, as `crates/abi` defines them.
 //
-//     | time | whether it was read | the entry | an ask, and then its answer in the same place |
+//     | time | `VARIED` | the entry | an ask, and then its answer in the same place |
 //
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
@@ -31,7 +31,8 @@ export const enum Ask {
   Fetch,
 }
 
-export const CLOCK_READ = 8;
+/** This byte is set by whatever reads the time, chance or the caller, which differ between deliveries. */
+export const VARIED = 8;
 export const ENTRY = 16;
 export const VALUE_BYTES_MAX = 1 << 20;
 

@@ -19,8 +19,10 @@ export class Odd {
   since = new Date(); // error: keep `Date.now()`, a number
   names = new Set<string>(); // error: use an array
   #secret = 1; // error: use `private`
+  accessor level = 1; // error: use a plain field
   byPrice = new Table<number, string>(); // error: cannot be a table's key
 
+  #helper(): void {} // error: use `private`
   @method pair(left: string, right: string): void {} // error: at most one argument
   @method callback(then: () => void): void {} // error: use plain data
   @view async later(): Promise<void> {} // error: a view answers at once

@@ -1,5 +1,8 @@
 //! A delivery is a function of its inputs, however it ends.
 
+use std::collections::BTreeMap;
+
+use crank_abi::Ask;
 use crank_abi::FailureKind::{self, BadArgument, Error, Forbidden, OutOfFuel, Panic, Trap};
 use crank_sandbox::{End, Module, Optimize, Sandbox};
 use serde_json::{Value, json};
@@ -93,4 +96,30 @@ fn a_waiting_task_holds_neither_its_actors_state_nor_what_it_has_dropped() {
     };
     let (small, large) = (task_bytes(Vec::new()), task_bytes(vec!["ring".repeat(5_000); 5]));
     assert!(small < 4_000 && large < small + 500, "{small} and {large} bytes");
+}
+
+#[test]
+fn a_new_actor_is_stored_unless_it_could_be_made_again() {
+    let module = load(&probe(), Optimize::None);
+    let is_stored = |(target, argument)| {
+        let outcome = Delivery::start(target, NONE, &argument).run(&module);
+        outcome.result().unwrap();
+        outcome.asks.iter().any(|ask| matches!(postcard::from_bytes(ask), Ok(Ask::SetRoot(_))))
+    };
+    let deliveries = [
+        ("clock.now", json!(null)),
+        ("stamp.read", json!(null)),
+        ("ticket.read", json!(null)),
+        ("claim.read", json!(null)),
+        ("shapes.fill", json!([["a", 1]])),
+        ("seeded.read", json!(null)),
+    ];
+    assert_eq!(deliveries.map(is_stored), [false, true, true, true, true, true]);
+}
+
+#[test]
+fn a_map_from_rust_with_integer_keys_is_a_record() {
+    let counts = serde_cbor_2::to_vec(&BTreeMap::from([(-1, 1), (300, 2)])).unwrap();
+    let delivery = Delivery::start_encoded("shapes.names", NONE, &counts);
+    assert_eq!(delivery.run(&load(&probe(), Optimize::None)).result(), Ok(json!(["-1", "300"])));
 }

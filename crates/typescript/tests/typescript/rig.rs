@@ -31,9 +31,13 @@ pub struct Outcome {
 impl Delivery {
     /// `target` is `type.method`, and `root` is null for an actor with no state.
     pub fn start(target: &str, root: &Value, argument: &Value) -> Self {
+        Self::start_encoded(target, root, &encode(argument))
+    }
+
+    pub fn start_encoded(target: &str, root: &Value, argument: &[u8]) -> Self {
         let (actor_type, method) = target.split_once('.').unwrap();
         let caller = Caller::Actor(Address { actor_type, id: "other" });
-        let cause = Cause::Start { caller, method, argument: &encode(argument) };
+        let cause = Cause::Start { caller, method, argument };
         Self { entry: entry(actor_type, root, cause), task: None }
     }
 

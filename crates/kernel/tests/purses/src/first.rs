@@ -7,7 +7,7 @@ use crankworks::{Context, Map, Result};
 #[crankworks::state]
 #[derive(Default)]
 pub struct Purse {
-    coins: i64,
+    pub coins: i64,
     pockets: Map<u64, i64>,
 }
 

@@ -3,6 +3,7 @@
 //! They share a module, to be built once. A test picks one by changing a byte of the file.
 
 mod first;
+mod others;
 mod second;
 mod third;
 
@@ -35,6 +36,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'1' => ("1", Registered::of::<first::Purse>()),
         b'2' => ("2", Registered::of::<second::Purse>()),
         b'3' => ("3", Registered::of::<third::Purse>()),
+        b'4' => ("4", Registered::of::<others::skewed::Purse>()),
+        b'5' => ("5", Registered::of::<others::opened::Purse>()),
         _ => ("misfit", Registered::of::<Misfit>()),
     };
     run("purses", version, &[purse], entry_length)

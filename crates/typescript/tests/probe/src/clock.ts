@@ -34,3 +34,25 @@ export class Clock {
     return this.rung;
   }
 }
+
+/** Each begins with something that is different at every delivery. */
+@actor
+export class Stamp {
+  made = Date.now();
+
+  @method read(): void {}
+}
+
+@actor
+export class Ticket {
+  code = Math.random();
+
+  @method read(): void {}
+}
+
+@actor
+export class Claim {
+  owner = ctx.caller;
+
+  @method read(): void {}
+}

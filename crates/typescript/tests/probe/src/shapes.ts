@@ -44,6 +44,10 @@ export class Shapes {
     return text.length;
   }
 
+  @view names(counts: Record<string, number>): string[] {
+    return Object.keys(counts).sort();
+  }
+
   @method fill(places: Place[]): void {
     for (const place of places) this.rows.set(place, place.join());
   }
@@ -61,4 +65,16 @@ export class Shapes {
     }
     return seen;
   }
+}
+
+/** Begins with a row. */
+@actor
+export class Seeded {
+  rows = new Table<string, u64>();
+
+  constructor() {
+    this.rows.set("first", 1n);
+  }
+
+  @method read(): void {}
 }
