@@ -77,8 +77,7 @@ impl Auditor<'_> {
     }
 }
 
-/// Gives each item a thread. These are not rayon's: one of those that waits for a module to be compiled
-/// might have been handed a part of that very compilation.
+/// Gives each item a thread.
 pub(crate) fn side_by_side<I: Send, T: Send>(
     items: impl IntoIterator<Item = I>,
     work: impl Fn(I) -> T + Sync,

@@ -1,8 +1,9 @@
 //! The engine, and the modules that it has compiled.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use wasmtime::{Config, Engine, OptLevel, ProfilingStrategy};
 
 use crate::warm::GUEST_STACK_BYTES;
@@ -59,12 +60,12 @@ impl Sandbox {
         Ok(Self { engine: Engine::new(&config)?, optimize, loads: Arc::default() })
     }
 
-    /// Checks, rewrites and compiles a module, or finds it in the cache.
+    /// Checks, rewrites and compiles a module, or finds it in the cache. Any thread may call
+    /// this, including one of rayon's.
     pub fn load(&self, wasm: &[u8]) -> Result<Module, LoadError> {
         let load = self.find_or_begin(blake3::hash(wasm).into());
-        let outcome = load
-            .outcome
-            .get_or_init(|| Module::compile(&self.engine, self.optimize, wasm, load.hash));
+        let compile = || Module::compile(&self.engine, self.optimize, wasm, load.hash);
+        let outcome = load.outcome.get_or_init(|| on_compiler_threads(compile));
         if outcome.is_err() {
             // A fault may pass, and refusals should not crowd out modules that work.
             self.loads().retain(|other| !Arc::ptr_eq(other, &load));
@@ -97,6 +98,22 @@ impl Sandbox {
     }
 }
 
+/// Runs a compilation on threads that run nothing else, and blocks until it ends.
+///
+/// The engine spreads its work with rayon. In the caller's pool that could deadlock in two ways: every
+/// thread may be waiting for this module, and a thread that waits for a part of the work takes up another
+/// job, which may load the same module. A rayon thread takes up jobs even while it waits for another
+/// pool, so a plain thread does that waiting.
+#[expect(clippy::disallowed_methods, reason = "the result does not depend on the thread")]
+fn on_compiler_threads<T: Send>(compile: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let pool = ThreadPoolBuilder::new().thread_name(|number| format!("compiler-{number}"));
+        pool.build().expect("the compiler's threads cannot start")
+    });
+    let compiled = std::thread::scope(|scope| scope.spawn(|| POOL.install(compile)).join());
+    compiled.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;
@@ -125,6 +142,33 @@ mod tests {
             [(); 8].map(|()| scope.spawn(load)).map(|thread| thread.join().unwrap())
         });
         assert!(modules.iter().all(|module| Arc::ptr_eq(&module.0, &modules[0].0)));
+    }
+
+    /// There are more jobs than threads, so a thread that waits inside rayon has one to take up.
+    #[test]
+    fn rayon_jobs_that_all_load_one_module_do_not_deadlock() {
+        let functions = "(func (result i32) i32.const 1)".repeat(200);
+        let (done, finished) = std::sync::mpsc::channel();
+        rayon::spawn(move || {
+            for round in 0..20 {
+                let text = format!(
+                    r#"(module (memory (export "memory") 1) {functions}
+                         (func (export "crank_run") (param i32) (result i32) i32.const {round}))"#
+                );
+                let (sandbox, wasm) = (Sandbox::new(Optimize::None), wat::parse_str(text));
+                let (sandbox, wasm) = (sandbox.unwrap(), wasm.unwrap());
+                let others = numbered(0);
+                // The jobs that load the other module leave their threads free to help with this one.
+                rayon::scope(|scope| {
+                    for job in 0..256 {
+                        let wasm = if job % 64 == 0 { &wasm } else { &others };
+                        scope.spawn(|_| drop(sandbox.load(wasm).unwrap()));
+                    }
+                });
+            }
+            done.send(()).unwrap();
+        });
+        finished.recv_timeout(std::time::Duration::from_secs(60)).expect("the jobs are stuck");
     }
 
     #[test]
