@@ -54,7 +54,7 @@ impl Export {
         let mut results: Vec<_> =
             kernels.into_par_iter().map(|id| self.check_kernel(id, keyring, progress)).collect();
         if results.iter().all(Result::is_ok) && self.index.hash_of_cut() != self.index.cut.0 {
-            let error = "the settings, or the number of kernels, are not those that were signed";
+            let error = "the kernels' ends are not those that were signed together";
             let finding =
                 |listing: &crate::index::Listing| Err(listing.finding(BatchIndex(1), INDEX, error));
             results = self.index.kernels.iter().map(finding).collect();
@@ -88,16 +88,26 @@ impl Export {
         }
 
         let (digest, cut) = (summary.digest, self.index.cut.0);
+        let settings = Statement::hash_of_settings(self.settings());
         let endorsed = listing.endorsements.iter().filter(|it| {
             keyring.knows(&it.signature)
-                && it.signature.is_for(&Statement::Cut { kernel, digest, cut, as_of: it.as_of })
+                && it.signature.is_for(&Statement::Cut {
+                    kernel,
+                    digest,
+                    settings,
+                    cut,
+                    as_of: it.as_of,
+                })
         });
         let (signers, times): (BTreeSet<_>, Vec<_>) =
             endorsed.map(|it| (it.signature.node, it.as_of)).unzip();
         if !keyring.is_majority(&signers, &summary.members) {
             let known = listing.endorsements.iter().filter(|it| keyring.knows(&it.signature));
             let error = match known.count() > signers.len() {
-                true => "its end is not the one that was signed: it was changed or cut off".into(),
+                true => {
+                    "its end or its settings are not what was signed: it was changed or cut off"
+                        .into()
+                }
                 false => format!(
                     "no majority of {} has signed its end with a key that is trusted; {} did",
                     summary.members,

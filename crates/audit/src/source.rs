@@ -173,9 +173,16 @@ impl<'a> Source<'a> {
     /// The signatures of the replicas that agree with an end.
     pub fn endorsements(&self, end: &Summary, cut: Hash) -> Vec<Endorsement> {
         let (kernel, digest) = (self.kernel, end.digest);
+        let settings = Statement::hash_of_settings(self.settings());
         let asked = self.inventories.par_iter().map(|&(node, _)| {
             self.origin.endorse(node, kernel, end.batch, cut).ok().filter(|it| {
-                it.signature.is_for(&Statement::Cut { kernel, digest, cut, as_of: it.as_of })
+                it.signature.is_for(&Statement::Cut {
+                    kernel,
+                    digest,
+                    settings,
+                    cut,
+                    as_of: it.as_of,
+                })
             })
         });
         asked.flatten().collect()

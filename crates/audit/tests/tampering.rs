@@ -289,3 +289,28 @@ fn other_settings_are_not_what_was_signed() {
     edit_index(&store, |index| index["settings"]["key_window_ms"] = json!(1));
     assert!(verify(&store, &[1, 2, 3, 4]).iter().all(Result::is_err));
 }
+
+/// A node signs whatever hash it is given for the cut, and an auditor's token is enough to ask.
+#[test]
+fn a_kernel_cannot_be_left_out_by_having_the_others_ends_signed_again() {
+    let nodes = Nodes::run(&HONEST, &[2, 3, 4]);
+    let signed_again = |kernels: u32| {
+        let store = nodes.export();
+        edit_index(&store, |index| {
+            index["settings"] = json!(settings(kernels));
+            let listings = index["kernels"].as_array_mut().unwrap();
+            listings.truncate(kernels as usize);
+            let ends: Vec<_> = listings.iter().map(|it| it["digest"].clone()).collect();
+            let cut = Hash::of(&envelope::wrap_json(&(settings(kernels), ends)));
+            for (kernel, listing) in (0..).map(KernelId).zip(listings) {
+                let endorse = |node| nodes.endorse(NodeId(node), kernel, BatchIndex(24), cut);
+                listing["endorsements"] = json!([2, 3, 4].map(|node| endorse(node).unwrap()));
+            }
+            index["cut"] = cut.to_string().into();
+        });
+        verify(&store, &[2, 3, 4])
+    };
+    assert!(signed_again(2).iter().all(Result::is_ok));
+    let results = signed_again(1);
+    assert!(results[0].is_err(), "{results:?}");
+}

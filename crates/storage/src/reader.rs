@@ -144,7 +144,8 @@ impl Reader {
         }
         let end = tail.map_or(kept.batch, |tail| tail.span().last);
         let as_of = as_of.or((next > end).then_some(now));
-        Ok(as_of.map(|as_of| Statement::Cut { kernel: self.kernel, digest, cut, as_of }))
+        let (kernel, settings) = (self.kernel, Statement::hash_of_settings(&self.settings));
+        Ok(as_of.map(|as_of| Statement::Cut { kernel, digest, settings, cut, as_of }))
     }
 
     /// Its kernel, and a reader of this disk alone.

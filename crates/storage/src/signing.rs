@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use crank_kernel::{Hash, KernelId, Time};
+use crank_kernel::{Hash, KernelId, Settings, Time};
 use crank_node::NodeId;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,9 @@ pub enum Statement {
         kernel: KernelId,
         /// The history.
         digest: Hash,
-        /// Stands for the cluster's settings, and for where all kernels end.
+        /// [Stands for](Self::hash_of_settings) the settings that the signer's kernel was born with.
+        settings: Hash,
+        /// Stands for where all kernels end. Whoever asks for the signature chooses it.
         cut: Hash,
         /// The time of the first batch that is left out or, if the signer has none, its own.
         as_of: Time,
@@ -93,6 +95,11 @@ impl Signature {
 }
 
 impl Statement {
+    /// What stands for a cluster's settings, among them how many kernels it has.
+    pub fn hash_of_settings(settings: &Settings) -> Hash {
+        Hash::of(&envelope::wrap_json(settings))
+    }
+
     fn text(&self, node: NodeId) -> bytes::Bytes {
         envelope::wrap(KIND, &(node, self))
     }
