@@ -9,7 +9,7 @@
 //!
 //! [`export()`] gathers these from the replicas. An [`Export`] needs nothing else: the modules are in the
 //! batches that installed them. A replay proves that the history follows from its inputs. That it is the
-//! one that happened takes [signatures](Export::check_signatures) and [receipts](Auditor::check_receipts).
+//! one that happened takes [signatures](Export::check_signatures) and [receipts](Auditor::replay_against).
 //!
 //! An [`Auditor`] answers questions about a [`History`]: an export, or a live cluster's. Only inputs are
 //! recorded, so every answer comes from running some of them again.
@@ -64,7 +64,7 @@ pub use listing::{Page, Paging};
 pub use live::Live;
 pub use progress::Progress;
 pub use reading::{History, Outline};
-pub use receipts::Receipt;
+pub use receipts::{Checked, Receipt};
 pub use replay::Options;
 pub use restore::RestoreError;
 pub use signatures::Signed;

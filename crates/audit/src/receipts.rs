@@ -1,17 +1,21 @@
 //! Holds a history to what clients were told.
 //!
 //! A chain hash stands for all that its kernel took in and did up to its batch. So one receipt pins that
-//! much of the history, even against someone who has every node's key. A receipt that names a request
-//! is checked by running its batch, to see that the request did end there.
+//! much of the history, even against someone who has every node's key. A receipt is checked as its batch
+//! is run: by a replay if there is one, and otherwise from the checkpoint before it.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
-use crank_kernel::{BatchIndex, Hash, KernelId, Notice, Outcome, RequestId};
-use crank_storage::segment::Span;
-use serde::Deserialize;
+use crank_kernel::{BatchIndex, Hash, KernelId, Notice, Outcome, Outputs, RequestId};
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
+use crate::cursor::Cursor;
 use crate::index::Text;
-use crate::{Auditor, Finding};
+use crate::sweep::{Leg, Stint};
+use crate::{Auditor, Finding, Json};
 
 /// What an answer says of the history. So does each kernel's end in the report of an earlier export.
 #[derive(Debug, Clone, Deserialize)]
@@ -22,82 +26,178 @@ pub struct Receipt {
     /// From which batch.
     pub batch: BatchIndex,
     hash: Text<Hash>,
+    #[serde(default, deserialize_with = "even_if_null")]
+    result: Option<Box<RawValue>>,
+    outcome: Option<String>,
 }
 
-/// How a receipt's request ended, if it names one and that had ended.
-type Checked = Result<Option<Outcome>, Finding>;
+/// Whether the history bears out a receipt.
+pub type Checked = Result<(), Finding>;
 
-/// The hash of each batch in a segment, and the notices of those that were run.
-type Facts = BTreeMap<BatchIndex, (Hash, Vec<Notice>)>;
+/// Some receipts, and what has been found of each so far. Threads share it.
+pub(crate) struct Checklist<'a> {
+    receipts: &'a [Receipt],
+    /// Where in `receipts` each batch's are.
+    places: BTreeMap<(KernelId, BatchIndex), Vec<usize>>,
+    results: Vec<OnceLock<Checked>>,
+}
 
 impl Auditor<'_> {
-    /// Checks receipts, and answers for each in turn.
+    /// Checks receipts, and answers for each in turn. This trusts the checkpoint before each one, so
+    /// only [`replay_against`](Self::replay_against) holds the earlier batches to them.
     pub fn check_receipts(&self, receipts: &[Receipt]) -> Vec<Checked> {
-        let mut results = vec![Ok(None); receipts.len()];
-        let (mut outlines, mut by_segment) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        Checklist::new(receipts).finish(self)
+    }
+}
+
+impl<'a> Checklist<'a> {
+    pub fn new(receipts: &'a [Receipt]) -> Self {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
         for (place, receipt) in receipts.iter().enumerate() {
-            let Receipt { kernel, batch, .. } = *receipt;
-            let outline = outlines.entry(kernel).or_insert_with(|| self.history.outline(kernel));
-            let span = outline.as_ref().map_err(Finding::clone).and_then(|outline| {
-                let words =
-                    || format!("a receipt names it, but the history ends at {}", outline.end());
-                outline.span(batch).ok_or_else(|| Finding::in_index(kernel, batch, words()))
-            });
-            match span {
-                Ok(span) => by_segment.entry((kernel, span)).or_default().push((place, receipt)),
-                Err(finding) => results[place] = Err(finding),
-            }
+            places.entry((receipt.kernel, receipt.batch)).or_default().push(place);
         }
-        // Not on rayon: a thread that compiles a module would steal a job that waits for that module.
-        let checked = by_segment.into_iter().flat_map(|((kernel, span), receipts)| {
-            let named = receipts.iter().filter(|(_, receipt)| receipt.request.is_some());
-            let facts = self.facts(kernel, span, named.map(|(_, receipt)| receipt.batch).max());
-            receipts.into_iter().map(move |(place, receipt)| {
-                let fault = |error| Finding::in_file(kernel, receipt.batch, &span.name(), error);
-                let facts = facts.as_ref().map_err(Finding::clone);
-                (
-                    place,
-                    facts.and_then(|facts| receipt.check(&facts[&receipt.batch]).map_err(fault)),
-                )
-            })
-        });
-        checked.collect::<Vec<_>>().into_iter().for_each(|(place, it)| results[place] = it);
-        results
+        Self { receipts, places, results: vec![OnceLock::new(); receipts.len()] }
     }
 
-    fn facts(
-        &self,
-        id: KernelId,
-        span: Span,
-        run_to: Option<BatchIndex>,
-    ) -> Result<Facts, Finding> {
-        let batches = self.history.segment(id, span)?.batches();
-        let batches = batches.map_err(|it| Finding::in_file(id, span.first, &span.name(), it))?;
-        let mut facts: Facts = batches.iter().map(|it| (it.index, (it.hash, Vec::new()))).collect();
-        if let Some(last) = run_to {
-            let mut cursor = self.cursor_after(id, BatchIndex(span.first.0 - 1))?;
-            self.progress.expect(last.0 - cursor.batch().0);
-            while cursor.batch() < last
+    /// Checks the receipts of the batch that a cursor has just run.
+    pub fn check_batch(&self, cursor: &Cursor<'_>, outputs: &Outputs) {
+        let Some(places) = self.places.get(&(cursor.id, outputs.batch)) else { return };
+        // Of the notices about one request, the last is kept.
+        let notices = outputs.notices.iter().filter_map(|notice| match notice {
+            Notice::Finished(it) => Some((it.request, Some(&it.outcome))),
+            Notice::Saved(_, request) => Some((*request, None)),
+            _ => None,
+        });
+        let mut requests = BTreeMap::new();
+        requests.extend(notices);
+        let outcome_of = |request| {
+            // An operator's decision gives no notice: its client has had an answer, and must ask again.
+            let decided = cursor.kernel.decision_on(request).filter(|it| it.batch == outputs.batch);
+            decided.map(|it| Some(&it.outcome)).or_else(|| requests.get(&request).copied())
+        };
+        for &place in places {
+            let checked = self.receipts[place].check(outputs.hash, outcome_of);
+            _ = self.results[place].set(checked.map_err(|it| cursor.finding(outputs.batch, it)));
+        }
+    }
+
+    /// Runs the batches whose receipts are still unchecked, and answers for every receipt.
+    pub fn finish(self, auditor: &Auditor<'_>) -> Vec<Checked> {
+        auditor.sweep(&self.legs_left(auditor), |stint| {
+            let mut leg = stint.start;
+            if let Err(finding) = self.run(auditor, stint, &mut leg) {
+                let batches = (leg.kernel, leg.from.next())..=(leg.kernel, leg.until);
+                self.places.range(batches).for_each(|(_, places)| self.fail(places, &finding));
+            }
+        });
+        let results = self.results.into_iter().map(OnceLock::into_inner);
+        results.map(|result| result.expect("every batch was run, or has failed")).collect()
+    }
+
+    /// The legs that reach every unchecked receipt. One that is beyond the history fails here.
+    fn legs_left(&self, auditor: &Auditor<'_>) -> Vec<Leg> {
+        let (mut legs, mut outlines) = (Vec::<Leg>::new(), BTreeMap::new());
+        let unchecked = self.places.iter().filter(|(_, it)| self.results[it[0]].get().is_none());
+        for (&(kernel, batch), places) in unchecked {
+            let outline = outlines.entry(kernel).or_insert_with(|| auditor.history.outline(kernel));
+            let outline = match outline {
+                Ok(outline) if outline.span(batch).is_some() => outline,
+                Ok(outline) => {
+                    let words =
+                        format!("a receipt names it, but the history ends at {}", outline.end());
+                    self.fail(places, &Finding::in_index(kernel, batch, words));
+                    continue;
+                }
+                Err(finding) => {
+                    self.fail(places, finding);
+                    continue;
+                }
+            };
+            let from = outline.checkpoint_before(batch);
+            match legs.last_mut().filter(|last| last.kernel == kernel) {
+                Some(last) if last.from == from => {
+                    last.until = batch;
+                    continue;
+                }
+                // To run on into the next leg costs less than to restore.
+                Some(last) if last.from == outline.checkpoint_before(from) => last.until = from,
+                _ => {}
+            }
+            legs.push(Leg { kernel, from, until: batch });
+        }
+        legs
+    }
+
+    /// Runs a stint, and keeps `leg` at the one under way.
+    fn run(&self, auditor: &Auditor<'_>, stint: &mut Stint<'_>, leg: &mut Leg) -> Checked {
+        let mut cursor = auditor.cursor(leg.kernel, leg.from)?;
+        for next in stint {
+            *leg = next;
+            while cursor.batch() < leg.until
                 && let Some(outputs) = cursor.step(None)?
             {
-                facts.insert(outputs.batch, (outputs.hash, outputs.notices));
+                self.check_batch(&cursor, &outputs);
             }
         }
-        Ok(facts)
+        Ok(())
+    }
+
+    /// Fails those of some receipts that have no result yet.
+    fn fail(&self, places: &[usize], finding: &Finding) {
+        places.iter().for_each(|&place| _ = self.results[place].set(Err(finding.clone())));
     }
 }
 
 impl Receipt {
-    fn check(&self, (hash, notices): &(Hash, Vec<Notice>)) -> Result<Option<Outcome>, String> {
-        if *hash != self.hash.0 {
+    /// `outcome_of` says whether the batch saved or ended a request, and how it ended if it did.
+    fn check<'a>(
+        &self,
+        hash: Hash,
+        outcome_of: impl FnOnce(RequestId) -> Option<Option<&'a Outcome>>,
+    ) -> Result<(), String> {
+        if hash != self.hash.0 {
             return Err(format!("a receipt has hash {}, the history {hash}", self.hash.0));
         }
-        let Some(Text(request)) = self.request else { return Ok(None) };
-        let word = notices.iter().rev().find_map(|notice| match notice {
-            Notice::Finished(it) if it.request == request => Some(Some(it.outcome.clone())),
-            Notice::Saved(_, saved) if *saved == request => Some(None),
-            _ => None,
-        });
-        word.ok_or_else(|| format!("request {request} was neither saved nor ended in this batch"))
+        let Some(Text(request)) = self.request else {
+            let is_bare = self.result.is_none() && self.outcome.is_none();
+            return is_bare.then_some(()).ok_or("a receipt has an outcome but no request".into());
+        };
+        let outcome = outcome_of(request).ok_or_else(|| {
+            format!("request {request} was neither saved nor ended in this batch")
+        })?;
+        match (&self.result, self.outcome.as_deref(), outcome) {
+            (Some(result), _, Some(Outcome::Returned(cbor)))
+                if is_same_json(result.get(), Json::of(cbor).text()) =>
+            {
+                Ok(())
+            }
+            (None, Some("failed"), Some(Outcome::Failed(_)))
+            | (None, Some("stalled"), Some(Outcome::Stalled(_)))
+            | (None, None, _) => Ok(()),
+            _ => Err(format!("request {request} ended otherwise than its answer says")),
+        }
     }
+}
+
+/// Whether two texts are the same value, whatever their spacing, escapes and order of members.
+fn is_same_json(one: &str, other: &str) -> bool {
+    fn both<'a, T: Deserialize<'a>>(one: &'a str, other: &'a str) -> Option<(T, T)> {
+        serde_json::from_str(one).ok().zip(serde_json::from_str(other).ok())
+    }
+    let is_same = |(one, other): (&&RawValue, &&RawValue)| is_same_json(one.get(), other.get());
+    if one == other {
+        true
+    } else if let Some((one, other)) = both::<BTreeMap<String, &RawValue>>(one, other) {
+        one.keys().eq(other.keys()) && one.values().zip(other.values()).all(is_same)
+    } else if let Some((one, other)) = both::<Vec<&RawValue>>(one, other) {
+        one.len() == other.len() && one.iter().zip(&other).all(is_same)
+    } else {
+        // An integer has one spelling, and a `Value` would round one of more than 64 bits.
+        let is_integer = |text: &str| text.bytes().all(|it| it == b'-' || it.is_ascii_digit());
+        !is_integer(other) && both::<Value>(one, other).is_some_and(|(one, other)| one == other)
+    }
+}
+
+fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Box<RawValue>>, D::Error> {
+    Box::deserialize(input).map(Some)
 }

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{BatchIndex, Kernel, KernelId};
 
-use crate::streams::Ledger;
+use crate::receipts::Checklist;
+use crate::streams::{Ledger, Page};
 use crate::sweep::{Leg, Stint, in_turns};
-use crate::{Auditor, Finding, Period, Replayed, Verdict};
+use crate::{Auditor, Checked, Finding, Period, Receipt, Replayed, Verdict};
 
 /// What to replay.
 #[derive(Debug, Clone, Copy, Default)]
@@ -30,6 +31,7 @@ struct Replay<'a> {
     whole: BTreeMap<KernelId, Leg>,
     /// Only if all of every kernel is run.
     ledger: Option<Ledger>,
+    checklist: &'a Checklist<'a>,
     inspect: &'a (dyn Fn(KernelId, &Kernel) + Sync),
 }
 
@@ -46,11 +48,30 @@ impl Auditor<'_> {
         options: &Options,
         inspect: impl Fn(KernelId, &Kernel) + Sync,
     ) -> Verdict {
+        self.replay_checking(options, &Checklist::new(&[]), &inspect)
+    }
+
+    /// [`replay`](Self::replay), and in the same pass [`check_receipts`](Self::check_receipts).
+    pub fn replay_against(
+        &self,
+        options: &Options,
+        receipts: &[Receipt],
+    ) -> (Verdict, Vec<Checked>) {
+        let checklist = Checklist::new(receipts);
+        (self.replay_checking(options, &checklist, &|_, _| {}), checklist.finish(self))
+    }
+
+    fn replay_checking(
+        &self,
+        options: &Options,
+        checklist: &Checklist<'_>,
+        inspect: &(dyn Fn(KernelId, &Kernel) + Sync),
+    ) -> Verdict {
         let Options { kernel, until, from_start } = *options;
         let after = if from_start { BatchIndex(0) } else { BatchIndex(u64::MAX) };
         let is_complete = kernel.is_none() && until.is_none() && from_start;
         let (whole, ledger) = (BTreeMap::new(), is_complete.then(Ledger::new));
-        let mut replay = Replay { auditor: *self, whole, ledger, inspect: &inspect };
+        let mut replay = Replay { auditor: *self, whole, ledger, checklist, inspect };
         let (mut legs, mut errors, mut kernels) = (Vec::new(), Vec::new(), Vec::new());
         for kernel in self.kernels(kernel) {
             match self.legs(kernel, Period { after, until }) {
@@ -138,10 +159,15 @@ impl Replay<'_> {
         }
         let mut page = self.ledger.as_ref().map(Ledger::page);
         for leg in stint {
-            match &mut page {
-                Some(page) => page.run_to(&mut cursor, leg.until)?,
-                None => cursor.run_to(leg.until, None)?,
+            while cursor.batch() < leg.until {
+                let outputs = match &mut page {
+                    Some(page) => page.step(&mut cursor)?,
+                    None => cursor.step(None)?,
+                };
+                let Some(outputs) = outputs else { break };
+                self.checklist.check_batch(&cursor, &outputs);
             }
+            page.iter_mut().for_each(Page::post);
         }
         if cursor.batch() < until {
             return Ok(None);

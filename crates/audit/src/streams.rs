@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 use crank_kernel::{
-    Answer, BatchIndex, KernelId, Observer, Packet, Query, Recovery, StreamPosition,
+    Answer, BatchIndex, KernelId, Observer, Outputs, Packet, Query, Recovery, StreamPosition,
 };
 
 use crate::cursor::Cursor;
@@ -194,23 +194,21 @@ impl Ledger {
 }
 
 impl Page<'_> {
-    /// Runs a cursor up to a batch, and tells the ledger what it took in and sent.
-    pub fn run_to(&mut self, cursor: &mut Cursor<'_>, until: BatchIndex) -> Result<(), Finding> {
-        while cursor.batch() < until {
-            self.batch = cursor.batch().next();
-            let Some(outputs) = cursor.step(Some(self))? else { break };
-            for packet in &outputs.packets {
-                self.note(packet, 0, |block, mark| {
-                    block.sum = block.sum.wrapping_add(mark);
-                    &mut block.sent
-                });
-            }
+    /// Runs a cursor's next batch, and notes what it took in and sent.
+    pub fn step(&mut self, cursor: &mut Cursor<'_>) -> Result<Option<Outputs>, Finding> {
+        self.batch = cursor.batch().next();
+        let outputs = cursor.step(Some(self))?;
+        for packet in outputs.iter().flat_map(|outputs| &outputs.packets) {
+            self.note(packet, 0, |block, mark| {
+                block.sum = block.sum.wrapping_add(mark);
+                &mut block.sent
+            });
         }
-        self.post();
-        Ok(())
+        Ok(outputs)
     }
 
-    fn post(&mut self) {
+    /// Tells the ledger what it has noted.
+    pub fn post(&mut self) {
         let mut blocks = self.ledger.blocks.lock().expect("nothing panics under it");
         for (name, ours) in std::mem::take(&mut self.blocks) {
             let block = blocks.entry(name).or_default();

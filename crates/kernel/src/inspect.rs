@@ -5,7 +5,9 @@ use crank_abi::VatId;
 
 use crate::actors::{ActorName, Place};
 use crate::shape::bare;
-use crate::{ActorId, Alarm, Fault, Kernel, KernelId, NAME_BYTES_MAX, StreamPosition};
+use crate::{
+    ActorId, Alarm, Fault, Finished, Kernel, KernelId, NAME_BYTES_MAX, RequestId, StreamPosition,
+};
 
 /// All that an actor has stored.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -44,6 +46,11 @@ impl Kernel {
     /// Whether an alarm has neither rung nor been cancelled.
     pub fn awaits(&self, alarm: &Alarm) -> bool {
         self.state.alarms.contains(&(alarm.due, alarm.number))
+    }
+
+    /// The outcome that an operator gave to a stalled request, while the logbook remembers it.
+    pub fn decision_on(&self, request: RequestId) -> Option<&Finished> {
+        self.state.logbook.decision_on(request).map(|decision| &decision.finished)
     }
 
     /// Where its streams stand. Those that were never used are left out.

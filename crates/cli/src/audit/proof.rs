@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use crank_audit::{Export, Finding, Keyring, NodeKey, Receipt, Signed};
+use crank_audit::{Checked, Export, Finding, Keyring, NodeKey, Receipt, Signed};
 use crank_client::Method;
 use crank_client::api::Cluster;
-use crank_kernel::Outcome;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
+use serde_json::value::RawValue;
 
-use super::source::{Machine, Source};
+use super::source::Source;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
 use crate::report::{CheckFailed, Report};
@@ -96,7 +96,9 @@ impl Keys {
 impl Verify {
     pub fn run(self, report: Report) -> Result<()> {
         let export = self.source.open()?;
-        let proof = self.against.check(&export, &self.source.machine)?;
+        let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
+        let machine = &self.source.machine;
+        proof.add(machine.ask(&export, "checking receipts", |it| it.check_receipts(&receipts))?);
         let mut json = json!(proof);
         (json["ok"], json["errors"]) = (proof.errors.is_empty().into(), json!(proof.errors));
         report.result(&json, proof.words());
@@ -109,7 +111,7 @@ impl Verify {
 }
 
 impl Against {
-    pub fn check(&self, export: &Export, machine: &Machine) -> Result<Proof> {
+    pub fn check_keys(&self, export: &Export) -> Result<Proof> {
         let mut proof = Proof::default();
         if let Some(file) = &self.keys {
             let keyring = read_keyring(file)?;
@@ -119,33 +121,29 @@ impl Against {
                 result.map_or_else(|finding| proof.errors.push(finding), |it| signed.push(it));
             }
         }
-        for file in &self.receipts {
-            let (receipts, answers) = read_receipts(file)
-                .with_context(|| format!("cannot read receipts from {}", file.display()))?;
-            let checked =
-                machine.ask(export, "checking receipts", |it| it.check_receipts(&receipts))?;
-            for ((Receipt { kernel, batch, .. }, answer), checked) in
-                receipts.into_iter().zip(answers).zip(checked)
-            {
-                let error =
-                    format!("request {} ended otherwise than its answer says", answer["request"]);
-                match checked {
-                    Ok(outcome) if is_borne_out(&answer, outcome.as_ref()) => proof.receipts += 1,
-                    Ok(_) => proof.errors.push(Finding {
-                        kernel,
-                        batch,
-                        file: file.display().to_string(),
-                        error,
-                    }),
-                    Err(finding) => proof.errors.push(finding),
-                }
-            }
-        }
         Ok(proof)
+    }
+
+    pub fn receipts(&self) -> Result<Vec<Receipt>> {
+        let mut receipts = Vec::new();
+        for file in &self.receipts {
+            read_receipts(file, &mut receipts)
+                .with_context(|| format!("cannot read receipts from {}", file.display()))?;
+        }
+        Ok(receipts)
     }
 }
 
 impl Proof {
+    pub fn add(&mut self, receipts: Vec<Checked>) {
+        for checked in receipts {
+            match checked {
+                Ok(()) => self.receipts += 1,
+                Err(finding) => self.errors.push(finding),
+            }
+        }
+    }
+
     pub fn words(&self) -> String {
         let mut words = String::new();
         for Signed { kernel, batch, signers, as_of, .. } in self.signed.iter().flatten() {
@@ -167,34 +165,26 @@ impl Proof {
     }
 }
 
-/// Whether a request ended as its answer says, if that says how.
-fn is_borne_out(answer: &Value, outcome: Option<&Outcome>) -> bool {
-    match (answer.get("result"), answer["outcome"].as_str(), outcome) {
-        (Some(result), _, Some(Outcome::Returned(cbor))) => {
-            let mut json = Vec::new();
-            crank_json::write_json(&mut json, cbor).is_ok()
-                && serde_json::from_slice::<Value>(&json).is_ok_and(|it| it == *result)
-        }
-        (None, Some("failed"), Some(Outcome::Failed(_)))
-        | (None, Some("stalled"), Some(Outcome::Stalled(_)))
-        | (None, None, _) => true,
-        _ => false,
-    }
-}
-
 fn read_keyring(file: &Path) -> Result<Keyring> {
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
     read().with_context(|| format!("cannot read keys from {}", file.display()))
 }
 
-fn read_receipts(file: &Path) -> Result<(Vec<Receipt>, Vec<Value>)> {
-    let mut answers = Vec::new();
-    for value in serde_json::Deserializer::from_slice(&fs::read(file)?).into_iter::<Value>() {
-        let value = value?;
-        match value["kernels"].as_array() {
-            Some(ends) => answers.extend(ends.iter().filter(|end| end["batch"] != 0).cloned()),
-            None => answers.push(value),
+fn read_receipts(file: &Path, receipts: &mut Vec<Receipt>) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Exported {
+        kernels: Vec<Receipt>,
+    }
+    let text = fs::read_to_string(file)?;
+    for object in serde_json::Deserializer::from_str(&text).into_iter::<&RawValue>() {
+        let object = object?.get();
+        match serde_json::from_str(object) {
+            Ok(receipt) => receipts.push(receipt),
+            Err(error) => {
+                let Exported { kernels } = serde_json::from_str(object).map_err(|_| error)?;
+                receipts.extend(kernels.into_iter().filter(|end| end.batch.0 > 0));
+            }
         }
     }
-    Ok((answers.iter().map(Receipt::deserialize).collect::<Result<_, _>>()?, answers))
+    Ok(())
 }

@@ -41,9 +41,11 @@ impl Options {
         let (kernel, until) = (self.kernel.map(KernelId), self.until.map(BatchIndex));
         let options = crank_audit::Options { kernel, until, from_start: !self.quick };
         let export = self.source.open()?;
-        let mut proof = self.against.check(&export, &self.source.machine)?;
-        let mut verdict =
-            self.source.machine.ask(&export, "replaying", |it| it.replay(&options))?;
+        let (mut proof, receipts) = (self.against.check_keys(&export)?, self.against.receipts()?);
+        let machine = &self.source.machine;
+        let (mut verdict, checked) =
+            machine.ask(&export, "replaying", |it| it.replay_against(&options, &receipts))?;
+        proof.add(checked);
         verdict.errors.append(&mut proof.errors);
         verdict.ok = verdict.errors.is_empty();
         report
