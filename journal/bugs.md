@@ -219,3 +219,23 @@ Suspected from reading and not reproduced: methods are compared only with the ac
 next brings back with another type could fail an older timer; a page of rows is limited by its size before migration; a TypeScript union
 of overlapping objects may choose the smaller one for a value with an unknown member; and to assign a new `Map` or `Table` to its field
 clears no rows.
+**`crank replay --receipts` and `crank node --restore` could hang.** They restored kernels on rayon's threads, and the one that compiled a module
+stole a job that waited for that module. The first fix only made the receipts serial, so the restore still hung with 16 threads. The sandbox now
+compiles on a pool of its own, whoever calls it, and receipts are checked in the replay's pass. Found by the independent check, and then by a review.
+
+**An independent review of the audit code** read all of `crates/audit`, `crates/cli/src/export.rs`, the commands in `crates/cli/src/audit` but for
+`actor.rs`, `console.rs` and `words.rs`, `crates/server/src/restoring.rs` and `docs/auditing.md`. Each of these has a test that failed before its fix:
+
+- An export with a whole kernel left out passed `history verify --keys`. Nodes signed the settings only inside a hash that the asker chose, so an
+  auditor's token was enough to have other settings signed. Each node now signs its own.
+- `what-if` on several threads missed a difference in a task that had waited for more than eight segments, so `--check` could pass. The limit is gone.
+- A trace ended at a delivery that a failed migration had held back. It left out all that followed, and listed nothing as pending.
+- Traces and tables gave rows' keys in hex if the map was newer than the request, or its release had come in a packet.
+- A true receipt was called false if an operator had decided its request's outcome.
+- A receipt's result was compared after integers of more than 64 bits had been rounded.
+
+The documents did not say that receipts hold the earlier batches only in a replay from the first. These were suspected from reading, and no test
+was written for them: `changes` and `what-if` may give the keys of a retired map in hex; a trace may list as pending a timeout that was cancelled
+while overdue behind a backlog of alarms; and without `--keys` nothing compares a checkpoint's summary with its history before a restore.
+These were suspected and proved unfounded on reading further: repeated records that cancel in a root, forged packet headers, and a wiped founder
+that restores again.

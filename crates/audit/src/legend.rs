@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Answer, Batch, Input, Kernel, Query};
+use crank_kernel::{Answer, Delivery, Kernel, Query};
 use serde_json::Value;
 
 use crate::Json;
@@ -25,9 +25,20 @@ impl Legend {
         Self(types.map(|it| (it.name, it.maps.into_iter().map(schema).collect())).collect())
     }
 
-    /// Whether a batch may deploy something.
-    pub fn may_change_in(batch: &Batch) -> bool {
-        !batch.inputs.iter().all(|input| matches!(input, Input::Request(_) | Input::Packet(_)))
+    /// Learns the maps that a delivery wrote to, if they are new, from the kernel that ran it.
+    pub fn learn(&mut self, delivery: &Delivery, kernel: &Kernel) {
+        let maps = delivery.handler.as_ref().and_then(|it| self.0.get(&*it.actor.actor_type));
+        let mut written = delivery.writes.iter().filter_map(|write| write.row.as_ref());
+        if !written.all(|(map, _)| maps.is_some_and(|maps| maps.contains_key(map))) {
+            self.add(Self::of(kernel));
+        }
+    }
+
+    /// Adds the maps that another knows.
+    pub fn add(&mut self, other: Self) {
+        for (actor_type, maps) in other.0 {
+            self.0.entry(actor_type).or_default().extend(maps);
+        }
     }
 
     /// A key as JSON, or in hex if it is not what the manifest says.

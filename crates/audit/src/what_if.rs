@@ -12,9 +12,6 @@ use crate::{
     Period, SentView, WriteView,
 };
 
-/// For how long a stint runs on to see its candidate's tasks end. One may sleep for a year.
-const OVERTIME_SEGMENTS: usize = 8;
-
 /// How a candidate compares with the modules that really ran.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct WhatIf {
@@ -23,7 +20,7 @@ pub struct WhatIf {
     /// In how many it did something else.
     pub different: u64,
     /// How many it could not play, because they went on with a task that began before the period, or
-    /// in which it had differed already, or that waited for many segments.
+    /// in which it had differed already.
     pub skipped: u64,
     /// The earliest that differ.
     pub differences: Vec<Difference>,
@@ -116,9 +113,8 @@ impl Auditor<'_> {
         }
 
         let (played, skipped) = (report.same + report.different, report.skipped);
-        let later = cursor.outline.spans.iter().filter(|span| span.last > cursor.batch());
-        let last = later.take(OVERTIME_SEGMENTS).last().map_or(cursor.batch(), |span| span.last);
-        let last = period.until.map_or(last, |until| until.min(last));
+        let end = cursor.outline.end();
+        let last = period.until.map_or(end, |until| until.min(end));
         while cursor.batch() < last && cursor.kernel.retire_candidate() > 0 {
             cursor.step(Some(&mut |it| count(&mut report, it)))?;
         }

@@ -147,7 +147,7 @@ impl State {
         work.fuel_used += fuel;
         if let (Some(observer), Some(trace)) = (observer, trace) {
             let transcript = trace.transcript.start..work.chain.len();
-            observer.delivery(Delivery { fuel, transcript, ..*trace });
+            observer.delivery(Delivery { fuel, transcript, is_held_back, ..*trace });
         }
         Ok(())
     }

@@ -125,6 +125,8 @@ pub struct Delivery {
     pub fuel: u64,
     /// Why the crank was rolled back, if it failed.
     pub failure: Option<Failure>,
+    /// Whether a migration failed, so that its message stays to be delivered again.
+    pub is_held_back: bool,
     /// How the handler ended, if it did so in this crank.
     pub outcome: Option<Outcome>,
     /// Its part of its batch's [`Transcript`](crate::Transcript).
@@ -167,6 +169,7 @@ impl Delivery {
             logs: Vec::new(),
             fuel: 0,
             failure: None,
+            is_held_back: false,
             outcome: None,
             transcript: transcript_at..transcript_at,
             trial: None,

@@ -83,12 +83,9 @@ impl Auditor<'_> {
         for leg in stint {
             let mut files = Files::create(folder, leg)?;
             while cursor.batch() < leg.until {
-                let may_deploy = cursor.peek()?.is_some_and(Legend::may_change_in);
                 cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
-                if may_deploy {
-                    legend = Legend::of(&cursor.kernel);
-                }
                 for delivery in seen.drain(..) {
+                    legend.learn(&delivery, &cursor.kernel);
                     files.add(delivery, &legend).map_err(|error| unwritable(folder, error))?;
                 }
             }

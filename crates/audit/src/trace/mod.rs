@@ -123,7 +123,6 @@ impl Auditor<'_> {
         let first = first?.ok_or_else(|| {
             AuditError::Absent(format!("batch {batch} of kernel {kernel} admitted no such request"))
         })?;
-        let legend = scout.legend();
         let mut search = Search {
             auditor: *self,
             scouts: others.into_iter().chain([(kernel, scout)]).collect(),
@@ -136,7 +135,10 @@ impl Auditor<'_> {
             search.round(limit - search.found.len())?;
         }
         // A large kernel takes a while to free.
-        side_by_side(std::mem::take(&mut search.scouts), drop);
+        let (scouts, mut legend) = (std::mem::take(&mut search.scouts), Legend::default());
+        for learned in side_by_side(scouts.into_values(), Scout::into_legend) {
+            legend.add(learned);
+        }
         Ok(search.into_trace(&legend))
     }
 }

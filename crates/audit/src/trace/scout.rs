@@ -70,6 +70,8 @@ pub(super) struct Scout<'a> {
     claimed: BTreeSet<DeliveryId>,
     /// The times of the checkpoints that were looked at.
     times: BTreeMap<BatchIndex, Time>,
+    /// For the deliveries that were found.
+    legend: Legend,
 }
 
 struct Window {
@@ -88,8 +90,8 @@ struct Place {
 
 impl<'a> Scout<'a> {
     pub fn new(auditor: Auditor<'a>, kernel: KernelId) -> Self {
-        let (cursor, window, claimed, times) = Default::default();
-        Self { auditor, kernel, cursor, window, claimed, times }
+        let (cursor, window, claimed, times, legend) = Default::default();
+        Self { auditor, kernel, cursor, window, claimed, times, legend }
     }
 
     pub fn holds_kernel(&self) -> bool {
@@ -100,8 +102,8 @@ impl<'a> Scout<'a> {
         (self.cursor, self.window) = (None, None);
     }
 
-    pub fn legend(&self) -> Legend {
-        self.cursor.as_ref().map(|cursor| Legend::of(&cursor.kernel)).unwrap_or_default()
+    pub fn into_legend(self) -> Legend {
+        self.legend
     }
 
     /// Runs up to a little before some time, in case a lead comes this way. If none does, a fault that
@@ -168,6 +170,7 @@ impl<'a> Scout<'a> {
         let is_new = |it: &Found| is_it(&it.delivery) && !self.claimed.contains(&it.delivery.id);
         let found = caused.remove(caused.iter().position(is_new)?);
         self.claimed.insert(found.delivery.id);
+        self.legend.learn(&found.delivery, &self.cursor.as_ref()?.kernel);
         Some(found)
     }
 
@@ -292,7 +295,16 @@ impl Lead {
             let (awaited, way) = (Awaited::Answer(fetch.clone()), Way::Outside(batch, fetch.key));
             Self { cause, kernel: from, vat: delivery.vat, awaited, way }
         });
-        messages.chain(alarms).chain(answers).collect()
+        // A message that was held back is still to be delivered, and keeps its cause.
+        let again = match delivery.source {
+            Source::Delivery(cause) if delivery.is_held_back => {
+                let (awaited, way) =
+                    (Awaited::Message(delivery.content.clone()), Way::Local(batch.next()));
+                Some(Self { cause, kernel: from, vat: delivery.vat, awaited, way })
+            }
+            _ => None,
+        };
+        messages.chain(alarms).chain(answers).chain(again).collect()
     }
 }
 

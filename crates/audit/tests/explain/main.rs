@@ -17,5 +17,7 @@ mod actors;
 mod candidates;
 mod cuts;
 mod proofs;
+mod receipts;
 mod record;
 mod traces;
+mod upgrades;
