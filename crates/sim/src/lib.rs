@@ -32,6 +32,8 @@ mod rollout;
 mod shape;
 mod simulator;
 #[cfg(test)]
+mod slow_archive;
+#[cfg(test)]
 mod stories;
 mod sweep;
 pub mod tidewater;
