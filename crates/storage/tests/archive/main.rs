@@ -389,3 +389,15 @@ fn an_erased_archive_is_empty_and_can_be_filled_again() {
     group.order(1, Order::Load { at_least: BatchIndex(40) });
     group.until(|group| is_loaded(1)(group) && group.same_files(0, 1));
 }
+
+#[test]
+fn a_segment_that_could_not_be_read_back_is_neither_written_nor_counted() {
+    let mut group = Group::new(1);
+    group.keep_until(0, 8);
+    group.members[0].config.tuning.segment_bytes = 100;
+    group.restart(0, 8);
+    group.keep_until(0, 12);
+    assert_eq!(group.files(0, "history").len(), 2);
+    assert_eq!((group.members[0].kept, group.members[0].history), (8, 8));
+    assert!(group.remarked(0, "archive_broken"));
+}
