@@ -167,6 +167,50 @@ fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
 }
 
 #[test]
+fn a_new_courier_reads_back_every_segment_that_is_here_and_not_only_the_newest() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(40);
+    depot.round(0, true).unwrap();
+    let damaged = depot.stored("history").remove(2);
+    depot.disk.flip(&format!("kernels/0/{damaged}"));
+
+    depot.couriers[1] = depot.courier(1);
+    let result = depot.round(1, false);
+    assert!(depot.group.files(1, "history").contains(&damaged), "the intact copy is gone");
+    assert!(matches!(result, Err(CourierError::Occupied(_))));
+    assert_eq!(depot.couriers[1].stored(), BatchIndex(8));
+
+    // The operator does as the error says.
+    depot.shared.kernel(KERNEL).delete(&damaged).unwrap();
+    depot.round(1, true).unwrap();
+    assert_eq!((depot.stored("history").len(), depot.group.files(1, "history").len()), (10, 2));
+}
+
+#[test]
+fn a_segment_that_arrives_after_the_courier_has_passed_it_is_read_back_too() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(40);
+    depot.round(0, true).unwrap();
+    depot.round(1, false).unwrap();
+    depot.couriers[1] = depot.courier(1);
+    depot.round(1, false).unwrap();
+    let (disk, names) = (depot.group.members[1].disk.clone(), depot.stored("history"));
+    for name in &names[1..3] {
+        disk.put(name, depot.group.members[2].disk.get(name).unwrap().unwrap()).unwrap();
+    }
+    depot.disk.flip(&format!("kernels/0/{}", names[2]));
+
+    let result = depot.round(1, false);
+    assert_eq!(depot.group.files(1, "history"), [&names[1..3], &names[8..]].concat());
+    assert!(matches!(result, Err(CourierError::Occupied(_))));
+
+    // A second flip undoes the first.
+    depot.disk.flip(&format!("kernels/0/{}", names[2]));
+    depot.round(1, false).unwrap();
+    assert_eq!(depot.group.files(1, "history"), names[8..]);
+}
+
+#[test]
 fn a_lone_replica_rebuilds_its_checkpoint_from_history_that_it_has_pruned() {
     let mut depot = Depot::new(1);
     depot.keep_until(40);
