@@ -31,6 +31,10 @@ pub struct Timing {
     pub election: Duration,
 }
 
+/// A leader whose archive is busy puts off the next checkpoint, but only until this many times the usual
+/// work has been done. So a long merge holds up no client, and a segment's size still has a limit.
+pub(crate) const OVERDUE_FACTOR: u64 = 4;
+
 /// The bounds on a node's queues, and on how much work goes between checkpoints.
 #[derive(Debug, Clone, Copy)]
 pub struct Limits {
@@ -60,6 +64,14 @@ impl Limits {
     /// How many bytes of input a leader lets wait for a batch before it refuses clients.
     pub(crate) fn queued_bytes(&self) -> usize {
         (self.batch_bytes * 8).max(1 << 20)
+    }
+
+    /// The most that the batches from one checkpoint to the next can take up, if none is larger than
+    /// `largest_batch`. A leader counts a batch once it has run it, so those in flight come on top.
+    pub fn bytes_between_checkpoints(&self, largest_batch: usize) -> u64 {
+        let in_flight =
+            self.batches_in_flight.saturating_add(1).saturating_mul(largest_batch as u64);
+        self.checkpoint_bytes.saturating_mul(OVERDUE_FACTOR).saturating_add(in_flight)
     }
 }
 

@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crank_kernel::{KernelId, Sandbox};
 use crank_node::archive::{Order, Report};
-use crank_node::{Event, Placement};
+use crank_node::sizes::{INPUT_BYTES_MAX, PACKET_INPUT_BYTES_MAX};
+use crank_node::{Event, Limits, Placement};
 use crank_storage::{Archive, ArchiveConfig, Folder, Handled, Reader, Store};
 use parking_lot::Mutex;
 
@@ -69,6 +70,7 @@ impl Archives {
         inbox: &Inbox,
         metrics: &Arc<Metrics>,
     ) -> Result<(Self, Histories), StartError> {
+        check_segment_size(&settings.limits, settings.archiving.tuning.segment_bytes)?;
         let (mut seats, mut readers) = (BTreeMap::new(), BTreeMap::new());
         for kernel in placement.kernels() {
             let store: Arc<dyn Store> = Arc::new(folder.store_on_demand(kernel));
@@ -137,6 +139,20 @@ impl Turn {
     }
 }
 
+/// Fails unless all the batches from one checkpoint to the next are sure to fit in a segment.
+fn check_segment_size(limits: &Limits, segment_bytes: usize) -> Result<(), StartError> {
+    // A full batch may still take a packet and a client's input.
+    let largest_batch = limits.batch_bytes.saturating_add(PACKET_INPUT_BYTES_MAX + INPUT_BYTES_MAX);
+    let bytes = limits.bytes_between_checkpoints(largest_batch);
+    if bytes > segment_bytes as u64 {
+        return Err(StartError::Settings(format!(
+            "{bytes} bytes could pass between two checkpoints, and a segment of history holds \
+             {segment_bytes}; lower --checkpoint-bytes, --batch-bytes or --batches-in-flight"
+        )));
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
@@ -190,5 +206,14 @@ mod tests {
         };
         assert_eq!(load(), "Panicked(a bug)");
         assert!(load().starts_with("Loaded"));
+    }
+
+    #[test]
+    fn limits_that_could_overfill_a_segment_are_refused() {
+        let fits = |limits| check_segment_size(&limits, crank_storage::segment::BYTES_MAX).is_ok();
+        let usual = Limits::default();
+        assert!(fits(Limits { checkpoint_bytes: 128 << 20, batches_in_flight: 8, ..usual }));
+        assert!(!fits(Limits { checkpoint_bytes: 256 << 20, ..usual }));
+        assert!(!fits(Limits { batches_in_flight: u64::MAX, ..usual }));
     }
 }

@@ -69,7 +69,7 @@ pub struct Tuning {
     /// A piece takes no more records once it is this large. Reading a checkpoint holds one for each layer.
     pub piece_bytes: usize,
     /// The most that a segment may unpack to. Only tests lower it from [`segment::BYTES_MAX`]. It must hold
-    /// four times a node's `checkpoint_bytes`, and one more of the largest batches than its `batches_in_flight`.
+    /// a node's [`bytes_between_checkpoints`](crank_node::Limits::bytes_between_checkpoints).
     pub segment_bytes: usize,
     /// The most of a file that goes in one message.
     pub chunk_bytes: usize,
