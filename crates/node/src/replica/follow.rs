@@ -80,7 +80,7 @@ impl Replica {
             history: self.keeper.history,
             halted: self.label.halt.is_some(),
             disk_full: cx.disk_full,
-            fit: has_kernel && cx.is_fit() && self.rejoin.is_caught_up() && !self.is_behind(),
+            fit: has_kernel && self.is_fit(cx) && self.rejoin.is_caught_up() && !self.is_behind(),
             lag: cx.lag.read(cx.now.steady, cx.config.timing.election),
             reluctant: cx.now.steady < self.reluctant_until,
             eager: self.gate.answers_held() > 0,

@@ -160,7 +160,7 @@ impl Replica {
         let patience = match self.executor.has_kernel() && self.members.is_voter(cx.config.me) {
             false => timing.election * CARETAKER_PATIENCE,
             true if self.consensus.has_disowned() => timing.election * CARETAKER_PATIENCE,
-            true if cx.is_fit() => std::time::Duration::ZERO,
+            true if self.is_fit(cx) => std::time::Duration::ZERO,
             true => timing.election * 2,
         };
         if self.consensus.leader().is_some() {

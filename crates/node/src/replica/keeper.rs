@@ -4,9 +4,10 @@
 
 use crank_kernel::{BatchIndex, KernelId};
 
-use crate::Limits;
 use crate::archive::Checkpoint;
+use crate::config::OVERDUE_FACTOR;
 use crate::run::RanBatch;
+use crate::{Instant, Limits};
 
 /// The most checkpoints that may wait for the archive before the kernel is made to wait too.
 const SEALS_IN_FLIGHT: usize = 2;
@@ -39,6 +40,8 @@ pub struct Keeper {
     unsealed: usize,
     /// How many of those the archive has. The rest wait at the gate.
     sealing: usize,
+    /// Since when the archive has had more than one of them.
+    behind_since: Option<Instant>,
     /// The work done since the kernel last took one.
     bytes: u64,
     fuel: u64,
@@ -109,10 +112,15 @@ impl Keeper {
         // Multiples of the golden ratio lie evenly, however many there are.
         let early = if self.handed.0 == 0 { kernel.0.wrapping_mul(0x9e37_79b9) >> 24 } else { 0 };
         let reached = |work: u64, limit: u64| work >= limit - limit / 256 * u64::from(early);
-        self.unsealed == 0
-            && (reached(self.bytes, limits.checkpoint_bytes)
-                || reached(self.fuel, limits.checkpoint_fuel)
-                || self.changed_bytes >= CHANGED_BYTES_MAX)
+        let factor = if self.unsealed == 0 { 1 } else { OVERDUE_FACTOR };
+        reached(self.bytes / factor, limits.checkpoint_bytes)
+            || reached(self.fuel / factor, limits.checkpoint_fuel)
+            || self.changed_bytes / factor >= CHANGED_BYTES_MAX
+    }
+
+    /// Since when checkpoints have been queueing for the archive, if they are.
+    pub fn behind_since(&self) -> Option<Instant> {
+        self.behind_since
     }
 
     /// Whether the kernel must wait for the archive. It never waits for checkpoints that are held at
@@ -122,14 +130,16 @@ impl Keeper {
     }
 
     /// Notes that a checkpoint goes to the archive, and returns the batch of the one before.
-    pub fn hand_over(&mut self, batch: BatchIndex) -> BatchIndex {
+    pub fn hand_over(&mut self, batch: BatchIndex, now: Instant) -> BatchIndex {
         self.sealing += 1;
+        self.behind_since = self.behind_since.or((self.sealing > 1).then_some(now));
         std::mem::replace(&mut self.handed, batch)
     }
 
     pub fn on_sealed(&mut self, checkpoint: Checkpoint) {
         self.unsealed -= 1;
         self.sealing -= 1;
+        self.behind_since = self.behind_since.filter(|_| self.sealing > 1);
         self.sealed.push(checkpoint);
         let oldest_unagreed = self.sealed.partition_point(|it| it.batch <= self.keeping);
         if self.sealed.len() - oldest_unagreed > SEALS_ON_OFFER {

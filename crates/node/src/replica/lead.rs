@@ -267,8 +267,8 @@ impl Replica {
                 return;
             }
             lead.take_idle_acks();
-            let checkpoint = self.keeper.is_due(self.id, &limits)
-                && self.gate.ran() >= lead.checkpoint.max(lead.first);
+            let checkpoint =
+                self.keeper.is_due(self.id, &limits) && self.gate.ran() >= lead.checkpoint;
             if checkpoint {
                 lead.checkpoint = last.next();
             }
@@ -367,7 +367,7 @@ impl Replica {
             && released == self.consensus.last().index
             && self.peers.iter().all(|&peer| lead.has(cx, peer, is_level))
             && self.members.wanted[0] == cx.config.me
-            && cx.is_fit()
+            && self.is_fit(cx)
     }
 
     /// Finds which checkpoints and how much history a majority stands behind.

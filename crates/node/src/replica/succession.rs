@@ -41,6 +41,13 @@ impl Succession {
 }
 
 impl Replica {
+    /// Whether this is a good place to lead from: the node is fit, and the archive keeps up. A kernel
+    /// waits for its archive in the end, and a leader's would make the whole group wait.
+    pub(super) fn is_fit(&self, cx: &Context) -> bool {
+        let is_long = |since| cx.since(since) > cx.config.timing.election;
+        cx.is_fit() && !self.keeper.behind_since().is_some_and(is_long)
+    }
+
     /// Whether this leader can take no input, and cannot hear some followers that another might. It
     /// keeps its office on the word of replicas that are halted or full, so no election would help.
     fn is_hemmed_in(&self, cx: &Context) -> bool {
@@ -53,7 +60,7 @@ impl Replica {
 
     pub(super) fn arrange_succession(&mut self, cx: &mut Context) {
         let (now, timing) = (cx.now.steady, cx.config.timing);
-        let is_hemmed_in = self.is_hemmed_in(cx);
+        let (is_fit, is_hemmed_in) = (self.is_fit(cx), self.is_hemmed_in(cx));
         let Some(lead) = &mut self.lead else { return };
         let succession = &mut lead.succession;
 
@@ -68,7 +75,7 @@ impl Replica {
             };
             let members = &self.members;
             // Not to one that is about to be removed, unless there is no leading from here.
-            let can_lead = has_kernel && cx.is_fit() && !is_hemmed_in;
+            let can_lead = has_kernel && is_fit && !is_hemmed_in;
             let stays = |node: &NodeId| members.voters.contains(node);
             let ready = lead.jury.jurors().filter(is_ready).map(|(node, _)| node);
             let ready = ready.filter(|&it| stays(&it) || (members.is_voter(it) && !can_lead));

@@ -102,7 +102,7 @@ impl Replica {
 
     /// Hands a released checkpoint to the archive, with the batches that led to it.
     pub(super) fn seal(&mut self, cx: &mut Context, delta: Delta) {
-        let previous = self.keeper.hand_over(delta.batch());
+        let previous = self.keeper.hand_over(delta.batch(), cx.now.steady);
         let batches = self.recorded(previous, delta.batch());
         self.order(cx, Order::Seal { delta, batches });
     }
