@@ -61,6 +61,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// How large a replica lets its log grow before it stops holding entries for its own archive.
+    pub(crate) fn log_bytes(&self) -> u64 {
+        self.checkpoint_bytes.max(self.batch_bytes as u64).saturating_mul(32)
+    }
+
     /// How many bytes of input a leader lets wait for a batch before it refuses clients.
     pub(crate) fn queued_bytes(&self) -> usize {
         (self.batch_bytes * 8).max(1 << 20)

@@ -148,6 +148,11 @@ impl Consensus {
         self.raw.store().base().index
     }
 
+    /// How much memory the log's entries take.
+    pub fn log_bytes(&self) -> u64 {
+        self.raw.store().bytes()
+    }
+
     /// The end of the log, synced or not.
     pub fn last(&self) -> Position {
         let log = &self.raw.raft.raft_log;

@@ -16,6 +16,8 @@ pub struct Store {
     /// The last entry that was cut. It and all before it are committed, and in a majority's history.
     base: Position,
     entries: VecDeque<Entry>,
+    /// Their total size.
+    bytes: u64,
     /// What raft-rs starts from. It is not kept up to date.
     initial: RaftState,
 }
@@ -23,13 +25,15 @@ pub struct Store {
 impl Store {
     /// A log that continues from `base` with as many of `entries` as do.
     pub fn new(base: Position, entries: Vec<Entry>, hard: HardState, me: NodeId) -> Self {
-        let entries = entries
+        let entries: VecDeque<_> = entries
             .into_iter()
             .filter(|entry| entry.position.index > base.index)
             .zip(base.index.0 + 1..)
             .map_while(|(entry, index)| (entry.position.index.0 == index).then_some(entry))
             .collect();
-        let mut store = Self { base, entries, initial: RaftState::new(hard, wire::alone(me)) };
+        let bytes = entries.iter().map(size).sum();
+        let mut store =
+            Self { base, entries, bytes, initial: RaftState::new(hard, wire::alone(me)) };
         let (base, last) = (base.index.0, store.last().index.0);
         store.initial.hard_state.commit = store.initial.hard_state.commit.clamp(base, last);
         store
@@ -37,6 +41,10 @@ impl Store {
 
     pub fn base(&self) -> Position {
         self.base
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub fn last(&self) -> Position {
@@ -54,21 +62,29 @@ impl Store {
         let Some(first) = entries.first() else { return };
         let kept = (first.position.index.0 - self.base.index.0 - 1) as usize;
         assert!(kept <= self.entries.len(), "a gap in the log");
-        self.entries.truncate(kept);
+        self.bytes -= self.entries.drain(kept..).map(|entry| size(&entry)).sum::<u64>();
+        self.bytes += entries.iter().map(size).sum::<u64>();
         self.entries.extend(entries.iter().cloned());
     }
 
     /// Drops the entries up to and including this one.
     pub fn cut(&mut self, through: BatchIndex) {
         let count = (through.0 - self.base.index.0) as usize;
-        self.base = self.entries.drain(..count).next_back().map_or(self.base, |last| last.position);
+        for entry in self.entries.drain(..count) {
+            self.bytes -= size(&entry);
+            self.base = entry.position;
+        }
     }
 
     /// Drops every entry, and goes on from a later base.
     pub fn skip_to(&mut self, base: Position) {
         self.entries.clear();
-        self.base = base;
+        (self.base, self.bytes) = (base, 0);
     }
+}
+
+fn size(entry: &Entry) -> u64 {
+    entry.batch.len() as u64 + wire::ENTRY_OVERHEAD_BYTES
 }
 
 impl raft::Storage for Store {
@@ -90,7 +106,7 @@ impl raft::Storage for Store {
         let mut bytes = 0;
         let wanted = self.after(BatchIndex(low - 1)).take((high - low) as usize).enumerate();
         let fitting = wanted.take_while(|(count, entry)| {
-            bytes += entry.batch.len() as u64 + wire::ENTRY_OVERHEAD_BYTES;
+            bytes += size(entry);
             *count == 0 || bytes <= max_bytes
         });
         Ok(fitting.map(|(_, entry)| wire::to_raft_entry(entry.clone())).collect())

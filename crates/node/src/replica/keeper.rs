@@ -46,6 +46,8 @@ pub struct Keeper {
     bytes: u64,
     fuel: u64,
     changed_bytes: u64,
+    /// How many loads in a row came too late, because the log had been cut beyond them.
+    late_loads: u32,
     /// Our history is whole up to here.
     pub history: BatchIndex,
     /// Where it has a gap that is still to be filled in from a peer.
@@ -69,11 +71,12 @@ impl Keeper {
     /// Starts again from a checkpoint that was loaded, or from none.
     pub fn reset(&mut self, kept: Option<Checkpoint>) {
         let batch = kept.map_or_else(BatchIndex::default, |kept| kept.batch);
-        let Self { history, lacking, stored, .. } = *self;
+        let Self { late_loads, history, lacking, stored, .. } = *self;
         *self = Self {
             kept,
             keeping: batch,
             handed: batch,
+            late_loads,
             history,
             lacking,
             stored,
@@ -161,10 +164,20 @@ impl Keeper {
 
     pub fn on_kept(&mut self, batch: BatchIndex) {
         if let Some(&checkpoint) = self.sealed.iter().find(|sealed| sealed.batch == batch) {
-            self.previous = self.kept_batch();
+            (self.previous, self.late_loads) = (self.kept_batch(), 0);
             self.kept = Some(checkpoint);
             self.sealed.retain(|sealed| sealed.batch > batch);
         }
+    }
+
+    pub fn on_late_load(&mut self) {
+        self.late_loads = self.late_loads.saturating_add(1);
+    }
+
+    /// How large the log may grow while it waits for the archive. Each load that came too late doubles
+    /// that, or a large kernel under heavy input would be loaded again and again.
+    pub fn log_bytes_max(&self, limits: &Limits) -> u64 {
+        limits.log_bytes().saturating_mul(2_u64.saturating_pow(self.late_loads))
     }
 
     /// How far the log may be cut, given how far a majority has archived. One checkpoint's worth stays

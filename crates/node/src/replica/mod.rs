@@ -175,7 +175,7 @@ impl Replica {
         self.cut_batches(cx);
         self.change_members(cx);
         self.confirm_reads(cx);
-        self.cut_log();
+        self.cut_log(cx);
         let spoken_to = self.flush(cx);
 
         self.check_descent(cx);

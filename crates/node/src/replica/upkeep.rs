@@ -49,7 +49,9 @@ impl Replica {
             Report::Loaded { .. } if !self.loading => self.drop_kernel(cx),
             Report::Loaded { kernel, checkpoint } => {
                 self.loading = false;
-                if checkpoint.batch >= self.consensus.base() && self.label.halt.is_none() {
+                if checkpoint.batch < self.consensus.base() {
+                    self.keeper.on_late_load();
+                } else if self.label.halt.is_none() {
                     self.resign(cx);
                     cx.remark(self.id, Remark::Loaded(checkpoint.batch));
                     self.gate = Gate::new(kernel.batch(), kernel.hash());
@@ -119,10 +121,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn cut_log(&mut self) {
-        // A halted replica takes no checkpoints, and will need a peer's when it is repaired.
-        let halted = self.label.halt.is_some();
-        self.consensus.cut(if halted {
+    pub(super) fn cut_log(&mut self, cx: &Context) {
+        // A halted replica takes no checkpoints, and will need a peer's when it is repaired. So will one
+        // whose archive is so far behind that the log has outgrown its limit.
+        let is_too_long = self.consensus.log_bytes() > self.keeper.log_bytes_max(&cx.config.limits);
+        self.consensus.cut(if self.label.halt.is_some() || is_too_long {
             self.archived
         } else {
             self.keeper.expendable(self.archived)
