@@ -165,7 +165,12 @@ impl Reader {
     pub(crate) fn tail(&self, batches: &[Recorded]) -> Result<Option<Segment>, StoreError> {
         let mut summary = self.manifest()?.map(|manifest| manifest.summary).unwrap_or_default();
         let first = batches.iter().position(|batch| batch.index == summary.batch.next());
-        Ok(first.and_then(|first| Segment::new(self.kernel, &mut summary, &batches[first..])))
+        let batches = first.map_or(&[][..], |first| &batches[first..]);
+        if !Segment::fits(batches, segment::BYTES_MAX) {
+            let reason = "the batches since the last checkpoint are too large for a segment";
+            return Err(StoreError::Failed(reason.into()));
+        }
+        Ok(Segment::new(self.kernel, &mut summary, batches))
     }
 
     pub(crate) fn segment(&self, span: Span) -> Result<Segment, ReadError> {

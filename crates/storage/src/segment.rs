@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum};
 use crank_node::archive::Recorded;
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Damage, Kind};
@@ -83,14 +84,19 @@ impl Span {
 }
 
 impl Segment {
+    /// Whether a segment of these batches would unpack to no more than a limit, and so could be read.
+    pub(crate) fn fits(batches: &[Recorded], bytes_max: usize) -> bool {
+        let bytes = postcard::serialize_with_flavor(&rows(batches), Size::default());
+        bytes.is_ok_and(|bytes: usize| bytes <= bytes_max.min(BYTES_MAX))
+    }
+
     /// A segment of the batches that follow a summary, or none of none. Moves the summary to their end.
     pub fn new(kernel: KernelId, summary: &mut Summary, batches: &[Recorded]) -> Option<Self> {
         let span = Span { first: summary.batch.next(), last: batches.last()?.index };
         assert!(batches.iter().map(|batch| batch.index.0).eq(span.first.0..=span.last.0));
         let before = summary.clone();
         batches.iter().for_each(|batch| summary.advance(batch));
-        let rows: Vec<_> = batches.iter().map(|batch| (batch.hash, &batch.batch)).collect();
-        let rows = postcard::to_allocvec(&rows).expect("batches encode");
+        let rows = postcard::to_allocvec(&rows(batches)).expect("batches encode");
         let packed = envelope::pack(&rows, envelope::Effort::Some);
         Some(Self { kernel, span, before, digest: summary.digest, packed, attestation: None })
     }
@@ -237,4 +243,9 @@ impl Segment {
             _ => Ok(changes),
         }
     }
+}
+
+/// What a segment compresses.
+fn rows(batches: &[Recorded]) -> Vec<(Hash, &Bytes)> {
+    batches.iter().map(|batch| (batch.hash, &batch.batch)).collect()
 }

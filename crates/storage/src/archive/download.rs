@@ -7,6 +7,7 @@ use crank_node::NodeId;
 
 use super::message::{Chunk, File, Message};
 use super::{Handled, Remark};
+use crate::envelope::UNPACKED_BYTES_MAX;
 
 /// How many chunks answer one request. Most files fit, and cost one round trip.
 pub(super) const WINDOW_CHUNKS: usize = 8;
@@ -14,8 +15,8 @@ pub(super) const WINDOW_CHUNKS: usize = 8;
 /// A peer that sends nothing new for this many ticks is passed over.
 const PATIENCE_TICKS: u32 = 3;
 
-/// No piece or segment comes near this, whatever a peer says.
-const FILE_BYTES_MAX: usize = 1 << 30;
+/// No piece or segment is larger, whatever a peer says. Input that does not compress grows a little.
+const FILE_BYTES_MAX: usize = UNPACKED_BYTES_MAX + UNPACKED_BYTES_MAX / 64;
 
 pub(super) struct Download {
     file: File,

@@ -66,6 +66,10 @@ impl Archive {
             return self.give_up("too many checkpoints wait for a majority, or for room".into());
         }
         let batch = delta.batch();
+        // The node's limits rule this out. If they fail to, the batches at least stay in the log.
+        if !Segment::fits(&batches, self.config.tuning.segment_bytes) {
+            return self.give_up(format!("the batches up to {batch} are too large for a segment"));
+        }
         let (layer, files) =
             Layer::draft(delta.seal(&mut keeping.sum), self.config.tuning.piece_bytes);
         let checkpoint = Checkpoint { batch, root: keeping.sum.root() };
