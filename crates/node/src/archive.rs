@@ -40,8 +40,13 @@ pub enum Order {
     LookBeyond(BatchIndex),
     /// The replica was outvoted. Keep this, in place of any earlier, for whoever asks why.
     Preserve(Evidence),
-    /// The shared store was seen to hold every batch up to this one. It comes from the node's courier.
-    Stored(BatchIndex),
+    /// What the node's courier has seen in the shared store.
+    Stored {
+        /// The store holds every batch up to this one.
+        through: BatchIndex,
+        /// The first and last batch of each segment here whose copy was read back. Only these may be deleted.
+        compared: Vec<(BatchIndex, BatchIndex)>,
+    },
     /// From the archive of the same kernel on another node. May be lost, repeated or reordered.
     Peer(NodeId, Bytes),
     /// The nodes to fetch from, from now on. If there are none, the replica is its whole group.
@@ -122,7 +127,7 @@ impl std::fmt::Debug for Order {
             Self::Keep(batch) => write!(formatter, "Keep({batch})"),
             Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
-            Self::Stored(batch) => write!(formatter, "Stored({batch})"),
+            Self::Stored { through, .. } => write!(formatter, "Stored({through})"),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
             Self::Peers(nodes) => write!(formatter, "Peers({nodes:?})"),
             Self::Erase => write!(formatter, "Erase"),

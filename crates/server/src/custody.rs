@@ -8,7 +8,6 @@ use std::time::Duration;
 use crank_control::Charter;
 use crank_kernel::KernelId;
 use crank_node::NodeId;
-use crank_node::archive::Order;
 use crank_storage::{
     Archive, ArchiveConfig, Courier, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store,
     Tuning,
@@ -133,7 +132,7 @@ fn go_round(trip: Trip, (kernel, leads): (KernelId, bool), door: &Door, hands: &
         || Handle::current().block_on(door.inbox.inspect(kernel, move |node| node.tail(kernel)));
     let result = courier.round(leads, tail);
     if courier.stored() > before {
-        hands.archives.order(kernel, Order::Stored(courier.stored()));
+        hands.archives.order(kernel, courier.order());
     }
     door.metrics.archive_failures.add(result.is_err().into());
     match &result {

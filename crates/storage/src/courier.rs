@@ -6,14 +6,14 @@
 //! a rule sent once, and is never replaced.
 //!
 //! Each courier reads the store's copy back and compares it with its own before it reports, since its
-//! archive will delete on that report. It shares nothing with the archive but the files, so a store that
-//! is slow or gone holds up nobody.
+//! archive will delete on that report. After a restart it begins again with the oldest segment on the disk.
+//! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_kernel::{BatchIndex, Hash, KernelId};
-use crank_node::archive::Recorded;
+use crank_node::archive::{Order, Recorded};
 
 use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{Segment, Span};
@@ -39,7 +39,11 @@ pub struct Courier {
     store: Arc<dyn Store>,
     /// The store holds our history up to this batch, which has this digest. None until it is asked.
     stored: Option<(BatchIndex, Hash)>,
-    /// Rounds since that moved, or since the store last failed.
+    /// The segments on this disk whose copies in the store it has read back.
+    compared: BTreeSet<Span>,
+    /// Whether the last round found a wrong file in the store. While it does, nothing is deleted.
+    has_found_damage: bool,
+    /// Rounds since `stored` moved, or since the store last failed.
     still: u32,
     /// Whether the last segment was put there by this courier.
     is_carrying: bool,
@@ -74,6 +78,8 @@ impl Courier {
             store: shared.kernel(kernel),
             shared,
             stored: None,
+            compared: BTreeSet::new(),
+            has_found_damage: false,
             still: 0,
             is_carrying: false,
             pieces: BTreeSet::new(),
@@ -86,9 +92,17 @@ impl Courier {
         self.stored.unwrap_or_default().0
     }
 
+    /// Tells the archive how far the store has come, and which segments it may delete.
+    pub fn order(&self) -> Order {
+        let compared = self.compared.iter().filter(|_| !self.has_found_damage);
+        let compared = compared.map(|span| (span.first, span.last)).collect();
+        Order::Stored { through: self.stored(), compared }
+    }
+
     /// Does what there is to do, or some of it. `tail` gives the batches since the kept checkpoint.
     pub fn round(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
         let result = self.carry(leads, tail);
+        self.has_found_damage = matches!(result, Err(CourierError::Occupied(_)));
         if result.is_err() {
             // After an outage the leader gets its head start again.
             (self.still, self.is_carrying) = (0, false);
@@ -103,15 +117,21 @@ impl Courier {
         let mut spans = reader::spans(self.local.store())?;
         spans.retain(|span| span.last <= kept.checkpoint.batch);
 
-        let next = self.stored().next();
-        let goes_on = spans.iter().any(|span| span.first == next);
-        if self.stored.is_none() || (!goes_on && self.stored() != kept.checkpoint.batch) {
-            self.resume(&spans, &kept)?;
+        if self.stored.is_none() || self.stored() > kept.checkpoint.batch {
+            self.shared.claim()?;
+            self.stored = Some(Default::default());
+            self.compared.clear();
         }
-        let next = self.stored().next();
-        for &span in spans.iter().filter(|span| span.first >= next).take(SEGMENTS_A_ROUND) {
-            if span.first != self.stored().next() || !self.deliver(span, leads)? {
-                return Ok(());
+        self.compared.retain(|span| spans.binary_search(span).is_ok());
+        self.compare_late(&spans)?;
+        for _ in 0..SEGMENTS_A_ROUND {
+            let next = self.stored().next();
+            let has_moved = match spans.iter().find(|span| span.first == next) {
+                Some(&span) => self.deliver(span, leads)?,
+                None => next <= kept.checkpoint.batch && self.skip_gap(&spans, &kept)?,
+            };
+            if !has_moved {
+                break;
             }
         }
         if self.stored() == kept.checkpoint.batch {
@@ -124,17 +144,28 @@ impl Courier {
         Ok(())
     }
 
-    /// Finds the furthest point up to which the store has no gap, and at which we can compare.
-    fn resume(&mut self, spans: &[Span], kept: &Manifest) -> Result<()> {
-        self.shared.claim()?;
-        self.stored = Some(Default::default());
-        let mut unbroken = Vec::<Span>::new();
-        for span in reader::spans(&*self.store)? {
-            if span.first == unbroken.last().map_or(BatchIndex(1), |before| before.last.next()) {
-                unbroken.push(span);
+    /// Compares the segments that came to this disk, from a peer, after the courier had passed their place.
+    fn compare_late(&mut self, spans: &[Span]) -> Result<()> {
+        let is_late = |span: &&Span| span.last <= self.stored() && !self.compared.contains(span);
+        let late: Vec<_> = spans.iter().filter(is_late).take(SEGMENTS_A_ROUND).collect();
+        for &span in late {
+            if self.holds(span, self.local.segment(span)?.digest())? {
+                self.compared.insert(span);
             }
         }
-        for theirs in unbroken.into_iter().rev() {
+        Ok(())
+    }
+
+    /// Passes over batches that are not on this disk, to the nearest point at which we can compare, if
+    /// the store has no gap up to there. Says whether it did.
+    fn skip_gap(&mut self, spans: &[Span], kept: &Manifest) -> Result<bool> {
+        let gap = self.stored().next();
+        let mut next = gap;
+        for theirs in reader::spans(&*self.store)? {
+            if theirs.first != next {
+                continue;
+            }
+            next = theirs.last.next();
             let touches =
                 |ours: &&Span| ours.last == theirs.last || ours.first == theirs.last.next();
             let digest = match spans.iter().find(touches) {
@@ -145,10 +176,14 @@ impl Courier {
             };
             if self.holds(theirs, digest)? {
                 self.stored = Some((theirs.last, digest));
-                break;
+                return Ok(true);
             }
         }
-        Ok(())
+        // The kernel was reopened at an earlier batch, and has cut its segments elsewhere since.
+        if spans.iter().any(|span| span.contains(gap)) {
+            self.stored = None;
+        }
+        Ok(false)
     }
 
     /// Says whether the store now holds a segment.
@@ -170,6 +205,7 @@ impl Courier {
         } else {
             return Ok(false);
         }
+        self.compared.insert(span);
         (self.stored, self.still) = (Some((span.last, segment.digest())), 0);
         Ok(true)
     }

@@ -317,7 +317,7 @@ impl Judge {
             }
             Order::Load { .. }
             | Order::LookBeyond(_)
-            | Order::Stored(_)
+            | Order::Stored { .. }
             | Order::Preserve(_)
             | Order::Peer(..)
             | Order::Peers(_)

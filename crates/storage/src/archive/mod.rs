@@ -182,7 +182,7 @@ impl Archive {
             Order::LookBeyond(_) => {}
             // Nothing depends on it, so on a full disk it is done without.
             Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
-            Order::Stored(through) => self.prune(through)?,
+            Order::Stored { through, compared } => self.prune(through, &compared)?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
             Order::Peers(peers) => self.meet(peers),
             Order::Erase => self.erase()?,

@@ -56,8 +56,12 @@ impl Archive {
         Ok(room)
     }
 
-    /// The courier has seen that the store holds every batch up to this one.
-    pub(super) fn prune(&mut self, stored: BatchIndex) -> Result {
+    /// The courier has seen that the store holds every batch up to this one, and has read some segments back.
+    pub(super) fn prune(
+        &mut self,
+        stored: BatchIndex,
+        compared: &[(BatchIndex, BatchIndex)],
+    ) -> Result {
         if !matches!(self.phase, Phase::Keeping(_)) || !self.note_stored(stored)? {
             return Ok(());
         }
@@ -65,7 +69,8 @@ impl Archive {
         let recent = self.config.tuning.local_batches.max(1);
         let through = stored.min(BatchIndex(self.kept.checkpoint.batch.0.saturating_sub(recent)));
         let mut pruned = None;
-        for span in reader::spans(&*self.store)?.into_iter().filter(|span| span.last <= through) {
+        let compared = compared.iter().map(|&(first, last)| Span { first, last });
+        for span in compared.filter(|span| span.last <= through) {
             self.store.delete(&span.name())?;
             self.history.remove(span);
             pruned = Some(span.last);

@@ -40,7 +40,7 @@ impl Depot {
 
     fn round(&mut self, who: usize, leads: bool) -> Result<(), CourierError> {
         let result = self.couriers[who].round(leads, Vec::new);
-        self.group.order(who, Order::Stored(self.couriers[who].stored()));
+        self.group.order(who, self.couriers[who].order());
         result
     }
 
