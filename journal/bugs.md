@@ -239,3 +239,10 @@ was written for them: `changes` and `what-if` may give the keys of a retired map
 while overdue behind a backlog of alarms; and without `--keys` nothing compares a checkpoint's summary with its history before a restore.
 These were suspected and proved unfounded on reading further: repeated records that cancel in a root, forged packet headers, and a wiped founder
 that restores again.
+**A slow archive on the leader stopped every replica's checkpoints.** The leader marked none while its own archive had one to seal. Logs grew without
+limit, and past 1 GiB every replica wrote a segment that the reader refuses, and counted it as history. A follower with a slow archive also kept its whole log.
+[Slow archives](slow-archives.md) has the fix. Found by an independent review.
+
+**After a restart, segments were deleted whose copies in the shared store had not been read.** The courier compared the newest, and the archive deleted
+all before it by name, so a damaged copy in the store could become the only one. The courier now begins with the oldest segment on the disk, and names those that may be
+deleted. Found by an independent review, from reading.
