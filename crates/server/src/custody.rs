@@ -59,9 +59,9 @@ impl Custody {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
         let store =
-            store.as_ref().map(ObjectStore::create).transpose().map_err(StartError::storage)?;
+            store.clone().map(ObjectStore::on_demand).transpose().map_err(StartError::storage)?;
         let (cluster, kernels) = (charter.to_string(), &settings.kernel);
-        let shared = store.map(|store| SharedStore::new(Arc::new(store), cluster, kernels.clone()));
+        let shared = store.map(|store| SharedStore::new(store, cluster, kernels.clone()));
         Ok(Self { node, signer, shared })
     }
 

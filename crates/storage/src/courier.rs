@@ -16,7 +16,7 @@ use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::archive::{Order, Recorded};
 
 use crate::checkpoint::{Manifest, PieceId, landmark};
-use crate::segment::{Segment, Span};
+use crate::segment::{self, Segment, Span};
 use crate::shared::TAIL;
 use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader};
 
@@ -64,6 +64,17 @@ pub enum CourierError {
     /// The store has something else in a segment's place.
     #[error("its {} is damaged, or of another history; move that file away", .0.name())]
     Occupied(Span),
+    /// The store has a segment that overlaps the next one, of batches that were given up in a recovery.
+    #[error(
+        "its {} is of another history; move away its checkpoints, and then its segments, after batch {}",
+        .rival.name(), .stored
+    )]
+    Forked {
+        /// That segment.
+        rival: Span,
+        /// The last batch that both histories have in the store.
+        stored: BatchIndex,
+    },
 }
 
 type Result<T> = std::result::Result<T, CourierError>;
@@ -197,6 +208,7 @@ impl Courier {
         if self.holds(span, segment.digest())? {
             self.is_carrying = false;
         } else if leads || self.is_carrying || self.still > PATIENCE_ROUNDS {
+            self.check_unforked(span)?;
             self.deliver_landmark(span.last)?;
             self.is_carrying = self.store.put_new(&span.name(), segment.encode())?;
             if !self.holds(span, segment.digest())? {
@@ -215,6 +227,19 @@ impl Courier {
             None => Ok(false),
             Some(Ok(theirs)) if theirs.digest() == digest => Ok(true),
             Some(_) => Err(CourierError::Occupied(span)),
+        }
+    }
+
+    /// Fails if another segment overlaps this one. Readers go by names, and would mix the two histories.
+    fn check_unforked(&self, span: Span) -> Result<()> {
+        let stored = self.stored();
+        // This sorts before every segment that begins where the span does.
+        let before = Span { first: span.first, last: BatchIndex(0) }.name();
+        let later = self.store.list_after(segment::FOLDER, &before)?;
+        let mut later = later.iter().filter_map(|name| Span::parse(name));
+        match later.find(|&other| other != span && other.first <= span.last) {
+            Some(rival) => Err(CourierError::Forked { rival, stored }),
+            None => Ok(()),
         }
     }
 

@@ -1,7 +1,8 @@
 //! Looking into an archive from another thread, while it works.
 //!
 //! This needs no lock, because files appear whole and segments never change. What has been pruned is
-//! read from the shared store. A piece may be gone by the time that it is asked for.
+//! read from the shared store, but only as far as that is known to hold this history: beyond, it may hold
+//! a past that was given up. A piece may be gone by the time that it is asked for.
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use crank_kernel::{Batch, BatchIndex, Hash, KernelId, Settings, Time};
 use crank_node::archive::Recorded;
 use serde::{Deserialize, Serialize};
 
+use crate::archive::stored;
 use crate::checkpoint::{MANIFEST, Manifest, PieceId, landmark};
 use crate::envelope::{self, Kind};
 use crate::segment::{self, Segment, Span};
@@ -77,18 +79,17 @@ impl Reader {
         if let Some(shared) = &self.shared
             && let Ok(theirs) = self::spans(&**shared)
         {
-            // Beyond our checkpoint, the store may hold a past that was given up.
-            let kept = manifest.as_ref().map_or(BatchIndex(0), |it| it.checkpoint.batch);
+            let stored = stored(&*self.store)?;
             let ours = |theirs: &Span| {
                 let next = spans.get(spans.partition_point(|it| it.last < theirs.first));
                 next.is_some_and(|it| it.first <= theirs.last)
             };
             let pruned: Vec<_> =
-                theirs.into_iter().filter(|it| it.last <= kept && !ours(it)).collect();
+                theirs.into_iter().filter(|it| it.last <= stored && !ours(it)).collect();
             spans.extend(pruned);
             spans.sort();
             landmarks
-                .extend(landmark::list(&**shared).into_iter().flatten().filter(|&it| it <= kept));
+                .extend(landmark::list(&**shared).into_iter().flatten().filter(|&it| it <= stored));
             landmarks.sort();
             landmarks.dedup();
         }
@@ -99,11 +100,14 @@ impl Reader {
     /// An intact segment, landmark or piece, or the evidence of a divergence. The name may come from anyone.
     pub fn file(&self, name: &str) -> Result<Option<Bytes>, ReadError> {
         if let Some(id) = PieceId::parse(name) {
-            self.find(&[name, &landmark::piece(id)], |file| id.names(file))
+            // A piece is named by its hash, so it is the same in any history.
+            self.find(&[name, &landmark::piece(id)], BatchIndex(0), |file| id.names(file))
         } else if let Some(span) = Span::parse(name) {
-            self.find(&[name], |file| Segment::decode_as(self.kernel, span, file).is_ok())
-        } else if landmark::parse(name).is_some() {
-            self.find(&[name], |file| Manifest::decode(self.kernel, file).is_ok())
+            self.find(&[name], span.last, |file| {
+                Segment::decode_as(self.kernel, span, file).is_ok()
+            })
+        } else if let Some(batch) = landmark::parse(name) {
+            self.find(&[name], batch, |file| Manifest::decode(self.kernel, file).is_ok())
         } else if name == evidence::FILE {
             Ok(self.store.get(name)?)
         } else {
@@ -174,8 +178,7 @@ impl Reader {
     }
 
     pub(crate) fn segment(&self, span: Span) -> Result<Segment, ReadError> {
-        let file =
-            self.find(&[&span.name()], |it| Segment::decode_as(self.kernel, span, it).is_ok())?;
+        let file = self.file(&span.name())?;
         Segment::decode_as(self.kernel, span, &file.unwrap_or_default())
             .map_err(|_| ReadError::Damaged(span.name(), Damage::new("there is no intact copy")))
     }
@@ -183,27 +186,34 @@ impl Reader {
     fn holding(&self, batch: BatchIndex) -> Result<Option<Segment>, ReadError> {
         let holds = |span: &Span| span.contains(batch);
         let mut span = spans(&*self.store)?.into_iter().find(holds);
-        if let (None, Some(shared)) = (span, &self.shared)
-            && self.manifest()?.is_some_and(|kept| batch <= kept.checkpoint.batch)
+        if span.is_none()
+            && let Some(shared) = self.shared_through(batch)?
         {
-            span = spans(&**shared)?.into_iter().find(holds);
+            span = spans(shared)?.into_iter().find(holds);
         }
         span.map(|span| self.segment(span)).transpose()
+    }
+
+    /// The shared store, if it is known to hold this history up to a batch.
+    fn shared_through(&self, batch: BatchIndex) -> Result<Option<&dyn Store>, StoreError> {
+        let Some(shared) = self.shared.as_deref() else { return Ok(None) };
+        Ok((batch <= stored(&*self.store)?).then_some(shared))
     }
 
     /// The first intact file under any of its names here, or else under the first in the shared store.
     fn find(
         &self,
         names: &[&str],
+        last_batch: BatchIndex,
         is_intact: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Bytes>, ReadError> {
-        let here = names.iter().map(|name| (&self.store, *name));
-        for (store, name) in here.chain(self.shared.iter().map(|shared| (shared, names[0]))) {
-            if let Some(file) = store.get(name)?.filter(|file| is_intact(file)) {
+        for name in names {
+            if let Some(file) = self.store.get(name)?.filter(|file| is_intact(file)) {
                 return Ok(Some(file));
             }
         }
-        Ok(None)
+        let Some(shared) = self.shared_through(last_batch)? else { return Ok(None) };
+        Ok(shared.get(names[0])?.filter(|file| is_intact(file)))
     }
 }
 

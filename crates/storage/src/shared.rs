@@ -9,12 +9,13 @@
 //! ```
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use crank_kernel::{KernelId, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
-use crate::store::Within;
 use crate::{Inventory, Store, StoreError, envelope, reader};
 
 /// The name of a kernel's tail: the one file that is ever replaced.
@@ -27,6 +28,15 @@ const OWNER: &str = "archive.json";
 pub struct SharedStore {
     store: Arc<dyn Store>,
     owner: Owner,
+    /// Whether the store was seen to name that owner.
+    is_confirmed: Arc<AtomicBool>,
+}
+
+/// One kernel's folder. Every call fails if the store is another cluster's.
+struct KernelFolder {
+    shared: SharedStore,
+    /// With its final `/`.
+    prefix: String,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,16 +48,15 @@ struct Owner {
 impl SharedStore {
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
-        Self { store, owner: Owner { cluster, settings } }
+        Self { store, owner: Owner { cluster, settings }, is_confirmed: Arc::default() }
     }
 
     /// The store that some cluster has written.
     pub fn open(store: Arc<dyn Store>) -> Result<Self, StoreError> {
         let absent =
             || StoreError::Failed(format!("there is no {OWNER}: no cluster archives here"));
-        let owner = envelope::unwrap_json(&store.get(OWNER)?.ok_or_else(absent)?)
-            .map_err(|damage| StoreError::Failed(format!("{OWNER} is damaged: {damage}")))?;
-        Ok(Self { store, owner })
+        let Owner { cluster, settings } = Owner::of(&*store)?.ok_or_else(absent)?;
+        Ok(Self::new(store, cluster, settings))
     }
 
     /// Whether some cluster archives in a store.
@@ -60,9 +69,15 @@ impl SharedStore {
         if !Self::is_in(&*self.store)? {
             self.store.put_new(OWNER, envelope::wrap_json(&self.owner))?;
         }
-        let Owner { cluster, .. } = match Self::open(Arc::clone(&self.store))?.owner {
-            owner if owner == self.owner => return Ok(()),
-            other => other,
+        self.check_owner()
+    }
+
+    /// Fails if another cluster has claimed the store.
+    fn check_owner(&self) -> Result<(), StoreError> {
+        let owner = Owner::of(&*self.store)?;
+        self.is_confirmed.store(owner.as_ref() == Some(&self.owner), Relaxed);
+        let Some(Owner { cluster, .. }) = owner.filter(|owner| *owner != self.owner) else {
+            return Ok(());
         };
         Err(StoreError::Failed(format!("it belongs to another cluster, {cluster}; choose another")))
     }
@@ -74,7 +89,7 @@ impl SharedStore {
 
     /// One kernel's folder.
     pub fn kernel(&self, kernel: KernelId) -> Arc<dyn Store> {
-        Arc::new(Within { store: Arc::clone(&self.store), prefix: format!("kernels/{kernel}/") })
+        Arc::new(KernelFolder { shared: self.clone(), prefix: format!("kernels/{kernel}/") })
     }
 
     /// All that it can give to an export.
@@ -84,5 +99,55 @@ impl SharedStore {
         let tail = store.get(TAIL)?;
         let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
         Ok(Inventory { settings: self.settings().clone(), manifest: None, spans, landmarks, tail })
+    }
+}
+
+impl Owner {
+    fn of(store: &dyn Store) -> Result<Option<Self>, StoreError> {
+        let owner = store.get(OWNER)?.map(|file| envelope::unwrap_json(&file)).transpose();
+        owner.map_err(|damage| StoreError::Failed(format!("{OWNER} is damaged: {damage}")))
+    }
+}
+
+impl KernelFolder {
+    fn store(&self) -> Result<&dyn Store, StoreError> {
+        if !self.shared.is_confirmed.load(Relaxed) {
+            self.shared.check_owner()?;
+        }
+        Ok(&*self.shared.store)
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    fn names(&self, paths: &[String]) -> Vec<String> {
+        paths.iter().filter_map(|path| path.strip_prefix(&self.prefix)).map(Into::into).collect()
+    }
+}
+
+impl Store for KernelFolder {
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.store()?.put(&self.path(name), bytes)
+    }
+
+    fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        self.store()?.put_new(&self.path(name), bytes)
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.store()?.get(&self.path(name))
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        Ok(self.names(&self.store()?.list(&self.path(folder))?))
+    }
+
+    fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        Ok(self.names(&self.store()?.list_after(&self.path(folder), &self.path(after))?))
+    }
+
+    fn delete(&self, name: &str) -> Result<(), StoreError> {
+        self.store()?.delete(&self.path(name))
     }
 }

@@ -122,6 +122,24 @@ fn history_goes_to_s3_once_through_an_outage_and_is_audited_from_there() {
 }
 
 #[test]
+fn a_node_starts_while_its_shared_folder_is_away() {
+    let mut cluster = setup(3, 1).flags(["--checkpoint-bytes", "200000"]).start().unwrap();
+    // No folder can be made or opened below a file.
+    let mount = path(&cluster, "mount");
+    fs::write(&mount, "").unwrap();
+    cluster.terminate(&[1]).unwrap();
+    cluster.set_flag(1, "--archive", &format!("{mount}/archive")).unwrap();
+    cluster.restart(&[1]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    let warns = |cluster: &Cluster| cluster.log(1).ok()?.contains("cannot archive").then_some(());
+    cluster.wait_for("a warning", warns).unwrap();
+
+    fs::remove_file(&mount).unwrap();
+    let is_claimed = |_: &Cluster| fs::metadata(format!("{mount}/archive/archive.json")).ok();
+    cluster.wait_for("the store to be used", is_claimed).unwrap();
+}
+
+#[test]
 fn keys_and_receipts_tell_a_true_history_from_another() {
     let start = || setup(3, 1).flags(CALM).start().unwrap();
     let (mut ours, mut other) = (start(), start());

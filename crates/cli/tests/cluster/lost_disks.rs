@@ -8,8 +8,8 @@ use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Trade};
 
 use crate::stage::{
-    Trading, expect_notices, fresh_id, hosts, is_open, open_firm_on, problem, replica, start,
-    try_to_open,
+    Trading, expect_notices, fresh_id, hosts, is_open, open_firm_on, problem, replica, setup,
+    start, try_to_open,
 };
 
 /// Runs `crank vouch`, and returns what it found for each kernel.
@@ -259,4 +259,62 @@ fn a_surviving_log_without_its_checkpoint_is_named_and_can_be_left_out() {
     cluster.kill(&[3]).unwrap();
     let reopened_at = vouch(&mut cluster, "0")[0]["batch"].as_u64().unwrap();
     assert!(reopened_at < given_up.unwrap(), "{reopened_at} is no new start");
+}
+
+#[test]
+fn batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let flags = ["--checkpoint-bytes", "200000", "--local-batches", "1", "--archive"];
+    let mut cluster = setup(5, 1).flags(flags).flags([store.path()]).start().unwrap();
+    assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
+    // The size of the requests decides where the segments end.
+    let open_firms = |cluster: &Cluster, count: usize, kilobytes: usize| {
+        let holdings = (0..kilobytes * 10).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
+        for _ in 0..count {
+            cluster.send(&actors::open_firm(&fresh_id(cluster, 0, "firm"), 1, &holdings)).unwrap();
+        }
+    };
+    let wait_until_stored = |cluster: &mut Cluster, node, batch| {
+        let is_stored =
+            |cluster: &Cluster| (replica(cluster, 0, node)?.stored? >= batch).then_some(());
+        cluster.wait_for("the store", is_stored).unwrap();
+    };
+    open_firms(&cluster, 4, 60);
+    wait_until_stored(&mut cluster, 2, 1);
+    cluster.terminate(&[2]).unwrap();
+    let lost = cluster.send(&actors::open_firm("lost", 1, &BTreeMap::new())).unwrap().batch;
+    open_firms(&cluster, 12, 60);
+    wait_until_stored(&mut cluster, 1, lost.unwrap());
+
+    cluster.kill(&[1, 3]).unwrap();
+    [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    cluster.restart(&[1, 2, 3]).unwrap();
+    wait_until_shut(&mut cluster, 2);
+    vouch(&mut cluster, "0");
+    open_firms(&cluster, 40, 20);
+    // The first batch of the segment that a warning names.
+    let named = |cluster: &Cluster| {
+        let logs: String = (1..=3).map(|node| cluster.log(node).unwrap()).collect();
+        logs.split_once("keep trying: its history/")?.1.get(..16)?.parse::<u64>().ok()
+    };
+    let is_settled = |cluster: &Cluster| {
+        let is_stored = replica(cluster, 0, 2).is_some_and(|it| it.stored == it.checkpoint);
+        (is_stored || named(cluster).is_some()).then_some(())
+    };
+    cluster.wait_for("the store, or a warning", is_settled).unwrap();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+
+    // Segments go last, since the nodes go on as soon as those are gone.
+    let given_up = named(&cluster).unwrap();
+    for folder in ["checkpoints", "history"] {
+        let files = std::fs::read_dir(store.path().join("kernels/0").join(folder)).unwrap();
+        for file in files.map(Result::unwrap).collect::<Vec<_>>() {
+            let last = file.file_name().to_str().unwrap().rsplit('-').next().unwrap().parse();
+            if last.is_ok_and(|last: u64| last >= given_up) {
+                std::fs::remove_file(file.path()).unwrap();
+            }
+        }
+    }
+    wait_until_stored(&mut cluster, 2, given_up);
+    cluster.audit(&cluster.folder().join("second")).unwrap();
 }

@@ -37,6 +37,7 @@ use crank_kernel::{BatchIndex, Fault, KernelId, Sandbox, Settings};
 use crank_node::NodeId;
 use crank_node::archive::{Order, Report};
 
+pub(crate) use pruning::stored;
 pub use remark::Remark;
 
 use crate::checkpoint::{MANIFEST, Manifest, PIECES, PieceId, landmark};

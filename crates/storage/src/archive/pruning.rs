@@ -11,12 +11,17 @@ use crank_kernel::BatchIndex;
 use super::{Archive, Phase, Remark, Result};
 use crate::envelope::{self, Kind};
 use crate::segment::{Segment, Span};
-use crate::{Store, reader};
+use crate::{Store, StoreError, reader};
 
 /// Says how far the shared store has come, so that a restart during an outage knows it too.
 pub(super) const STORED: &str = "stored";
 
 const KIND: Kind = *b"CWST";
+
+/// What a disk says of that. If the file is damaged, the peers or the courier will say it again.
+pub(crate) fn stored(disk: &dyn Store) -> std::result::Result<BatchIndex, StoreError> {
+    Ok(disk.get(STORED)?.and_then(|file| envelope::unwrap(KIND, &file).ok()).unwrap_or_default())
+}
 
 impl Archive {
     /// Tells it of its kernel's folder in the shared store. It reads there only as a last resort: to
@@ -27,9 +32,7 @@ impl Archive {
     }
 
     pub(super) fn recall_stored(&mut self) -> Result {
-        // If it is damaged, the peers or the courier will say it again.
-        let stored = self.store.get(STORED)?.and_then(|file| envelope::unwrap(KIND, &file).ok());
-        self.history.set_stored(stored.unwrap_or_default());
+        self.history.set_stored(stored(&*self.store)?);
         Ok(())
     }
 

@@ -4,14 +4,12 @@ mod memory;
 mod object;
 mod on_demand;
 mod s3;
-mod within;
 
 use bytes::Bytes;
 
 pub use memory::MemoryStore;
 pub use object::ObjectStore;
 pub(crate) use on_demand::OnDemand;
-pub(crate) use within::Within;
 
 /// Whole files by name. Every call blocks.
 pub trait Store: Send + Sync {
@@ -35,6 +33,11 @@ pub trait Store: Send + Sync {
 
     /// The full names that begin with `folder/`, in order.
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
+
+    /// Those of [`list`](Self::list) that sort after a full name. A bucket need not go through the others.
+    fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        Ok(self.list(folder)?.into_iter().filter(|name| name.as_str() > after).collect())
+    }
 
     /// Removes a file, if there is one. A crash may bring it back.
     fn delete(&self, name: &str) -> Result<(), StoreError>;

@@ -8,10 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::executor::block_on;
+use futures::stream::BoxStream;
 use object_store::local::LocalFileSystem;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
 
-use super::{Store, StoreError, s3};
+use super::{OnDemand, Store, StoreError, s3};
+
+type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
 
 /// A [`Store`] at a *location*: `s3://bucket/prefix`, or else a folder, in which it syncs each file and
 /// the folder that names it.
@@ -44,6 +47,21 @@ impl ObjectStore {
             })?;
         }
         Self::open(folder)
+    }
+
+    /// The store at a location that may be out of reach for now. Only a URL that can never work is refused.
+    pub fn on_demand(location: String) -> Result<Arc<dyn Store>, StoreError> {
+        Ok(match in_bucket(location.as_ref())? {
+            Some(_) => Arc::new(Self::open(location)?),
+            None => Arc::new(OnDemand::new(move || Self::create(&location))),
+        })
+    }
+
+    fn names(&self, list: impl FnOnce() -> Listing) -> Result<Vec<String>, StoreError> {
+        let names = async { list().map_ok(|it| it.location.to_string()).try_collect().await };
+        let mut names: Vec<String> = self.wait(names)?;
+        names.sort();
+        Ok(names)
     }
 
     fn wait<T>(&self, work: impl Future<Output = T>) -> T {
@@ -86,10 +104,11 @@ impl Store for ObjectStore {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        let files = || self.store.list(Some(&folder.into())).map_ok(|it| it.location.to_string());
-        let mut names: Vec<String> = self.wait(async { files().try_collect().await })?;
-        names.sort();
-        Ok(names)
+        self.names(|| self.store.list(Some(&folder.into())))
+    }
+
+    fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        self.names(|| self.store.list_with_offset(Some(&folder.into()), &after.into()))
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {

@@ -1,6 +1,6 @@
-//! A store that is opened when it is first used.
+//! A store that is opened when it is first used. If that fails, the next use tries again.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
 
@@ -11,22 +11,29 @@ type Opened = Result<ObjectStore, StoreError>;
 /// Any kernel may come to a node, but few do, and opening a store syncs its folder.
 pub(crate) struct OnDemand<F> {
     open: F,
-    opened: OnceLock<Opened>,
+    opened: Mutex<Option<ObjectStore>>,
 }
 
 impl<F: Fn() -> Opened> OnDemand<F> {
     pub fn new(open: F) -> Self {
-        Self { open, opened: OnceLock::new() }
+        Self { open, opened: Mutex::new(None) }
     }
 
-    fn store(&self) -> Result<&ObjectStore, StoreError> {
-        self.opened.get_or_init(&self.open).as_ref().map_err(Clone::clone)
+    fn store(&self) -> Opened {
+        // The lock is held while it opens, since opening may clear away files that are being written.
+        let mut opened = self.opened.lock().unwrap_or_else(PoisonError::into_inner);
+        let store = opened.take().map_or_else(&self.open, Ok)?;
+        Ok(opened.insert(store).clone())
     }
 }
 
 impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
     fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.store()?.put(name, bytes)
+    }
+
+    fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
+        self.store()?.put_new(name, bytes)
     }
 
     fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
@@ -39,6 +46,10 @@ impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         self.store()?.list(folder)
+    }
+
+    fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        self.store()?.list_after(folder, after)
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {

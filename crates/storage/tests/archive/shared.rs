@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, Hash};
 use crank_node::archive::Order;
 use crank_storage::checkpoint::{Manifest, landmark};
 use crank_storage::segment::Segment;
-use crank_storage::{Courier, CourierError, Reader, SharedStore, Store};
+use crank_storage::{Courier, CourierError, Inventory, Reader, SharedStore, Store, Summary};
 
 use crate::group::{Disk, Group, KERNEL, SCRIPT};
 use crate::script::{SANDBOX, settings};
@@ -164,6 +164,71 @@ fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
     let theirs = SharedStore::new(depot.disk.clone(), "theirs".into(), settings(1));
     let error = Courier::new(&depot.reader(2), theirs).round(true, Vec::new).unwrap_err();
     assert!(error.to_string().contains("another cluster"), "{error}");
+}
+
+/// Puts segments that end at these batches into the store. They follow batch 20 with other hashes than the script's.
+fn store_another_past(depot: &Depot, ends: &[usize]) -> Vec<String> {
+    let mut summary = Summary::default();
+    SCRIPT[..20].iter().for_each(|batch| summary.advance(batch));
+    let put = |&end: &usize| {
+        let mut batches = SCRIPT[summary.batch.0 as usize..end].to_vec();
+        batches.iter_mut().for_each(|batch| batch.hash = Hash::default());
+        let segment = Segment::new(KERNEL, &mut summary, &batches).unwrap();
+        depot.shared.kernel(KERNEL).put(&segment.span().name(), segment.encode()).unwrap();
+        segment.span().name()
+    };
+    ends.iter().map(put).collect()
+}
+
+#[test]
+fn nothing_is_stored_beside_a_past_that_was_given_up() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(20);
+    depot.round(0, true).unwrap();
+    let given_up = store_another_past(&depot, &[23, 30]);
+    depot.keep_until(60);
+    for name in given_up {
+        let result = depot.round(0, true);
+        for batch in &SCRIPT[..60] {
+            assert_eq!(depot.reader(0).hash(batch.index).unwrap(), Some(batch.hash));
+        }
+        assert!(result.is_err());
+        depot.shared.kernel(KERNEL).delete(&name).unwrap();
+    }
+    depot.round(0, true).unwrap();
+    assert_eq!(depot.stored("history").len(), 15);
+}
+
+#[test]
+fn a_rebuilt_replica_does_not_fill_its_gaps_with_a_past_that_was_given_up() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(20);
+    depot.rounds(2);
+    store_another_past(&depot, &[23, 30]);
+    depot.shared.kernel(KERNEL).put(&landmark::name(BatchIndex(30)), "old".into()).unwrap();
+    depot.keep_until(40);
+    depot.group.wipe(2);
+    depot.group.restart(2, 40);
+    while depot.group.members[2].kernel.is_none() {
+        depot.group.deliver(1);
+    }
+    let reader = depot.reader(2);
+    let inventory = Inventory::decode(&reader.inventory(Vec::new()).unwrap()).unwrap();
+    assert_eq!(reader.hash(BatchIndex(22)).unwrap(), None);
+    assert!(inventory.spans.iter().all(|span| span.last.0 <= 20));
+    assert!(!inventory.landmarks.contains(&BatchIndex(30)));
+}
+
+#[test]
+fn nothing_is_read_from_another_cluster_s_store() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(40);
+    depot.round(0, true).unwrap();
+    let stranger = SharedStore::new(depot.disk.clone(), "theirs".into(), settings(1));
+    let reader = depot.reader(0).sharing(stranger.kernel(KERNEL));
+    let error = reader.file(&depot.stored("history")[0]).map(drop).unwrap_err();
+    assert!(error.to_string().contains("another cluster"), "{error}");
+    assert!(reader.hash(BatchIndex(7)).is_err());
 }
 
 #[test]
