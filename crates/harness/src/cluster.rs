@@ -162,6 +162,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Lets a node open only so many files, from its next start on.
+    pub fn limit_open_files(&mut self, id: u64, files: u32) -> Result<()> {
+        let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;
+        let script = format!("ulimit -n {files} && exec \"$@\"");
+        command.splice(..0, ["sh", "-c", &script, "sh"].map(str::to_owned));
+        Ok(())
+    }
+
     /// Starts one more node with the first one's command, but for its own ports, folder and these flags.
     /// Returns its id once it has joined, or else what it said.
     pub fn add_node(&mut self, flags: &[(&str, &str)]) -> Result<u64> {

@@ -4,11 +4,18 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 /// Connections that may wait to be accepted: a whole cluster's clients can come back at once.
 const BACKLOG: u32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// How many files this process may have open. A node that cannot open a file stops, so clients get
+/// half of these, strangers on the peer port a quarter, and the rest is kept for disks and peers.
+pub fn open_files_max() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
+}
 
 /// Takes `host:port`, at the first of the host's addresses that will do. Callers are still refused.
 pub async fn bind(address: &str) -> io::Result<TcpSocket> {

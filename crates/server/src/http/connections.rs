@@ -15,7 +15,6 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -26,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use super::body::Drained;
 use super::guard::Visit;
 use super::{Door, body};
-use crate::listen::accept;
+use crate::listen::{accept, open_files_max};
 use crate::porch::{Porch, Seat};
 
 /// Requests in progress on one HTTP/2 connection.
@@ -54,9 +53,7 @@ struct Host {
 
 /// Serves clients until the door closes and the last of them has been answered.
 pub async fn serve(listener: TcpListener, door: Arc<Door>) {
-    // Half the descriptors are kept for disks and peers: a node that cannot open a file stops.
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let room = u64::from(door.settings.security.connections.get()).min(descriptors / 2) as u32;
+    let room = (door.settings.security.connections.get() as usize).min(open_files_max() / 2) as u32;
     let places = Arc::new(Semaphore::new(room as usize));
     let porch = Porch::new(STRANGERS_MAX.min(room.div_ceil(2) as usize));
     let host = Arc::new(Host::new(door));

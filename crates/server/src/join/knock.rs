@@ -19,7 +19,7 @@ use tokio::io::AsyncWrite;
 use crate::Shape;
 use crate::control::{Control, Move, Unamended};
 use crate::peer::handshake::{self, Greeting};
-use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, within};
+use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, is_removed, within};
 use crate::trust::{self, Trust};
 
 /// Longer than a lobby keeps anyone waiting, and than an amendment takes.
@@ -86,8 +86,12 @@ pub async fn receive(control: &Control, Knock { shape, profile, moved, .. }: &Kn
     if let Err(problem) = map.policy().check_rules(profile) {
         return Reception::Refused(problem.detail);
     }
-    if moved.is_some() {
-        return Reception::Moves(control.moves.exchange(&map, moved.clone()));
+    match moved {
+        Some(Move { node, .. }) if is_removed(&map, *node) => {
+            return Reception::Refused(format!("node {node} was removed from the cluster"));
+        }
+        Some(_) => return Reception::Moves(control.moves.exchange(&map, moved.clone())),
+        None => {}
     }
     if map.node_at(&profile.peer).is_none() {
         map = match control.amend(|map| map.admit(profile)).await {

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::CALLERS_MAX;
 use super::knock::{self, Knock, Reception};
-use crate::listen::accept;
+use crate::listen::{accept, open_files_max};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, Socket, within};
 use crate::trust::Trust;
@@ -55,11 +55,12 @@ impl Lobby {
 
     /// Takes connections until it is dropped. Those that wait are then hung up on, and knock again.
     pub async fn host(self: Arc<Self>, listener: &TcpListener) -> Infallible {
-        let mut visits = JoinSet::new();
+        // No client is served yet, so the guests may have the clients' share of the files.
+        let (mut visits, room) = (JoinSet::new(), GUESTS_MAX.min(open_files_max() / 2));
         for number in 0.. {
             let (stream, _) = accept(listener).await;
             while visits.try_join_next().is_some() {}
-            if visits.len() < GUESTS_MAX {
+            if visits.len() < room {
                 visits.spawn(Arc::clone(&self).visit(stream, number));
             }
         }

@@ -37,7 +37,7 @@ use crate::Settings;
 use crate::control::Move;
 use crate::desk::{Desk, Question, Response};
 use crate::join::knock::{self, Knock, Reception};
-use crate::listen::accept;
+use crate::listen::{accept, open_files_max};
 use crate::metrics::Metrics;
 use crate::porch::Porch;
 use crate::trust::{self, Trust};
@@ -287,8 +287,10 @@ impl Peers {
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener) {
-        let porch = Porch::new(HANDSHAKES_MAX);
-        loop {
+        let seats = HANDSHAKES_MAX.min(open_files_max() / 8);
+        // A caller that has lost its seat has its socket until its task next runs.
+        let (porch, sockets) = (Porch::new(seats), Arc::new(Semaphore::new(2 * seats)));
+        while let Ok(socket) = Arc::clone(&sockets).acquire_owned().await {
             let (tcp, caller) = accept(&listener).await;
             let (peers, seat) = (Arc::clone(&self), porch.enter());
             tokio::spawn(async move {
@@ -296,6 +298,7 @@ impl Peers {
                     greeted = peers.greet(tcp) => greeted,
                     () = seat.lost() => Err(PeerError::Silent),
                 };
+                drop(socket);
                 match greeted {
                     Ok(Some((stream, Hello { node, boot, channel, .. }))) => {
                         let origin = Origin { boot, dialled_by_lower_id: node < peers.hello.node };
@@ -436,7 +439,8 @@ pub async fn connect(address: &str) -> Result<TcpStream, PeerError> {
     Ok(stream)
 }
 
-fn is_removed(map: &Map, node: NodeId) -> bool {
+/// Whether the map says that a node no longer belongs.
+pub fn is_removed(map: &Map, node: NodeId) -> bool {
     map.node(node).is_some_and(|member| member.standing == Standing::Removed)
 }
 

@@ -3,6 +3,7 @@
 use bytes::BytesMut;
 use crank_control::{Charter, Fact, Member, Profile, Standing};
 use crank_kernel::Code;
+use crank_node::Shards;
 use crank_trust::{JOIN_SECRET_FILE, NewKey, Role, Terms};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -10,7 +11,9 @@ use tokio::net::TcpListener;
 use super::issuing::Petition;
 use super::*;
 use crate::Shape;
-use crate::join::knock::Knock;
+use crate::control::{Control, Move, placement};
+use crate::inbox::Inbox;
+use crate::join::knock::{self, Knock, Reception};
 use crate::peer::Channel;
 use crate::peer::handshake::{self, Greeting, Hello};
 
@@ -99,6 +102,24 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
     assert!(!seed.hears(&node, &seed.hello(3)).await);
     assert!(!seed.hears(&node, &knock).await);
     assert!(!seed.hears(applicant, &seed.hello(2)).await);
+}
+
+#[tokio::test]
+async fn a_removed_node_neither_announces_a_move_nor_hears_of_others() {
+    let map = Seed::new().await.map;
+    let shards = Shards::new(&placement(&map), NodeId(1), 1);
+    let control = Control::new(map, Inbox::new(shards).0, DAY);
+    let announce = async |node| {
+        let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
+        let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
+        let (from, to) = (profile(node).peer, "elsewhere:1".to_owned());
+        let moved = Some(Move { cluster: 7, node: NodeId(node), from, to });
+        let knock = Knock { shape, profile: profile(node), is_blank: false, moved };
+        knock::receive(&control, &knock).await
+    };
+    assert!(matches!(announce(2).await, Reception::Moves(_)));
+    let reception = announce(3).await;
+    assert!(matches!(reception, Reception::Refused(_)), "{reception:?}");
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
@@ -11,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::{dial, dial_with, start, trusting};
-use crate::stage::Trading;
+use crate::stage::{Trading, replica};
 
 /// Whether a node says anything in its own protocol. It tells any caller of another version its own.
 fn gets_a_word(mut socket: impl Read + Write) -> bool {
@@ -86,6 +87,31 @@ fn a_stranger_can_neither_speak_on_the_peer_port_nor_join() {
     let joined = |cluster: &Cluster| cluster.describe().ok()?.nodes.get(4)?.up.then_some(());
     cluster.wait_for("the newcomer", joined).unwrap();
     welcome.kill().and_then(|()| welcome.wait()).unwrap();
+}
+
+#[test]
+fn strangers_on_the_peer_port_cannot_use_up_a_nodes_open_files() {
+    const FILES: usize = 512;
+    let mut cluster = start(3, &["--checkpoint-bytes", "200000"]);
+    cluster.terminate(&[1]).unwrap();
+    cluster.limit_open_files(1, FILES as u32).and_then(|()| cluster.restart(&[1])).unwrap();
+    cluster.wait_until_serving().unwrap();
+    let trading = Trading::begin(&mut cluster);
+
+    // The node writes files for each checkpoint. Every look renews the silent connections.
+    let checkpoint = |cluster: &Cluster| replica(cluster, 0, 1)?.checkpoint;
+    let (port, mut strangers) = (cluster.node(1).peer.clone(), Vec::new());
+    for _ in 0..3 {
+        let before = checkpoint(&cluster);
+        let is_further = |cluster: &Cluster| {
+            strangers = (0..FILES).filter_map(|_| TcpStream::connect(&port).ok()).collect();
+            (checkpoint(cluster) > before).then_some(())
+        };
+        cluster.wait_for("another checkpoint", is_further).unwrap();
+    }
+    assert_eq!(strangers.len(), FILES);
+    trading.finish();
+    cluster.check_alive().unwrap();
 }
 
 #[test]
