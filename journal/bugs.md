@@ -246,3 +246,29 @@ limit, and past 1 GiB every replica wrote a segment that the reader refuses, and
 **After a restart, segments were deleted whose copies in the shared store had not been read.** The courier compared the newest, and the archive deleted
 all before it by name, so a damaged copy in the store could become the only one. The courier now begins with the oldest segment on the disk, and names those that may be
 deleted. Found by an independent review, from reading.
+## An independent review of TLS, tokens and the shared store
+
+It read the `trust` crate; the server's joining, handshake, guard and every route's check of roles and scopes; and the shared store with
+its readers, pruning and downloads. It found no way past a token's role or scopes. Each bug below has a test that failed before its fix.
+
+**After `crank vouch`, the shared store mixed two histories.** The store still held the segments that were given up. The new segments ended at other
+batches, so they were stored beside them and pruned from the disks. Readers go by names, so nodes gave wrong hashes and an export did not
+replay. A courier now refuses to store a segment that overlaps another, and a reader uses the store only as far as its own `stored`.
+
+**A stranger could stop a node through the peer port.** That port took 4,096 silent connections whatever the limit on open files was. With a
+lower limit, the archive could not open a file, and the node stopped. The port now takes a share of that limit, as the clients' port did.
+
+**A node read another cluster's store.** Only the courier checked the store's owner. A node whose `--archive` named the wrong store gave out
+that cluster's segments and hashes as its own. Every use of the store now checks.
+
+**A node did not start while a shared folder was away.** It opened the folder at its start. It now opens it when it first needs it, and tries again.
+
+**A removed node could announce a new address, and was told where other nodes had moved.** It is now refused.
+
+Suspected from reading, and not reproduced:
+
+- A store that lacks an early segment, which no disk has either, stops the courier without a warning.
+- A kernel that comes to a node whose disk has no free block cannot make its folder, which would stop the node.
+- A node reads its join secret once. If that is replaced and the node's certificate then expires, it needs a restart.
+- A seed that was away while a node was removed may renew that node's certificate before it hears of the removal.
+- A principal's allowance counts the bytes of requests and not of answers, so a view with a large result lets it hold much memory.
