@@ -47,7 +47,7 @@ the donor's very files, each written once. It passes.
 
 **A full disk** first demanded that every retry fail. *The test was wrong* (read, and run on a real tmpfs): a failed write wakes the
 purge, which frees files, so a retry may rightly succeed. Every write that succeeded must still be there after a restart, and none
-that failed. Where a test may not mount a tmpfs, it says so and passes.
+that failed. Where it may not mount a tmpfs, it used to pass; it now fails, and says how to give it a small disk.
 
 ## Rejoining
 

@@ -28,12 +28,15 @@ fn a_full_disk_loses_nothing_and_recovers() {
     let on_small_disk = |command: &str| {
         let script = format!("mount -t tmpfs -o size=32m none \"${DISK}\" && {command}");
         let mut unshare = Command::new("unshare");
+        // A user namespace lets an ordinary user mount a tmpfs.
         unshare.args(["-Urm", "sh", "-c", &script]).arg(std::env::current_exe().unwrap());
         unshare.env(DISK, disk.path()).status().is_ok_and(|status| status.success())
     };
-    if !on_small_disk("true") {
-        return eprintln!("SKIPPED: this machine does not let a test mount a tmpfs");
-    }
+    assert!(
+        on_small_disk("true"),
+        "this test needs a small disk, and `unshare -Urm` could not mount a tmpfs. Allow user \
+         namespaces, or set {DISK} to an empty file system of 32 MiB that the test may fill"
+    );
     assert!(on_small_disk("\"$0\" a_full_disk_loses_nothing_and_recovers"));
 }
 
