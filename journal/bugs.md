@@ -5,6 +5,10 @@ is another run.
 
 ## Wrong answers, or a way to them
 
+**A saga refunded a charge that had failed.** Every undo was sent, whatever had become of its call, so `failed` could leave more money
+than there had been. One undo also covered everything in its crank, so `failed` could leave a call or a write in place. Found by an
+independent check that wrote the obvious saga. [failed-or-stalled.md](failed-or-stalled.md) has the new rule.
+
 **A restored kernel admitted what one that never stopped refused.** The door's test for overload depended on whether an *empty*
 outbox existed, and a checkpoint does not keep empty ones. It showed only where `kernel_backlog` is no more than the stream's
 window. Two replicas that had both restarted agreed with each other, so no gate stopped them, and their history did not replay

@@ -6,8 +6,23 @@ a rule for when it may say so. All of this was settled by reasoning, on Tidewate
 - *Any undo covers the whole task.* A task that writes in one crank and registers an undo for something else in
   the next would report `failed` with the write still there.
 - *Each call needs its own undo.* The guest interface does not pair them, and a task's own writes have no call.
-- *An undo covers its own crank.* This is what the SDK's `undo_with` does anyway, and it is the rule. It trusts
-  the author within one crank: a write beside a covered call counts as covered.
+- *An undo covers its own crank.* This was the first rule, and every undo was always sent.
+- *Each effect is paired with one undo.* This is the rule now, and [kernel.md](../docs/kernel.md#cranks-and-tasks) states it.
+
+**Why the first rule was wrong.** It asked that an undo be harmless where its call had failed. Tidewater's is, because a hold has a
+ticket, so no test noticed. An independent check wrote `charge(100).undoWith(refund(100))` against a wallet of 50, and was left
+with 150. The reply already said whether the call had an effect, so the guest interface now attaches an undo to its call.
+
+**An undo after its call**, the usual order in Temporal, used to end as `stalled`. It is not enough to let an undo cover the
+replies that resumed its crank as well as the crank itself. In `charge; undo(refund); ship; trap` the refund would then cover the
+shipment too, and the task would report `failed` with the goods gone. So one undo covers one thing, and the receiver's address
+decides which where it can. Where the pairing guesses wrong, something is usually left uncovered, and the task stalls.
+
+**An undo in the crank that fails.** `charge; undo(refund); fail` is the commonest saga of all, and rolling the crank back would lose
+the refund. To keep every undo would create money in `count -= 5; undo(add(5)); fail`, and the kernel cannot go by the order of the
+asks, because the SDKs save the root value at the crank's end. So it keeps only an undo that is addressed to the actor just called.
+
+**A one-way message** cannot have an attached undo, since no reply says whether it had an effect. The SDKs refuse it.
 
 **Calls that do nothing.** Counting every call as an effect would stall a whole relay whose last hop fails, and
 any handler that fails after reading from another actor. So each reply carries one bit, whether the callee left

@@ -51,7 +51,8 @@ pub enum Ask<'a> {
     },
     /// Resume this task after a while. Answer: [`CallId`].
     Sleep { duration_ms: u64 },
-    /// Register a call to be made should this task fail in a later crank.
+    /// Register a call to be made should this task fail, whatever else has happened. If this crank fails,
+    /// it is kept only if it is addressed to an actor whose call has just returned with effects.
     Undo(#[serde(borrow)] Envelope<'a>),
     /// The point of no return: forget the undo calls. A later failure leaves the task stalled.
     ClearUndo,
@@ -93,6 +94,10 @@ pub enum Ask<'a> {
     /// Have an [`HttpRequest`](crate::HttpRequest) sent to the world outside. Its reply, an
     /// [`HttpAnswer`](crate::HttpAnswer), resumes this task. Answer: [`CallId`].
     Fetch(#[serde(with = "serde_bytes")] &'a [u8]),
+
+    /// Register a call to be made should this task fail, but only if the last `Call` or `Fetch` of
+    /// this crank turns out to have had an effect.
+    AttachUndo(#[serde(borrow)] Envelope<'a>),
 }
 
 /// A message as its sender writes it.

@@ -12,14 +12,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, Cause, Envelope, Failure, FailureKind};
+use crank_abi::{Address, Ask, Cause, Failure, FailureKind};
 use crank_sandbox::{Image, Sandbox};
 
 use crate::actors::ActorName;
 use crate::apps::Program;
 use crate::crank::Crank;
 use crate::effects::Effects;
-use crate::encoding::{decode, decode_own};
+use crate::encoding::decode;
 use crate::id::TaskId;
 use crate::shape::Lens;
 use crate::task::{Phase, Task};
@@ -213,8 +213,8 @@ impl Crank<'_> {
             }
         }
         conduct.fetches.extend(effects.fetches.iter().map(|(fetch, _)| fetch.request.clone()));
-        for undo in &effects.undos {
-            conduct.undos.push(decode_own::<Envelope<'_>>(undo.read()?)?.into());
+        for (_, undo) in &effects.undos {
+            conduct.undos.push(undo.envelope()?.into());
         }
         conduct.ending = match decode(&effects.answer) {
             Some(Ask::Return(result)) => Some(Ending::Returned(Bytes::copy_from_slice(result))),

@@ -16,7 +16,7 @@ use crate::message::{Manner, Verdict};
 use crate::reader::run_guest;
 use crate::shape::Lens;
 use crate::stored::Stored;
-use crate::task::{Due, OpenCall, Phase, Task, Wait};
+use crate::task::{Due, Phase, Task, Wait};
 use crate::writer::Writer;
 use crate::{Alarm, Fault, Hash, Problem, Write};
 
@@ -84,6 +84,7 @@ impl Crank<'_> {
         let image = match run.end {
             Ok(image) => image,
             Err(failure) => {
+                task.undos.keep_after_failure(self.work.effects.undos.drain(..));
                 self.roll_back();
                 return self.fail(task, failure);
             }
@@ -141,15 +142,13 @@ impl Crank<'_> {
     fn account(&self, task: &mut Task, effects: &mut Effects) {
         let changed =
             self.state.actors.has_written() || effects.sent_one_way || !effects.events.is_empty();
-        let covered = !effects.undos.is_empty();
         task.effects |= changed;
-        task.beyond_undo |= effects.clear_undo || (changed && !covered);
         if effects.clear_undo {
             task.undos.clear();
         }
-        task.undos.append(&mut effects.undos);
+        task.undos.commit(effects.undos.drain(..), changed, &mut effects.calls);
         task.next_call += effects.calls.len() as u32;
-        task.calls.extend(effects.calls.drain(..).map(|call| OpenCall { covered, ..call }));
+        task.calls.append(&mut effects.calls);
     }
 
     fn commit_writes(&mut self) -> Result<(), Fault> {

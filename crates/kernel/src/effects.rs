@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::message::{Message, Waiter};
-use crate::stored::Stored;
 use crate::task::{Due, OpenCall};
+use crate::undo::{Receiver, Undo};
 use crate::{Event, Fetch};
 
 /// What the crank under way has asked for, apart from its writes, which `Actors` journals.
@@ -18,7 +18,7 @@ pub(crate) struct Effects {
     pub calls: Vec<OpenCall>,
     /// The ids of the calls that were last said to be awaited together.
     pub party: Range<u32>,
-    pub undos: Vec<Stored>,
+    pub undos: Vec<(Receiver, Undo)>,
     pub clear_undo: bool,
     pub sent_one_way: bool,
     /// The encoded `Return` or `Forward`, or nothing. It becomes a message only at the commit,

@@ -54,7 +54,7 @@ pub struct Incident {
     pub invocation: Option<Invocation>,
     /// How.
     pub failure: Failure,
-    /// The undo calls that a stalled task made.
+    /// The undo calls of a stalled task. One that is attached to a call that stalled was not sent.
     pub undos: Vec<Invocation>,
     /// Those of them that failed, and have not succeeded since.
     pub failed_undos: Vec<Invocation>,

@@ -66,6 +66,7 @@ mod tasks;
 mod trace;
 mod traffic;
 mod transcript;
+mod undo;
 mod unwind;
 mod upgrade;
 mod work;

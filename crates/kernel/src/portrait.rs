@@ -137,7 +137,7 @@ fn waiting(task: &Task) -> Result<WaitingTask, Fault> {
         module: if let Phase::Waiting { module, .. } = task.phase { Some(module) } else { None },
         calls: task.calls.iter().filter(|call| call.wait != Wait::Sleep).count() as u64,
         wakes: task.calls.iter().filter_map(|call| Some(call.alarm?.0)).min(),
-        undos: task.undos.len() as u64,
+        undos: task.undos.list().len() as u64,
     })
 }
 

@@ -1,9 +1,4 @@
 //! A handler between its cranks, and what must be known should it fail.
-//!
-//! The kernel cannot tell whether an undo call really undoes anything. What it can tell is whether
-//! the author spoke for an effect: a crank's effects, and those of the calls that it makes, are
-//! *covered* if that same crank registers an undo. A task fails cleanly only if all its effects were
-//! covered and all its undo calls succeed.
 
 use crank_abi::{CallId, Failure};
 use serde::{Deserialize, Serialize};
@@ -13,6 +8,7 @@ use crate::index::Tag;
 use crate::message::{Body, Handle, Message, Start, Verdict};
 use crate::prefetch::prefetch;
 use crate::stored::Stored;
+use crate::undo::{Receiver, Undos};
 use crate::{Fault, Hash, Time};
 
 /// When a timer, sleep or timeout falls due, and a number that orders those of the same time.
@@ -33,12 +29,9 @@ pub(crate) struct Task {
     /// Replies that are kept from the handler until the rest of their party has ended, each encoded
     /// with its call's id.
     pub early: Vec<Stored>,
-    /// Encoded envelopes, in the order in which they were registered.
-    pub undos: Vec<Stored>,
+    pub undos: Undos,
     /// Whether it has changed anything, here or through its calls.
     pub effects: bool,
-    /// Whether a failure now would leave it stalled.
-    pub beyond_undo: bool,
     /// Says only what to fetch ahead, so a restored task does without.
     #[serde(skip)]
     pub actor: Tag,
@@ -61,6 +54,8 @@ pub(crate) struct OpenCall {
     pub id: CallId,
     pub wait: Wait,
     pub alarm: Option<Due>,
+    pub to: Receiver,
+    /// Whether an undo covers it, or it needs none.
     pub covered: bool,
     /// The first of the calls that are awaited together with it, or itself.
     pub party: CallId,
@@ -74,8 +69,19 @@ pub(crate) enum Wait {
     LateReply,
 }
 
+impl OpenCall {
+    /// A call that is awaited alone, and has no timeout and no need of an undo.
+    pub fn plain(id: CallId, wait: Wait) -> Self {
+        Self { id, wait, alarm: None, to: Receiver::Unknown, covered: true, party: id }
+    }
+}
+
 impl Task {
     pub fn new(id: TaskId, start: Message, handle: Option<Handle>, after_effects: bool) -> Self {
+        let mut undos = Undos::default();
+        if after_effects {
+            undos.add_uncovered();
+        }
         Self {
             id,
             start,
@@ -86,9 +92,8 @@ impl Task {
             next_call: 0,
             early: Vec::new(),
             actor: Tag::default(),
-            undos: Vec::new(),
+            undos,
             effects: after_effects,
-            beyond_undo: after_effects,
         }
     }
 
@@ -111,27 +116,24 @@ impl Task {
         }
         self.start.letter.prefetch();
         prefetch(&self.calls[..]);
-        prefetch(&self.undos[..]);
+        self.undos.prefetch();
         prefetch(&self.early[..]);
         self.actor
     }
 
     /// Takes note of what a call that has ended did.
     pub fn account_for(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
-        let (effects, beyond_undo) = match verdict {
-            Verdict::Returned { effects, .. } => (*effects, *effects && !call.covered),
-            Verdict::Failed(_) => (false, false),
-            Verdict::Stalled(_) => (true, true),
-        };
-        self.effects |= effects;
-        self.beyond_undo |= beyond_undo;
+        self.effects |=
+            matches!(verdict, Verdict::Returned { effects: true, .. } | Verdict::Stalled(_));
+        self.undos.end_call(call, verdict, call.wait == Wait::LateReply);
     }
 
     pub fn check(&self) -> Result<(), Fault> {
         if let Phase::Waiting { image, .. } = &self.phase {
             image.check()?;
         }
-        self.undos.iter().chain(&self.early).chain([&self.start.letter]).try_for_each(Stored::check)
+        self.undos.check()?;
+        self.early.iter().chain([&self.start.letter]).try_for_each(Stored::check)
     }
 }
 

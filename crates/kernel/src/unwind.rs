@@ -1,17 +1,17 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
-//! The task first waits for its open calls, timed-out ones too. Then its undo calls go out, last
-//! registered first. Only when they have all answered does its caller hear of the failure: as
+//! The task first waits for its open calls, timed-out ones too, since their replies say which
+//! [undo calls](crate::undo) are needed. Those then go out, last registered first.
+//! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
 
 use std::mem;
 
-use crank_abi::{CallId, Caller, Envelope, Failure};
+use crank_abi::{CallId, Caller, Failure};
 
 use crate::chain::Link;
 use crate::crank::Crank;
-use crate::encoding::decode_own;
 use crate::message::{Handle, Manner, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
@@ -43,7 +43,7 @@ impl Crank<'_> {
         if let Phase::Undoing(failure, failed) = &mut task.phase
             && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
         {
-            task.beyond_undo = true;
+            task.undos.add_uncovered();
             // The last call that the task made is its first undo.
             failed.push(task.next_call - 1 - call.0);
             if failure.message.len() <= FAILURE_BYTES_MAX {
@@ -73,19 +73,16 @@ impl Crank<'_> {
 
     fn send_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
         let actor = open_start(&task.start)?.envelope.to;
-        for undo in task.undos.iter().rev() {
+        for undo in task.undos.list().iter().rev() {
+            // One that is not sent takes an id too, so that an id gives an undo's place.
             let id = CallId(task.next_call);
             task.next_call += 1;
-            task.calls.push(OpenCall {
-                id,
-                wait: Wait::LateReply,
-                alarm: None,
-                covered: true,
-                party: id,
-            });
+            if undo.call.is_some() {
+                continue;
+            }
+            task.calls.push(OpenCall::plain(id, Wait::LateReply));
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
-            let envelope = decode_own(undo.read()?)?;
-            let message = self.address(actor, envelope, Manner::Call(handle), false);
+            let message = self.address(actor, undo.envelope()?, Manner::Call(handle), false);
             self.fuel += EFFECT_FUEL;
             self.post(message)?;
         }
@@ -94,7 +91,7 @@ impl Crank<'_> {
 
     /// Ends a task that has failed.
     pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
-        if task.beyond_undo {
+        if !task.undos.cover_all() {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
@@ -108,8 +105,8 @@ impl Crank<'_> {
 
     pub fn incident(&mut self, task: Option<&Task>, failure: Failure) -> Result<Incident, Fault> {
         let start = task.map(|task| open_start(&task.start)).transpose()?;
-        let undos = task.iter().flat_map(|task| &task.undos);
-        let undos = undos.map(|undo| Ok(decode_own::<Envelope<'_>>(undo.read()?)?.into()));
+        let undos = task.iter().flat_map(|task| task.undos.list());
+        let undos = undos.map(|undo| Ok(undo.envelope()?.into()));
         let undos: Vec<Invocation> = undos.collect::<Result<_, Fault>>()?;
         let failed = match task.map(|task| &task.phase) {
             Some(Phase::Undoing(_, failed)) => &failed[..],

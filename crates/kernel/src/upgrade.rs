@@ -90,9 +90,7 @@ impl Task {
     pub fn reopen(&mut self, id: CallId, wait: Wait) {
         match self.calls.binary_search_by_key(&id, |call| call.id) {
             Ok(place) => self.calls[place].wait = wait,
-            Err(place) => self
-                .calls
-                .insert(place, OpenCall { id, wait, alarm: None, covered: true, party: id }),
+            Err(place) => self.calls.insert(place, OpenCall::plain(id, wait)),
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::crank::Crank;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Verdict, Waiter};
 use crate::rules::LOST_REPLY_PATIENCE_MS;
 use crate::state::State;
-use crate::task::{OpenCall, Task, Wait};
+use crate::task::{OpenCall, Wait};
 use crate::work::Work;
 use crate::{Attempt, Code, DeliveryId, Fault, KernelId, Notice, Problem, Source, Time};
 
@@ -32,10 +32,11 @@ impl State {
 
         let mut count = awake.len() as u64;
         for id in awake {
-            let task = Arc::unwrap_or_clone(self.tasks.remove(&id).expect("just found"));
+            let mut task = Arc::unwrap_or_clone(self.tasks.remove(&id).expect("just found"));
             let mut crank = self.crank_without_guest(task.start.lane.to, work);
             task.calls.iter().for_each(|call| crank.cancel_alarm(call.alarm));
-            crank.report(&Task { beyond_undo: true, ..task }, written_off())?;
+            task.undos.add_uncovered();
+            crank.report(&task, written_off())?;
         }
         for message in messages {
             let ours = match message.lane.from {
@@ -99,7 +100,10 @@ impl Crank<'_> {
             Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => None,
             Manner::Timer(_) => return Ok(false),
         };
-        let task = Task { beyond_undo: handle.is_some(), ..self.new_task(message, start, handle) };
+        let mut task = self.new_task(message, start, handle);
+        if handle.is_some() {
+            task.undos.add_uncovered();
+        }
         self.report(&task, written_off()).map(|()| true)
     }
 }

@@ -14,6 +14,7 @@ use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::shape::Lens;
 use crate::stored::Stored;
 use crate::task::{OpenCall, Task, Wait};
+use crate::undo::{Receiver, Undo};
 use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// A method's side of its crank.
@@ -49,13 +50,14 @@ impl Answers for Writer<'_, '_> {
                 self.send(envelope, Manner::OneWay)?;
             }
             Ask::Call { message, timeout_ms } => {
-                let call = self.open_call(Wait::Reply, timeout_ms)?;
+                let to = Receiver::new(self.actor, message.to);
+                let call = self.open_call(Wait::Reply, to, timeout_ms)?;
                 let waiter = Waiter::Task(self.task.id, call);
                 self.send(message, Manner::Call(Handle { vat: self.crank.vat, waiter }))?;
                 append(answer, &call);
             }
             Ask::Sleep { duration_ms } => {
-                append(answer, &self.open_call(Wait::Sleep, Some(duration_ms))?);
+                append(answer, &self.open_call(Wait::Sleep, Receiver::Unknown, Some(duration_ms))?);
             }
             Ask::Fetch(request) => append(answer, &self.fetch(request)?),
             Ask::Together(count) => {
@@ -63,7 +65,8 @@ impl Answers for Writer<'_, '_> {
                 self.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(envelope) => self.register_undo(envelope)?,
+            Ask::Undo(envelope) => self.register_undo(envelope, None)?,
+            Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::ClearUndo => {
                 self.effects.undos.clear();
                 self.effects.clear_undo = true;
@@ -145,7 +148,12 @@ impl Writer<'_, '_> {
         Ok(())
     }
 
-    fn open_call(&mut self, wait: Wait, wake_after_ms: Option<u64>) -> Result<CallId, Halt> {
+    fn open_call(
+        &mut self,
+        wait: Wait,
+        to: Receiver,
+        wake_after_ms: Option<u64>,
+    ) -> Result<CallId, Halt> {
         let made = self.effects.calls.len();
         // Ids are kept back for the undo calls.
         let ids_left = self.task.next_call < u32::MAX - 3 * TASK_CALLS_MAX as u32;
@@ -162,13 +170,14 @@ impl Writer<'_, '_> {
         });
         let party = &self.effects.party;
         let party = if party.contains(&id.0) { CallId(party.start) } else { id };
-        self.effects.calls.push(OpenCall { id, wait, alarm, covered: false, party });
+        let covered = wait == Wait::Sleep;
+        self.effects.calls.push(OpenCall { id, wait, alarm, to, covered, party });
         Ok(id)
     }
 
     fn fetch(&mut self, request: &[u8]) -> Result<CallId, Halt> {
         check_size("a request to the outside", request, FETCH_BYTES_MAX)?;
-        let call = self.open_call(Wait::Reply, None)?;
+        let call = self.open_call(Wait::Reply, Receiver::Unknown, None)?;
         let waiter = Waiter::Task(self.task.id, call);
         let (key, delivery) = (self.crank.fetch_key(waiter), self.crank.id);
         let (app, request) = (self.program.manifest.name.clone(), Bytes::copy_from_slice(request));
@@ -176,14 +185,24 @@ impl Writer<'_, '_> {
         Ok(call)
     }
 
-    fn register_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {
+    fn attach_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {
+        let Some(call) = self.effects.calls.last_mut().filter(|call| !call.covered) else {
+            return Err(Halt::violation("an undo was attached, but to no call that lacks one"));
+        };
+        call.covered = true;
+        let call = call.id;
+        self.register_undo(envelope, Some(call))
+    }
+
+    fn register_undo(&mut self, envelope: Envelope<'_>, call: Option<CallId>) -> Result<(), Halt> {
         check_envelope(envelope)?;
-        let kept = if self.effects.clear_undo { 0 } else { self.task.undos.len() };
+        let kept = if self.effects.clear_undo { 0 } else { self.task.undos.list().len() };
         if kept + self.effects.undos.len() >= TASK_CALLS_MAX {
             let message = format!("a task may register at most {TASK_CALLS_MAX} undo calls");
             return Err(Halt::violation(message));
         }
-        self.effects.undos.push(Stored::new(encode(&mut self.crank.work.scratch, &envelope)));
+        let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
+        self.effects.undos.push((Receiver::new(self.actor, envelope.to), Undo { message, call }));
         Ok(())
     }
 

@@ -53,6 +53,11 @@ impl Message {
         let to = Address { actor_type: self.actor_type, id: &self.id };
         Envelope { to, method: self.method, argument: &self.argument }
     }
+
+    /// Makes this the undo of the call or request that was sent last.
+    pub fn attach_as_undo(&self) {
+        host::tell(&Ask::AttachUndo(self.envelope()));
+    }
 }
 
 impl Handle<'_> {
@@ -70,8 +75,8 @@ impl<T> Call<T> {
     /// Sends the message and forgets it. If its delivery fails it becomes a dead letter.
     pub fn send(mut self) {
         let draft = self.draft();
-        assert!(draft.timeout_ms.is_none(), "only a call that is awaited can have a timeout");
-        draft.register_undo();
+        let is_plain = draft.timeout_ms.is_none() && draft.undo.is_none();
+        assert!(is_plain, "only a call that is awaited can have a timeout or an undo");
         host::tell(&Ask::Send(draft.message.envelope()));
     }
 
@@ -90,8 +95,8 @@ impl<T> Call<T> {
 
     /// Names the call that takes this one back, should the handler fail in a later crank.
     ///
-    /// The two are recorded in the same crank, so there is never one without the other. The undo is
-    /// made whether or not this call succeeded, and must succeed in either case.
+    /// The undo is sent only if this call had an effect: not if it failed, stalled or changed nothing.
+    /// If the call timed out, the kernel first waits for its reply.
     pub fn undo_with<U>(mut self, undo: Call<U>) -> Self {
         self.draft().undo = Some(undo.into_message());
         self
@@ -115,20 +120,13 @@ impl<T> Call<T> {
     }
 }
 
-impl Draft {
-    fn register_undo(&self) {
-        if let Some(undo) = &self.undo {
-            host::tell(&Ask::Undo(undo.envelope()));
-        }
-    }
-}
-
 impl Stage {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Vec<u8>>> {
         if let Self::Written(draft) = self {
-            draft.register_undo();
             let ask = Ask::Call { message: draft.message.envelope(), timeout_ms: draft.timeout_ms };
-            *self = Self::Sent(Reply::to(&ask));
+            let reply = Reply::to(&ask);
+            draft.undo.iter().for_each(Message::attach_as_undo);
+            *self = Self::Sent(reply);
         }
         let Self::Sent(reply) = self else { panic!("the call was already answered") };
         let reply = ready!(Pin::new(reply).poll(context));

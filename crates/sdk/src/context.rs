@@ -95,9 +95,10 @@ impl<A: Actor> Context<A> {
         Handle { actor_type, id: Some(id) }.call(method, argument)
     }
 
-    /// Registers a call to be made should this handler fail in a later crank.
+    /// Registers a call to be made should this handler fail.
     ///
-    /// This is for undoing a change to our own state. For another's, see [`Call::undo_with`].
+    /// Register it beside a change to our own state, or just after a call has succeeded. It is sent
+    /// whatever becomes of later calls, so for a call that is still to be made use [`Call::undo_with`].
     pub fn undo<T>(self, undo: Call<T>) {
         host::tell(&Ask::Undo(undo.into_message().envelope()));
     }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::call::{Message, milliseconds};
 use crate::encoding::{decode, encode};
 use crate::task::Reply;
-use crate::{Branch, Call, Error, FailureKind, Result, host};
+use crate::{Branch, Call, Error, FailureKind, Result};
 
 /// A request that is written but not yet sent. Await it for the [`Response`], whatever its status.
 ///
@@ -66,7 +66,7 @@ impl Fetch {
     }
 
     /// Names the call that takes this request back, as [`Call::undo_with`] does: usually one to a method of this
-    /// actor that makes the opposite request.
+    /// actor that makes the opposite request. It is sent only if this request may have been carried out.
     pub fn undo_with<U>(self, undo: Call<U>) -> Self {
         Self { undo: Some(undo.into_message()), ..self }
     }
@@ -90,8 +90,8 @@ impl Future for Fetching {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         if let Some(fetch) = self.unsent.take() {
-            fetch.undo.iter().for_each(|undo| host::tell(&Ask::Undo(undo.envelope())));
             self.reply = Some(Reply::to(&Ask::Fetch(&encode(&fetch.request))));
+            fetch.undo.iter().for_each(Message::attach_as_undo);
         }
         let reply = self.reply.as_mut().expect("the request was already answered");
         let answer = ready!(Pin::new(reply).poll(context));

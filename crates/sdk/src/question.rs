@@ -30,6 +30,7 @@ pub fn encode<'a>(ask: &Ask<'_>, room: &'a mut Room) -> Option<&'a [u8]> {
         Ask::Random => Some(&[12]),
         Ask::Return(result) => plain(room, 15, result),
         Ask::Together(2) => Some(&[18, 2]),
+        Ask::AttachUndo(message) => envelope(room, 20, &message, false),
         _ => None,
     }
 }
@@ -131,6 +132,7 @@ mod tests {
                 Ask::Random,
                 Ask::Return(value),
                 Ask::Together(2),
+                Ask::AttachUndo(message),
             ] {
                 if let Some(bytes) = encode(&ask, &mut [MaybeUninit::uninit(); _]) {
                     assert_eq!(bytes, postcard::to_allocvec(&ask).unwrap(), "{ask:?}");

@@ -54,7 +54,9 @@ export class Call<T> implements PromiseLike<T> {
 
   /** Sends the message and forgets it. If its delivery fails it becomes a dead letter. */
   send(): void {
-    if (this.timeoutMs !== undefined) throw new TypeError("only a call that is awaited can have a timeout");
+    if (this.timeoutMs !== undefined || this.undo !== undefined) {
+      throw new TypeError("only a call that is awaited can have a timeout or an undo");
+    }
     tell(this.dispatch(Ask.Send));
   }
 
@@ -70,8 +72,9 @@ export class Call<T> implements PromiseLike<T> {
   }
 
   /**
-   * Names the call that takes this one back, should the handler fail in a later crank. The undo is made
-   * whether or not this call succeeded, and must succeed in either case.
+   * Names the call that takes this one back, should the handler fail in a later crank. The undo is sent only
+   * if this call had an effect: not if it failed, stalled or changed nothing. If the call timed out, the kernel
+   * first waits for its reply.
    */
   undoWith(undo: Call<unknown>): this {
     this.undo = undo;
@@ -87,6 +90,8 @@ export class Call<T> implements PromiseLike<T> {
       writeByte(this.timeoutMs === undefined ? 0 : 1);
       if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
       this.reply = awaitReply(start, this.target.result);
+      if (this.undo !== undefined) registerUndo(Ask.AttachUndo, this.undo);
+      this.undo = undefined;
     }
     return this.reply.then(answered, failed);
   }
@@ -118,10 +123,8 @@ export class Call<T> implements PromiseLike<T> {
     call.spend();
   }
 
-  /** Registers the undo, and begins the ask that sends this. */
+  /** Begins the ask that sends this. */
   private dispatch(ask: Ask): number {
-    if (this.argument !== undefined && this.undo !== undefined) registerUndo(this.undo);
-    this.undo = undefined;
     const start = begin(ask);
     writeString(this.target.actorType);
     writeString(this.id);
@@ -137,8 +140,8 @@ export class Call<T> implements PromiseLike<T> {
   }
 }
 
-export function registerUndo(undo: Call<unknown>): void {
-  const start = begin(Ask.Undo);
+export function registerUndo(ask: Ask.Undo | Ask.AttachUndo, undo: Call<unknown>): void {
+  const start = begin(ask);
   Call.writeEnvelope(undo);
   tell(start);
 }

@@ -74,11 +74,12 @@ export const ctx = {
   },
 
   /**
-   * Registers a call to be made should this handler fail in a later crank. This is for undoing a change
-   * to our own state. For another's, see {@link Call.undoWith}.
+   * Registers a call to be made should this handler fail. Register it beside a change to our own state, or just
+   * after a call has succeeded. It is sent whatever becomes of later calls, so for a call that is still to be made
+   * use {@link Call.undoWith}.
    */
   undo(undo: Call<unknown>): void {
-    registerUndo(undo);
+    registerUndo(Ask.Undo, undo);
   },
 
   /** Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator. */

@@ -18,7 +18,7 @@ export interface FetchOptions {
   timeoutMs?: number;
   /**
    * The call that takes this request back, should the handler fail in a later crank: usually one to a method of
-   * this actor that makes the opposite request. It is made whether or not this one arrived.
+   * this actor that makes the opposite request. It is sent only if this one may have been carried out.
    */
   undo?: Call<unknown>;
 }
@@ -64,10 +64,11 @@ export function fetch(url: string, options: FetchOptions): Promise<FetchResponse
     body: body ?? "",
     timeout_ms: options.timeoutMs === undefined ? null : BigInt(milliseconds(options.timeoutMs)),
   };
-  if (options.undo !== undefined) registerUndo(options.undo);
   const start = begin(Ask.Fetch);
   writeValue(ANYTHING, request, "request");
-  return awaitReply(start, ANYTHING).then(({ response, failure }) => {
+  const reply = awaitReply(start, ANYTHING);
+  if (options.undo !== undefined) registerUndo(Ask.AttachUndo, options.undo);
+  return reply.then(({ response, failure }) => {
     if (failure !== undefined) throw new Failure(failure.message, failure.kind.toLowerCase() as FailureKind);
     return new FetchResponse(response.status, response.headers, response.body);
   });

@@ -50,7 +50,7 @@ impl Wallet {
         Ok(())
     }
 
-    /// This is the undo of `hold`, so it must succeed even if that did not.
+    /// Frees a hold, when its bid is beaten or has failed.
     #[internal(Auction)]
     fn release(&mut self, hold: String) {
         self.funds.free += self.take(&hold);

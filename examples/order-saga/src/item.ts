@@ -21,7 +21,7 @@ export class Item {
     return this.price * BigInt(count);
   }
 
-  /** As an undo must, it succeeds also where nothing was reserved. */
+  /** The undo of `reserve`. */
   @internal("order") release(order: string): void {
     this.free += this.reserved.get(order) ?? 0;
     this.reserved.delete(order);

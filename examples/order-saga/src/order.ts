@@ -30,7 +30,7 @@ export class Shop {
 export class Order {
   state: Status = "new";
 
-  /** Each step names what takes it back. If any throws, all of those run before the client hears of the failure. */
+  /** Each step names what takes it back. If any throws, those that took effect are undone before the client hears of it. */
   @method async place({ item, count, card, address }: Wish): Promise<{ paid: u64; tracking: string }> {
     ensure(this.state === "new", `order ${ctx.id} is already ${this.state}`);
     const [order, me, stock] = [ctx.id, ctx.me(Order), ctx.actor(Item, item)];

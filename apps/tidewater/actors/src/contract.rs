@@ -155,7 +155,7 @@ impl Trade {
 type Verdict = Result<(), String>;
 
 /// Only a firm's deliberate no is a rejection. Anything else, such as a trap, fails the settlement,
-/// and the kernel then sends both holds' undo.
+/// and the kernel then releases whichever hold was taken.
 fn verdict(hold: Result<()>) -> Result<Verdict> {
     match hold {
         Err(refusal) if refusal.kind() == FailureKind::Error => Ok(Err(refusal.to_string())),

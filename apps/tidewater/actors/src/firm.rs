@@ -130,14 +130,11 @@ impl Firm {
         Ok(())
     }
 
-    /// Frees what a hold set aside. It is the hold's undo, so it succeeds also where the hold did
-    /// not, even at a firm that is not open.
+    /// Frees what a hold set aside. It is the hold's undo, and may follow a release that has already
+    /// succeeded, so it does nothing if there is no hold.
     #[internal(Contract)]
-    fn release(ctx: Context<Self>, ticket: Ticket) -> Result<()> {
-        let key = (ctx.caller().id_of::<Contract>()?, ticket);
-        if ctx.exists() {
-            ctx.with(|firm| firm.close_hold(&key, Account::release))?;
-        }
+    fn release(&mut self, ctx: Context<Self>, ticket: Ticket) -> Result<()> {
+        self.close_hold(&(ctx.caller().id_of::<Contract>()?, ticket), Account::release);
         Ok(())
     }
 

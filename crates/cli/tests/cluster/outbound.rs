@@ -170,6 +170,10 @@ fn a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left() 
     assert_eq!(run(json!([post, "Refuse"]), &[("500 Oops", ""), ("401 No", "")]), Err(Stalled));
     let undo = json!({"Undo": ["p", [server.fetch("DELETE", "/")]]});
     assert_eq!(run(json!([undo, post, "Refuse"]), &[("200 OK", ""), ("200 OK", "")]), Err(Failed));
+    // An attached undo is sent after a request that was carried out, and not after one that was turned down.
+    let attached = json!([{"Post": [server.url, [server.fetch("DELETE", "/")]]}, "Refuse"]);
+    assert_eq!(run(attached.clone(), &[("200 OK", ""), ("200 OK", "")]), Err(Failed));
+    assert_eq!(run(attached, &[("402 No", "")]), Err(Failed));
     assert!(server.attempts.try_recv().is_err() && other.attempts.try_recv().is_err());
 
     let silent = json!({"Fetch": ["POST", server.url, 5000]});

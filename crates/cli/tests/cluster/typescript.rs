@@ -56,6 +56,7 @@ fn every_feature_works_and_the_history_replays() {
     values_come_back_intact(&cluster);
     tables_keep_their_keys_in_order(&cluster);
     calls_are_answered_forwarded_and_undone(&mut cluster);
+    a_saga_refunds_only_what_it_has_charged(&cluster);
     time_and_chance_come_from_the_log(&mut cluster);
 
     // A failure leaves nothing, in the actor or in the engine.
@@ -146,6 +147,21 @@ fn calls_are_answered_forwarded_and_undone(cluster: &mut Cluster) {
     let outlived = error(cluster, "account/brief/outlive", json!(null));
     assert!(outlived.problem.detail.contains("account/brief does not exist"), "{outlived:?}");
     call(cluster, "account/brief/open", json!(1));
+}
+
+fn a_saga_refunds_only_what_it_has_charged(cluster: &Cluster) {
+    call(cluster, "account/poor/open", json!(50));
+    call(cluster, "account/rich/open", json!(500));
+    for (amount, undo, why) in [
+        (100, "attached", "not enough"),
+        (10, "attached", "out of stock"),
+        (10, "after", "out of stock"),
+    ] {
+        let order = json!({"from": ["poor", "rich"], "amount": amount, "undo": undo});
+        expect(error(cluster, "teller/t/charge", order), Failed, why);
+        assert_eq!([cash(cluster, "poor"), cash(cluster, "rich")], [50, 500]);
+    }
+    expect(error(cluster, "teller/t/tipWithUndo", json!("poor")), Failed, "that is awaited");
 }
 
 fn time_and_chance_come_from_the_log(cluster: &mut Cluster) {

@@ -348,6 +348,7 @@ fn garbled_asks_never_harm_the_host() {
         Ask::Forward(to_victim(&telltale)),
         Ask::Fail(Failure::new(FailureKind::Stalled, "a lie")),
         Ask::Return(b""),
+        Ask::AttachUndo(to_victim(&telltale)),
         Ask::ClearUndo,
         Ask::Destroy,
         Ask::Random,

@@ -51,6 +51,26 @@ fn a_dead_letter_is_retried_in_its_senders_name_until_it_is_delivered_once() {
 }
 
 #[test]
+fn the_undo_of_a_call_that_stalled_or_failed_is_sent_neither_at_once_nor_by_a_retry() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    let saga = Saga(vec![
+        (b.clone(), vec![Emit("done".into())], fragile()),
+        (c.clone(), vec![Emit("half done".into()), Sleep(1), Panic], vec![Add(-1)]),
+        (c.clone(), vec![Refuse], vec![Add(-10)]),
+    ]);
+    cluster.perform(&a, &[saga]).stall();
+    let task = only(&mut cluster, 0);
+    assert_eq!(task.undos, [perform(&b, &fragile()), perform(&c, &[Add(-1)])]);
+    assert_eq!(task.failed_undos, [perform(&b, &fragile())]);
+
+    cluster.tell(&b, &[Add(-1)]);
+    assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
+    assert_eq!(only(&mut cluster, 0).failed_undos, []);
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [-1, 0]);
+}
+
+#[test]
 fn a_retry_makes_only_the_undo_calls_that_failed_and_one_repair_runs_at_a_time() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     cluster.tell(&b, &[Add(1)]);

@@ -129,3 +129,82 @@ fn the_point_of_no_return_counts_only_if_its_crank_commits() {
     cluster.perform(&a, &[holds(&b, &c), vec![NoReturn, Panic]].concat()).failure();
     assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2]);
 }
+
+/// One step of a saga, whose undo is wrong unless the step has added one.
+fn step(id: &str, script: &[Step]) -> (String, Script, Script) {
+    (id.into(), script.to_vec(), vec![Add(-1)])
+}
+
+fn add(id: &str) -> Step {
+    Call(id.into(), vec![Add(1)])
+}
+
+#[test]
+fn an_attached_undo_is_sent_only_if_its_call_had_an_effect() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    for call in [
+        vec![Add(1)],
+        vec![Add(1), Refuse],
+        vec![Count],
+        vec![Forward(a.clone(), vec![Refuse])],
+        // These time out, so only their late replies can tell.
+        vec![Sleep(5000), Add(1)],
+        vec![Sleep(5000), Refuse],
+    ] {
+        cluster.perform(&a, &[Saga(vec![step(&b, &call), step(&c, &[Add(1)])]), Panic]).failure();
+        assert_eq!([&b, &c].map(|id| cluster.count(id)), [0; 2], "{call:?}");
+    }
+}
+
+#[test]
+fn an_attached_undo_covers_nothing_but_its_call() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[Add(1), Saga(vec![step(&b, &[Add(1)])]), Panic]).stall();
+    assert_eq!([&a, &b].map(|id| cluster.count(id)), [1, 0]);
+}
+
+#[test]
+fn an_undo_registered_just_after_a_call_covers_it() {
+    let (mut cluster, [a, b, c]) = stage(Stormy, 0);
+    let both = Join(vec![(b.clone(), vec![Add(1)]), (c.clone(), vec![Add(1)])]);
+    let by_way_of_a = Undo(a.clone(), vec![Call(b.clone(), vec![Add(-1)])]);
+    for script in [
+        vec![add(&b), release(&b), Call(c.clone(), vec![Refuse])],
+        vec![add(&b), by_way_of_a, Sleep(1), Panic],
+        vec![both.clone(), release(&b), release(&c), Sleep(1), Panic],
+        // In these, the crank that registers the last undo is the one that fails.
+        vec![add(&b), release(&b), Refuse],
+        vec![add(&b), release(&b), add(&c), release(&c), Recurse],
+        vec![add(&b), release(&b), add(&b), release(&b), Panic],
+        vec![both, release(&c), release(&b), Panic],
+        vec![Add(1), release(&a), add(&b), release(&b), Panic],
+        vec![add(&b), release(&b), Add(1), release(&a), release(&c), Panic],
+    ] {
+        println!("{script:?}");
+        cluster.perform(&a, &script).failure();
+        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3]);
+    }
+}
+
+#[test]
+fn one_undo_does_not_cover_two_effects() {
+    let (mut cluster, [a, b, c]) = stage(Stormy, 0);
+    let both = Join(vec![(b.clone(), vec![Add(1)]), (c.clone(), vec![Add(1)])]);
+    for script in [
+        vec![Add(1), release(&a), add(&b), Panic],
+        vec![add(&b), release(&b), add(&c), Panic],
+        vec![add(&b), add(&c), release(&c), Sleep(1), Panic],
+        vec![add(&b), Add(1), release(&a), Sleep(1), Panic],
+        vec![both, release(&b), Sleep(1), Panic],
+    ] {
+        println!("{script:?}");
+        cluster.perform(&a, &script).stall();
+    }
+}
+
+#[test]
+fn the_undo_of_a_write_that_is_rolled_back_is_not_taken_for_a_calls() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[add(&b), Add(1), release(&a), Panic]).stall();
+    assert_eq!([&a, &b].map(|id| cluster.count(id)), [0, 1]);
+}

@@ -29,6 +29,7 @@ export const enum Ask {
   Fail,
   Together,
   Fetch,
+  AttachUndo,
 }
 
 /** This byte is set by whatever reads the time, chance or the caller, which differ between deliveries. */

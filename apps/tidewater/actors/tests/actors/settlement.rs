@@ -108,7 +108,7 @@ fn actors_open_once_and_are_of_no_use_before() {
 
 /// A symbol too long to be a key makes the open firm's hold fail, and not by its own choice.
 #[test]
-fn a_broken_hold_fails_the_trade_and_its_undo_works_even_at_a_firm_that_is_not_open() {
+fn a_broken_hold_fails_the_trade_cleanly_even_if_the_other_firm_is_not_open() {
     let mut exchange = Exchange::new();
     exchange.open_firm("b", 10, 0);
     let terms = json!({"buyer": "b", "seller": "s", "symbol": "X".repeat(5000)});

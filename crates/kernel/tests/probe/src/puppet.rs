@@ -59,6 +59,10 @@ pub enum Step {
     Forward(String, Script),
     /// Register a call to be made on failure.
     Undo(String, Script),
+    /// Call several side by side, each with a script that undoes it and a timeout of a second. Fail if any does.
+    Saga(Vec<(String, Script, Script)>),
+    /// Post to this URL, with a script of our own that undoes it.
+    Post(String, Script),
     /// Forget those calls.
     NoReturn,
 
@@ -124,6 +128,15 @@ impl Puppet {
                 }
                 Step::Forward(id, script) => return Ok(ask(&id, script).forward()),
                 Step::Undo(id, script) => ctx.undo(ask(&id, script)),
+                Step::Saga(steps) => {
+                    let calls = steps.into_iter().map(|(id, script, undo)| {
+                        ask(&id, script).timeout(Duration::from_secs(1)).undo_with(ask(&id, undo))
+                    });
+                    join_all(calls).await.into_iter().try_for_each(|reply| reply.map(drop))?;
+                }
+                Step::Post(url, undo) => {
+                    ctx.fetch("POST", &url).undo_with(ctx.me().perform(undo)).await?;
+                }
                 Step::Fetch(method, url, ms) => {
                     let response =
                         ctx.fetch(&method, &url).timeout(Duration::from_millis(ms)).await;

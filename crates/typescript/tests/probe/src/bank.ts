@@ -98,6 +98,25 @@ export class Teller {
     throw new Failure("on second thoughts");
   }
 
+  /** Moves an amount from each account to the sink, and then fails. */
+  @method async charge({ from, amount, undo }: { from: string[]; amount: u64; undo: "attached" | "after" }): Promise<void> {
+    const accounts = from.map((id) => ctx.actor(Account, id));
+    const charge = (id: string) => ctx.actor(Account, id).transfer({ to: "sink", amount });
+    if (undo === "attached") {
+      await Promise.all(from.map((id, place) => charge(id).undoWith(accounts[place].add(amount))));
+    } else {
+      await Promise.all(from.map(charge));
+      for (const account of accounts) ctx.undo(account.add(amount));
+    }
+    throw new Failure("out of stock");
+  }
+
+  /** Nothing would tell whether this message had an effect. */
+  @method tipWithUndo(to: string): void {
+    const other = ctx.actor(Account, to);
+    other.add(1n).undoWith(other.add(0n)).send();
+  }
+
   @method async stall(to: string): Promise<void> {
     const other = ctx.actor(Account, to);
     await other.add(0n).undoWith(other.add(0n));
