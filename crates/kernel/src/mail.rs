@@ -196,8 +196,14 @@ impl Mail {
 
     /// The next message to deliver. [`Self::delivered`] must follow.
     pub fn next(&mut self) -> Option<Message> {
-        self.posted.0 = 0;
+        self.forget_sends();
         self.run_queue.front().cloned()
+    }
+
+    /// Messages are also posted outside any crank. Those must not count towards the next, which may
+    /// come after a restore.
+    pub fn forget_sends(&mut self) {
+        self.posted = (0, VatId(0));
     }
 
     /// Ends the crank that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.

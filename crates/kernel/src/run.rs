@@ -188,6 +188,7 @@ impl State {
             self.keys.finish_batch(self.head.time, hash)?;
         }
         self.actors.rest();
+        self.mail.forget_sends();
         let pressure = self.pressure();
         Ok(Outputs {
             batch: index,
