@@ -232,7 +232,9 @@ impl Part for Actors {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.store.list(listing);
+        let Self { store, journal, copies } = self;
+        store.list(listing);
+        listing.unsaved("Actors::journal", || (journal.len(), copies.len()));
     }
 }
 

@@ -74,7 +74,7 @@ pub enum Role {
 }
 
 /// What has happened to a module. It is a record apart, since the module's own is large.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 struct Career {
     /// The number of its latest release, or 0.
     release: u64,
@@ -299,7 +299,14 @@ impl Part for Apps {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.modules.list(listing);
-        self.careers.list(listing);
+        // The sandbox keeps only compiled code, and a program follows from its module.
+        let Self { sandbox: _, modules, careers, kept, types, has_migrations } = self;
+        modules.list(listing);
+        careers.list(listing);
+        for Kept { program, career, role } in kept {
+            listing.unsaved("one of Apps::kept", || (program.hash, career, role));
+        }
+        types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));
+        listing.unsaved("Apps::has_migrations", || has_migrations);
     }
 }

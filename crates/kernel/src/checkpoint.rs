@@ -71,6 +71,10 @@ pub(crate) trait Part {
     fn checkpoint(&mut self, delta: &mut Delta);
 
     /// Lists all that it holds, without consulting its record of changes.
+    ///
+    /// It must take `self` apart without `..`, so that a new field does not compile until it is put in
+    /// one of three classes: listed as records, listed as [`unsaved`](Listing::unsaved), or passed over
+    /// with the reason why it changes no result.
     fn list(&self, listing: &mut Listing);
 }
 
@@ -174,12 +178,24 @@ impl fmt::Debug for Delta {
 
 /// Every record of a live kernel.
 #[derive(Default)]
-pub(crate) struct Listing(pub BTreeMap<Bytes, Bytes>);
+pub(crate) struct Listing {
+    pub records: BTreeMap<Bytes, Bytes>,
+    /// The name and value of all that is kept beside the records, if that is wanted.
+    pub unsaved: Option<Vec<String>>,
+}
 
 impl Listing {
     pub fn push(&mut self, section: Section, key: &impl Serialize, value: &impl Serialize) {
-        let earlier = self.0.insert(encoded(&(section as u8, key)), encoded(value));
+        let earlier = self.records.insert(encoded(&(section as u8, key)), encoded(value));
         assert!(earlier.is_none(), "two records of {section:?} share a key");
+    }
+
+    /// Lists a value that is derived from the records, or that must be empty between batches. Either way
+    /// a restored kernel must have the same.
+    pub fn unsaved<T: fmt::Debug>(&mut self, name: &str, value: impl FnOnce() -> T) {
+        if let Some(unsaved) = &mut self.unsaved {
+            unsaved.push(format!("{name} is {:?}", value()));
+        }
     }
 }
 

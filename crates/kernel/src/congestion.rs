@@ -112,7 +112,8 @@ impl Part for Congestion {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.warnings.list(listing);
-        self.busy.list(listing);
+        let Self { warnings, busy } = self;
+        warnings.list(listing);
+        busy.list(listing);
     }
 }

@@ -168,8 +168,9 @@ impl Part for Feed {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.events.list(listing);
-        self.extent.list(listing);
+        let Self { events, extent } = self;
+        events.list(listing);
+        extent.list(listing);
     }
 }
 

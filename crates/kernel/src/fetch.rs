@@ -119,7 +119,9 @@ impl Part for Fetches {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.open.list(listing);
+        let Self { open, weight } = self;
+        open.list(listing);
+        listing.unsaved("Fetches::weight", || weight);
     }
 }
 

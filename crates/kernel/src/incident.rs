@@ -154,7 +154,8 @@ impl Part for Incidents {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.dead_letters.list(listing);
-        self.stalled.list(listing);
+        let Self { dead_letters, stalled } = self;
+        dead_letters.list(listing);
+        stalled.list(listing);
     }
 }

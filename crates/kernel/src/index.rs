@@ -45,7 +45,6 @@ impl Index {
         }
     }
 
-    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.len
     }

@@ -124,7 +124,24 @@ impl Kernel {
     pub fn records(&self) -> BTreeMap<Bytes, Bytes> {
         let mut listing = Listing::default();
         self.state.list(&mut listing);
-        listing.0
+        listing.records
+    }
+
+    /// The first thing in which two kernels differ, saved or not, if it could change a result. A kernel must
+    /// never differ from one that is restored from its records. This is for tests, and as costly as `records`.
+    pub fn difference(&self, other: &Self) -> Option<String> {
+        let [ours, theirs] = [self, other].map(|kernel| {
+            let mut listing = Listing { unsaved: Some(Vec::new()), ..Listing::default() };
+            kernel.state.list(&mut listing);
+            listing
+        });
+        let mut keys = ours.records.keys().chain(theirs.records.keys());
+        if let Some(key) = keys.find(|key| ours.records.get(*key) != theirs.records.get(*key)) {
+            return Some(format!("the record {key:?} differs"));
+        }
+        let mut unsaved =
+            ours.unsaved.into_iter().flatten().zip(theirs.unsaved.into_iter().flatten());
+        unsaved.find(|(one, other)| one != other).map(|(one, other)| format!("{one}, but {other}"))
     }
 
     /// Checks the next so many stored values against their checksums, going round and round.

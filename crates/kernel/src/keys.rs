@@ -383,9 +383,22 @@ impl Part for Keys {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.running.list(listing);
-        self.pages.list(listing);
-        self.open.list(listing);
+        let Self { window_ms, running, ended, pages, open, index, expiry, soonest } = self;
+        running.list(listing);
+        pages.list(listing);
+        open.list(listing);
+        listing.unsaved("Keys::window_ms", || window_ms);
+        listing.unsaved("Keys::ended", || ended.len());
+        listing.unsaved("Keys::expiry", || expiry);
+        listing.unsaved("whether Keys::soonest holds", || expiry.iter().all(|it| it.0 >= *soonest));
+        listing.unsaved("the size of Keys::index, and how many keys it finds", || {
+            let full = pages.range(..).map(|(number, page)| (*number, page.items()));
+            let found = full.chain([(open.number, Items(&open.pieces))]).map(|(number, items)| {
+                let tags = items.tags(index).unwrap_or_default().into_iter();
+                tags.filter(|&tag| index.get_all(tag).any(|it| it == number as u32)).count()
+            });
+            (index.len(), found.sum::<usize>())
+        });
     }
 }
 

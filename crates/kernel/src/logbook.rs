@@ -86,6 +86,8 @@ impl Part for Logbook {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.entries.list(listing);
+        let Self { entries, unsealed } = self;
+        entries.list(listing);
+        listing.unsaved("Logbook::unsealed", || unsealed);
     }
 }

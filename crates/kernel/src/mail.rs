@@ -361,11 +361,33 @@ impl Part for Mail {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.run_queue.list(listing);
-        self.outboxes.values().for_each(|outbox| outbox.list(listing));
-        self.streams.list(listing);
-        self.congestion.list(listing);
-        self.levers.list(listing);
+        let Self {
+            id,
+            slots,
+            quotas,
+            levers,
+            run_queue,
+            outboxes,
+            streams,
+            congestion,
+            unsettled,
+            queued_requests,
+            sent_up_to,
+            posted,
+        } = self;
+        run_queue.list(listing);
+        for peer in (0..slots.kernels).map(KernelId).filter(|peer| peer != id) {
+            // An outbox that was never used has no records, and must be like none.
+            outboxes.get(&peer).unwrap_or(&Queue::new(peer, quotas.vat_backlog)).list(listing);
+        }
+        streams.list(listing);
+        congestion.list(listing);
+        levers.list(listing);
+        listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
+        listing.unsaved("Mail::unsettled", || unsettled);
+        listing.unsaved("Mail::queued_requests", || queued_requests);
+        listing.unsaved("Mail::sent_up_to", || sent_up_to);
+        listing.unsaved("Mail::posted", || posted);
     }
 }
 

@@ -358,18 +358,46 @@ impl Part for Queue {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.clock.list(listing);
-        self.suspended.list(listing);
-        for (vat, place) in self.vat_places.unordered(0) {
-            listing.push(Section::VatTurns, &(self.kernel, vat), &*self.vats[*place].turn);
-        }
-        for (lane, place) in self.lane_places.unordered(0) {
-            let queue = &self.lanes[*place];
-            listing.push(Section::LaneTurns, &(self.kernel, lane), &*queue.turn);
-            for (number, message) in queue.messages.iter() {
-                listing.push(Section::Messages, &(self.kernel, number), &**message);
+        // What is passed over only tells the next checkpoint what has changed.
+        let Self {
+            kernel,
+            clock,
+            rotation,
+            vats,
+            lanes,
+            vat_places,
+            lane_places,
+            suspended,
+            vat_backlog_max,
+            spread_backlog,
+            young: _,
+            vat_turns: _,
+            lane_turns: _,
+            messages: _,
+        } = self;
+        clock.list(listing);
+        suspended.list(listing);
+        let (mut vat_at, mut lane_at) = (BTreeMap::new(), BTreeMap::new());
+        for (lane, place) in lane_places.unordered(0) {
+            let LaneQueue { turn, messages } = &lanes[*place];
+            listing.push(Section::LaneTurns, &(kernel, lane), &**turn);
+            for (number, message) in messages.iter() {
+                listing.push(Section::Messages, &(kernel, number), &**message);
             }
+            lane_at.insert(*place, lane);
         }
+        for (vat, place) in
+            vat_places.unordered(0).map(|(vat, at)| (vat, *at)).collect::<BTreeMap<_, _>>()
+        {
+            let VatQueue { turn, rotation, backlog } = &vats[place];
+            listing.push(Section::VatTurns, &(kernel, vat), &**turn);
+            listing.unsaved("a vat's queue", || (vat, backlog, rotation.order(&lane_at)));
+            vat_at.insert(place, vat);
+        }
+        listing.unsaved("Queue::rotation", || (kernel, rotation.order(&vat_at)));
+        listing.unsaved("a queue's size", || {
+            (vats.len(), lanes.len(), vat_backlog_max, spread_backlog)
+        });
     }
 }
 

@@ -78,7 +78,9 @@ impl Part for Registry {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.values.list(listing);
+        let Self { values, version } = self;
+        values.list(listing);
+        listing.unsaved("Registry::version", || version);
     }
 }
 
@@ -95,7 +97,7 @@ fn of_two_revisions_of_one_version_only_the_first_is_taken() {
 
     let mut listing = Listing::default();
     registry.list(&mut listing);
-    let restored = Registry::restore(&mut Saved::new(listing.0)).unwrap();
+    let restored = Registry::restore(&mut Saved::new(listing.records)).unwrap();
     assert_eq!((restored.version(), restored.since(1)), (2, write(1, "b", "third")));
     assert_eq!(restored.since(0).values[0].value, "first");
 }

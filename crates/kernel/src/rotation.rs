@@ -7,7 +7,7 @@
 //! member, and no crowd of newcomers can keep the current round from ending.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,13 @@ impl Rotation {
             Some((_, front)) if front == member => self.remove_front(),
             _ => self.rest.retain(|Reverse((_, other))| *other != member),
         }
+    }
+
+    /// The whole line, with each member by its name.
+    pub fn order<'a, T>(&self, names: &'a BTreeMap<usize, T>) -> Vec<(Turn, Option<&'a T>)> {
+        let Self { front, rest } = self;
+        let rest = rest.clone().into_sorted_vec().into_iter().rev().map(|Reverse(member)| member);
+        front.iter().copied().chain(rest).map(|(turn, member)| (turn, names.get(&member))).collect()
     }
 
     /// Whose turn it is.

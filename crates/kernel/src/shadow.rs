@@ -29,8 +29,8 @@ impl Shadow {
         }
         let (mut listing, mut sum) = (Listing::default(), RootSum::default());
         part.list(&mut listing);
-        assert_eq!(self.records, listing.0);
-        listing.0.iter().for_each(|(key, value)| sum.add(key, value));
+        assert_eq!(self.records, listing.records);
+        listing.records.iter().for_each(|(key, value)| sum.add(key, value));
         assert_eq!(self.sum, sum);
         changes
     }

@@ -163,18 +163,40 @@ impl Part for State {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.head.list(listing);
-        self.apps.list(listing);
-        self.actors.list(listing);
-        self.tasks.list(listing);
-        self.alarms.list(listing);
-        self.keys.list(listing);
-        self.mail.list(listing);
-        self.incidents.list(listing);
-        self.logbook.list(listing);
-        self.eras.list(listing);
-        self.registry.list(listing);
-        self.feed.list(listing);
-        self.fetches.list(listing);
+        // The last four change no result, as their comments say.
+        let Self {
+            id,
+            head,
+            apps,
+            actors,
+            tasks,
+            alarms,
+            keys,
+            mail,
+            incidents,
+            logbook,
+            eras,
+            registry,
+            feed,
+            fetches,
+            heat: _,
+            diverge: _,
+            candidate: _,
+            scrubbing: _,
+        } = self;
+        listing.unsaved("the kernel's id", || id);
+        head.list(listing);
+        apps.list(listing);
+        actors.list(listing);
+        tasks.list(listing);
+        alarms.list(listing);
+        keys.list(listing);
+        mail.list(listing);
+        incidents.list(listing);
+        logbook.list(listing);
+        eras.list(listing);
+        registry.list(listing);
+        feed.list(listing);
+        fetches.list(listing);
     }
 }

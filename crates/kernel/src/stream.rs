@@ -373,11 +373,17 @@ impl Part for Streams {
     }
 
     fn list(&self, listing: &mut Listing) {
-        for (peer, stream) in (0..).map(KernelId).zip(&self.streams) {
-            stream.position.list(listing);
-            for parcel in &stream.parcels {
+        // `parcels` is the list of changes. The id and the slots are those of the mail.
+        let Self { id: _, slots: _, streams, parcels: _, creditors, outgoing, unacknowledged } =
+            self;
+        for (peer, Stream { position, parcels, owed }) in (0..).map(KernelId).zip(streams) {
+            position.list(listing);
+            for parcel in parcels {
                 listing.push(Section::Unacknowledged, &(peer, parcel.last), &**parcel);
             }
+            listing.unsaved("Stream::owed", || (peer, owed.is_some()));
         }
+        listing.unsaved("Streams::outgoing", || (creditors, outgoing));
+        listing.unsaved("Streams::unacknowledged", || unacknowledged);
     }
 }

@@ -1,5 +1,6 @@
 //! The waiting tasks, and how many of them each module has.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -66,6 +67,8 @@ impl Part for Tasks {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.table.list(listing);
+        let Self { table, counts } = self;
+        table.list(listing);
+        listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));
     }
 }

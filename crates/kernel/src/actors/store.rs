@@ -266,7 +266,16 @@ impl Part for Store {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.shelf.list(listing);
-        self.large.list(listing);
+        // How values are spread over pages changes no result, as long as each of them is found.
+        let Self { index: _, shelf, large, scrubbed: _ } = self;
+        shelf.list(listing);
+        large.list(listing);
+        listing.unsaved("the number of values that Store::index does not lead to", || {
+            let count_lost = |(_, page): (_, Page<'_>)| {
+                let actor = ActorName::of(page.actor);
+                page.entries().filter(|it| self.get(&actor, &it.path.place()).is_none()).count()
+            };
+            shelf.pages(0).map(count_lost).sum::<usize>()
+        });
     }
 }

@@ -4,6 +4,7 @@
 //! that method names the caller's app among its grants.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use crank_abi::{
@@ -37,6 +38,14 @@ pub(crate) struct Target<'a> {
 impl TypeEntry {
     pub fn new(app: &str, vats: Vats) -> Self {
         Self { app: app.into(), vats, active: None, others: Vec::new(), shapes: BTreeMap::new() }
+    }
+
+    /// All that it holds, with each program as its hash.
+    pub fn describe(&self) -> impl Debug {
+        let Self { app, vats, active, others, shapes } = self;
+        let hashes = |all: &[Arc<Program>]| all.iter().map(|it| it.hash).collect::<Vec<_>>();
+        let shapes: Vec<_> = shapes.iter().map(|(map, known)| (map, hashes(known))).collect();
+        (app, vats, hashes(active.as_slice()), hashes(others), shapes)
     }
 
     pub fn add_runner(&mut self, program: &Arc<Program>, is_active: bool) {

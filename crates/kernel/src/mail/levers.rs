@@ -129,8 +129,9 @@ impl Part for Levers {
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.quotas.list(listing);
-        self.limits.list(listing);
-        self.pauses.list(listing);
+        let Self { quotas, limits, pauses } = self;
+        quotas.list(listing);
+        limits.list(listing);
+        pauses.list(listing);
     }
 }

@@ -41,7 +41,11 @@ impl Twin {
         let (settings, sandbox) = (self.settings.clone(), self.sandbox.clone());
         let restored =
             Kernel::restore(self.id, settings, sandbox, self.records.clone().into_iter());
-        self.kernel = Some(restored.expect("a checkpoint can be restored"));
+        let restored = self.kernel.insert(restored.expect("a checkpoint can be restored"));
+        if let Some(difference) = original.difference(restored) {
+            let (id, batch) = (self.id, original.batch());
+            panic!("promise 2: kernel {id} has state outside checkpoint {batch}: {difference}");
+        }
     }
 
     /// Runs the batch that the original has just run.
