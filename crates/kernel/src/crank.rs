@@ -26,7 +26,7 @@ use crate::upgrade::unconverted;
 use crate::work::Work;
 use crate::{
     Attempt, Code, Delivery, DeliveryId, Fault, Finished, Hash, KeyDigest, Notice, Outcome,
-    Problem, Sent, Source,
+    Problem, Sent, Source, Time,
 };
 
 /// The crank under way.
@@ -46,7 +46,9 @@ impl Crank<'_> {
     pub fn deliver(&mut self, message: &Message) -> Result<(), Fault> {
         match message.open()?.body {
             Body::Start(start) => match start.manner {
-                Manner::Request(attempt, claim) => self.admit(message, start, attempt, claim),
+                Manner::Request(attempt, claim, arrived) => {
+                    self.admit(message, start, attempt, claim, arrived)
+                }
                 Manner::Call(handle) => self.start(message, start, Some(handle)),
                 Manner::OneWay => self.start(message, start, None),
                 Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => {
@@ -86,10 +88,16 @@ impl Crank<'_> {
         start: Start<'_>,
         attempt: Attempt,
         claim: Claim,
+        arrived: Time,
     ) -> Result<(), Fault> {
         // Another attempt with this key may have been admitted while this one waited.
         if !self.state.check_key(attempt, claim, &mut self.work.notices)? {
             return Ok(());
+        }
+        if self.state.keys.may_have_forgotten_since(arrived, self.state.head.time) {
+            let detail = "this request waited for longer than keys are kept, so its key may have been \
+                          used and forgotten; read the actor's state before sending it again";
+            return self.refuse(attempt, Problem::new(Code::KeyExpired, detail));
         }
         let Envelope { to, method, .. } = start.envelope;
         let program = match self.state.resolve_public(start.caller, to, method, MethodKind::Update)

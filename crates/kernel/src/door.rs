@@ -57,8 +57,8 @@ impl State {
         if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
             return Err(self.mail.turn_away(vat, what));
         }
-        let (envelope, manner) =
-            (Envelope { to, method, argument }, Manner::Request(attempt, claim));
+        let envelope = Envelope { to, method, argument };
+        let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let body = Body::Start(Start { caller, envelope, manner, after_effects: false });
         let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
         work.needs.note(vat, &body);

@@ -169,9 +169,14 @@ impl Keys {
     }
 
     /// What the keys' clock says at a batch time.
-    fn clock(&self, now: Time) -> Time {
+    pub fn clock(&self, now: Time) -> Time {
         let (Time(clock), Time(at)) = self.open.clock;
         Time(clock + now.0.saturating_sub(at).min(self.step_ms()))
+    }
+
+    /// Whether a key that ended after this reading of the keys' clock may have been forgotten.
+    pub fn may_have_forgotten_since(&self, reading: Time, now: Time) -> bool {
+        self.has_expired(reading, self.clock(now))
     }
 
     fn step_ms(&self) -> u64 {

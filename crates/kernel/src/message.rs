@@ -10,7 +10,7 @@ use crate::encoding::{decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::stored::Stored;
-use crate::{Attempt, Fault, KeyDigest, Source};
+use crate::{Attempt, Fault, KeyDigest, Source, Time};
 
 /// Names the FIFO from one sender to one vat.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,8 +82,8 @@ pub(crate) struct Start<'a> {
 /// How a method comes to be run.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Manner {
-    /// A client asks, and is not admitted yet.
-    Request(Attempt, Claim),
+    /// A client asks, and is not admitted yet. The time is that of its arrival, by the keys' clock.
+    Request(Attempt, Claim, Time),
     Call(Handle),
     OneWay,
     Timer(TimerId),

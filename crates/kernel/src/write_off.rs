@@ -90,7 +90,7 @@ impl Crank<'_> {
             return self.post(message.clone()).map(|()| false);
         };
         let handle = match start.manner {
-            Manner::Request(attempt, _) => {
+            Manner::Request(attempt, ..) => {
                 let problem = Problem::new(Code::Unavailable, written_off().message);
                 self.work.notices.push(Notice::Refused(attempt, problem));
                 return Ok(true);
