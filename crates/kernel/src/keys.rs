@@ -163,6 +163,10 @@ impl Keys {
         })
     }
 
+    pub fn window_ms(&self) -> u64 {
+        self.window_ms
+    }
+
     /// Whether a key that counts its window from the given time may have been forgotten.
     pub fn is_past_window(&self, from: Time, now: Time) -> bool {
         now.0.saturating_sub(from.0) > self.window_ms

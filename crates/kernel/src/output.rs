@@ -52,6 +52,8 @@ pub struct Pressure {
     pub era: Era,
     /// It was reopened, and runs nothing until every peer has answered.
     pub reconciling: bool,
+    /// For how long it keeps a key.
+    pub key_window_ms: u64,
 }
 
 /// News for a client.

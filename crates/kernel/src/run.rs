@@ -71,6 +71,7 @@ impl State {
             next_due,
             era: self.eras.own,
             reconciling,
+            key_window_ms: self.keys.window_ms(),
             queued_requests: self.mail.queued_requests(),
             unacknowledged: self.mail.streams.unacknowledged(),
         }

@@ -3,12 +3,16 @@
 //! The door sends each operation to its kernel's leader, here or on another node, and sends it again
 //! when the leader changes or stays silent. That is safe because every call has a key. What the door
 //! must get right is the word `refused`: it says so only if *every* try is known to have come to nothing.
+//!
+//! A key protects only while it is kept. So every try of a call says when the first was sent, and a leader
+//! logs none that is half a key window old, wherever it was held up. The door tells that time by its own
+//! wall clock until a leader corrects it, so a wrong clock costs only one more try.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Code, KernelId, Problem};
+use crank_kernel::{Code, KernelId, Problem, Time};
 
 use crate::context::Context;
 use crate::message::{Body, Forward, Response, Slip};
@@ -23,12 +27,16 @@ pub struct Door {
     pending: BTreeMap<KernelId, BTreeMap<u64, Pending>>,
     count: usize,
     last_number: u64,
+    /// The time that a kernel's leader last told it, and when.
+    corrections: BTreeMap<KernelId, (Time, Instant)>,
 }
 
 struct Pending {
     ticket: Ticket,
     operation: Arc<Operation>,
     deadline: Instant,
+    /// For a call: the kernel's time before any try that may take effect.
+    first_sent: Option<Time>,
     /// The latest try, while it is unanswered.
     sent: Option<Sent>,
     /// An earlier try went unanswered, so it may yet take effect.
@@ -67,8 +75,12 @@ impl Door {
 
         self.last_number += 1;
         let id = self.last_number;
+        let time = self.corrections.get(&kernel).map_or(cx.now.wall, |&(time, at)| {
+            Time(time.0.saturating_add(cx.since(at).as_millis() as u64))
+        });
         let mut pending = Pending {
             ticket,
+            first_sent: matches!(operation, Operation::Call(..)).then_some(time),
             operation: Arc::new(operation),
             deadline: cx.now.steady + patience,
             sent: None,
@@ -96,6 +108,14 @@ impl Door {
                 if !latest =>
             {
                 true
+            }
+            Response::TooOld(time) => {
+                self.corrections.insert(kernel, (time, cx.now.steady));
+                // If an earlier try may have taken effect, only its answer can end the wait.
+                !latest || pending.maybe_saved || {
+                    (pending.first_sent, pending.sent) = (Some(time), None);
+                    pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
+                }
             }
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
@@ -193,8 +213,8 @@ impl Pending {
         let retry_at = cx.now.steady + cx.config.timing.election * self.tries.min(LONGEST_RETRY);
         self.sent = Some(Sent { number: *numbers, to, term, retry_at });
         let slip = Slip { boot: cx.config.boot, operation: id, number: *numbers };
-        let operation = Arc::clone(&self.operation);
-        cx.send(to, kernel, Body::Forward(Forward { slip, term, operation }));
+        let (first_sent, operation) = (self.first_sent, Arc::clone(&self.operation));
+        cx.send(to, kernel, Body::Forward(Forward { slip, term, first_sent, operation }));
     }
 
     fn may_take_effect(&self) -> bool {

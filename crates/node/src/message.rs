@@ -184,6 +184,8 @@ pub(crate) struct Forward {
     /// The term in which the door believes that the receiver leads. Nothing for a read that any
     /// replica may answer.
     pub term: Option<u64>,
+    /// For a call: the kernel's time when the door first sent it, as well as the door can tell.
+    pub first_sent: Option<Time>,
     pub operation: Arc<Operation>,
 }
 
@@ -206,6 +208,8 @@ pub(crate) enum Response {
     NotTaken,
     /// The receiver's term is over, and it cannot say what became of this try.
     LostTrack,
+    /// This try was not taken, since its `first_sent` is too far from the kernel's time, which is this.
+    TooOld(Time),
 }
 
 impl Message {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId};
+use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId, Time};
 use rustc_hash::FxHashMap;
 
 use super::hog::{Sender, majority};
@@ -30,6 +30,8 @@ pub struct Waiter {
     pub origin: Origin,
     pub until: Until,
     pub since: Instant,
+    /// For a call: the kernel's time when its door first sent it.
+    pub first_sent: Option<Time>,
     pub sender: Sender,
 }
 
@@ -98,13 +100,13 @@ impl Intake {
     }
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
-    /// client's input comes along. `taken` is told of each that does.
+    /// client's input comes along. One that `accept` does not accept is dropped.
     pub fn take(
         &mut self,
         batch: BatchIndex,
         max_bytes: usize,
         max_requests: usize,
-        mut taken: impl FnMut(&Waiter),
+        mut accept: impl FnMut(&Waiter) -> bool,
     ) -> Vec<Input> {
         let (mut inputs, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
@@ -115,7 +117,10 @@ impl Intake {
         }
         for _ in 0..max_requests {
             let Some((input, waiter)) = self.queue.pop_front() else { break };
-            taken(&waiter);
+            if !accept(&waiter) {
+                self.queued_bytes -= size(&input);
+                continue;
+            }
             self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
             bytes += size(&input);
             inputs.push(input);

@@ -252,6 +252,7 @@ impl Replica {
             let inputs = vec![Input::Command(Command::Reopen { era })];
             self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
         }
+        let (mut too_old, mut wake) = (Vec::new(), None);
         loop {
             let last = self.consensus.last().index;
             let unrun = last.0.saturating_sub(self.gate.ran().0);
@@ -263,8 +264,8 @@ impl Replica {
                 break;
             }
             if cx.now.steady < lead.gather_until && (is_thrifty || !pressure.runnable) {
-                lead.wake = Some(lead.gather_until);
-                return;
+                wake = Some(lead.gather_until);
+                break;
             }
             lead.take_idle_acks();
             let checkpoint =
@@ -273,8 +274,14 @@ impl Replica {
                 lead.checkpoint = last.next();
             }
             let (now, most) = (cx.now.steady, lead.pace.requests(&limits));
-            let gathered = |waiter: &Waiter| cx.tally.gathering.count(now - waiter.since, 1);
-            let inputs = lead.intake.take(last.next(), limits.batch_bytes, most, gathered);
+            let accept = |waiter: &Waiter| {
+                cx.tally.gathering.count(now - waiter.since, 1);
+                let age_ms = waiter.first_sent.map_or(0, |sent| sent.0.abs_diff(time.0));
+                let is_fresh = age_ms <= pressure.key_window_ms / 2;
+                too_old.extend((!is_fresh).then_some(waiter.origin));
+                is_fresh
+            };
+            let inputs = lead.intake.take(last.next(), limits.batch_bytes, most, accept);
             lead.stopwatch.cut(last.next(), inputs.len(), now);
             if lead.intake.is_empty() {
                 let share = inputs.len().min(BUSY_INPUTS as usize) as u32;
@@ -293,9 +300,12 @@ impl Replica {
                 self.executor.ask(last.next(), query, Asker::Client(origin));
             }
         }
-        lead.wake = pressure.next_due.filter(|&due| due > time).map(|Time(due)| {
+        lead.wake = wake.or(pressure.next_due.filter(|&due| due > time).map(|Time(due)| {
             cx.now.steady + Duration::from_millis(due - time.0).min(cx.config.timing.heartbeat)
-        });
+        }));
+        for origin in too_old {
+            self.respond(cx, origin, Response::TooOld(time));
+        }
     }
 
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, RULES};
+use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, RULES, Time};
 
 use super::Replica;
 use super::executor::Asker;
@@ -67,7 +67,9 @@ impl Replica {
                 Response::NotTaken
             }
             (Some(term), operation) if term == self.register.term => {
-                let Err(problem) = self.admit(cx, origin, operation) else { return };
+                let Err(problem) = self.admit(cx, origin, forward.first_sent, operation) else {
+                    return;
+                };
                 Response::Reply(Reply::Refused(problem))
             }
             _ => Response::LostTrack,
@@ -111,6 +113,7 @@ impl Replica {
         &mut self,
         cx: &mut Context,
         origin: Origin,
+        first_sent: Option<Time>,
         operation: Operation,
     ) -> Result<(), Problem> {
         let writes = !matches!(operation, Operation::Read(..));
@@ -131,7 +134,7 @@ impl Replica {
 
         let last = self.consensus.last().index;
         let lead = self.lead.as_mut().expect("only a leader admits");
-        let waiter = |until| Waiter { origin, until, since: cx.now.steady, sender };
+        let waiter = |until| Waiter { origin, until, since: cx.now.steady, first_sent, sender };
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
