@@ -204,6 +204,7 @@ impl Mail {
     /// come after a restore.
     pub fn forget_sends(&mut self) {
         self.posted = (0, VatId(0));
+        self.sent_up_to = 0;
     }
 
     /// Ends the crank that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
