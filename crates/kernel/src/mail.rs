@@ -121,6 +121,8 @@ impl Mail {
         match message.lane.from {
             Sender::Client(_) => self.queued_requests += 1,
             Sender::Clock => {}
+            // A write-off queues another kernel's replies again. Only our own vats are accounted for.
+            Sender::Vat(sender) if self.slots.owner(sender) != self.id => {}
             Sender::Vat(sender) => {
                 let unsettled = self.unsettled.entry(sender).or_default();
                 *unsettled += message.weight();
