@@ -7,8 +7,10 @@
 //!
 //! A module is kept for as long as it is active, is the one to roll back to, has a task waiting on it,
 //! is the last to know some [shape](crate::shape) of stored state, or may be about to be released.
+//! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
 mod fit;
+mod pending;
 mod program;
 mod resolve;
 mod schema;
@@ -94,6 +96,8 @@ pub(crate) struct Apps {
     sandbox: Sandbox,
     modules: Table<Hash, Stored>,
     careers: Table<Hash, Career>,
+    /// By app: a release that is later than the active one, and that this kernel could not yet take.
+    pending: Table<String, Release>,
     /// Derived, as is all below. The latest release comes first.
     kept: Vec<Kept>,
     types: BTreeMap<String, TypeEntry>,
@@ -113,7 +117,8 @@ impl Apps {
             kept.push(Kept::new(Program::load(&sandbox, wasm.read()?)?.map_err(damaged)?));
         }
         let (types, has_migrations) = Default::default();
-        let mut apps = Self { sandbox, modules, careers, kept, types, has_migrations };
+        let pending = Table::restore(Section::PendingReleases, saved)?;
+        let mut apps = Self { sandbox, modules, careers, pending, kept, types, has_migrations };
         apps.derive();
         Ok(apps)
     }
@@ -144,6 +149,9 @@ impl Apps {
         // Another module may have been released since this one was installed.
         self.check_fit(&kept.program)?;
         let latest = self.of_app(kept.app()).map(|kept| kept.career.release).max().unwrap_or(0);
+        if let Some(pending) = self.pending.get(&kept.app().to_owned()) {
+            return Ok(Release { module, number: pending.number.saturating_add(1) });
+        }
         Ok(Release { module, number: latest.saturating_add((kept.role != Role::Active).into()) })
     }
 
@@ -157,24 +165,29 @@ impl Apps {
         }
         self.careers.insert(release.module, career);
         self.derive();
+        self.drop_overtaken_releases();
         Ok(is_news)
     }
 
-    /// The releases in force, of the apps that have more than one module to choose from.
-    pub fn contested(&self) -> impl Iterator<Item = Release> {
+    /// The releases in force, each with its app.
+    pub fn releases(&self) -> Vec<(String, Release)> {
         let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
-        active.filter(|kept| self.of_app(kept.app()).count() > 1).map(Kept::release)
+        active.map(|kept| (kept.app().into(), kept.release())).collect()
     }
 
-    pub fn is_same_app(&self, one: Hash, other: Hash) -> bool {
-        let app = |module| self.find(module).ok().map(Kept::app);
-        app(one) == app(other)
+    /// A module's app, if that has more than one module to choose from.
+    pub fn contested_app(&self, module: Hash) -> Option<&str> {
+        self.find(module).ok().map(Kept::app).filter(|app| self.of_app(app).count() > 1)
     }
 
     /// Drops the modules that nothing needs any more.
     pub fn drop_spare(&mut self, tasks: &Tasks, now: Time) {
         let is_spare = |apps: &Self, kept: &Kept| {
-            let has_lapsed = kept.career.offered.is_none_or(|at| now.0 - at.0 >= OFFER_MS);
+            let has_lapsed = kept.career.offered.is_none_or(|offered| {
+                let deployed = apps.of_app(kept.app()).map(|it| it.career);
+                let mut times = deployed.flat_map(|it| it.offered.into_iter().chain([it.time]));
+                times.any(|later| later > offered && now.0 - later.0 >= OFFER_MS)
+            });
             matches!(kept.role, Role::Installed | Role::Draining)
                 && has_lapsed
                 && tasks.waiting_on(kept.program.hash) == 0
@@ -296,13 +309,15 @@ impl Part for Apps {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.modules.checkpoint(delta);
         self.careers.checkpoint(delta);
+        self.pending.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
         // The sandbox keeps only compiled code, and a program follows from its module.
-        let Self { sandbox: _, modules, careers, kept, types, has_migrations } = self;
+        let Self { sandbox: _, modules, careers, pending, kept, types, has_migrations } = self;
         modules.list(listing);
         careers.list(listing);
+        pending.list(listing);
         for Kept { program, career, role } in kept {
             listing.unsaved("one of Apps::kept", || (program.hash, career, role));
         }

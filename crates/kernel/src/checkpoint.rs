@@ -53,6 +53,7 @@ pub(crate) enum Section {
     Quotas = 24,
     VatLimits = 25,
     Pauses = 26,
+    PendingReleases = 27,
     LargeValues = 30,
     Registry = 40,
     Feed = 50,

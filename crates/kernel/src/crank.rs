@@ -145,6 +145,10 @@ impl Crank<'_> {
         handle: Option<Handle>,
     ) -> Result<(), Fault> {
         let Envelope { to, method, .. } = start.envelope;
+        if let Some(failure) = self.state.missing_code(message, start) {
+            self.hold_back(to, &failure);
+            return Ok(());
+        }
         let task = self.new_task(message, start, handle);
         let caller = (!matches!(start.manner, Manner::Timer(_))).then_some(start.caller);
         let (program, kind) = match self.state.apps.resolve(caller, to, method) {

@@ -46,7 +46,7 @@ const FLOOD_BURST: usize = 64;
 #[derive(Default)]
 pub(crate) struct News {
     pub has_lost_batches: bool,
-    pub releases: Vec<Release>,
+    pub releases: Vec<(String, Release)>,
 }
 
 pub(crate) struct Mail {
@@ -142,7 +142,7 @@ impl Mail {
                     self.forget_loads_of(peer);
                     news.has_lost_batches = true;
                 }
-                Frame::Release(release) => news.releases.push(release),
+                Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Load(vat, load) => {
                     self.congestion.heard(vat, load);
                     match load {

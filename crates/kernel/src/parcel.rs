@@ -17,22 +17,22 @@ pub(crate) enum Frame {
     Load(VatId, Load),
     /// The sender has lost batches that some kernel had heard from.
     Loss,
-    /// Whatever follows may come from this release's code.
-    Release(Release),
+    /// Whatever follows may come from this release of the named app.
+    Release(String, Release),
 }
 
 impl Frame {
     pub fn len(&self) -> u64 {
         match self {
             Self::Message(message) => message.letter.len() as u64,
-            Self::Load(..) | Self::Loss | Self::Release(_) => 0,
+            Self::Load(..) | Self::Loss | Self::Release(..) => 0,
         }
     }
 
     pub fn checksum(&self) -> Option<u64> {
         match self {
             Self::Message(message) => Some(message.letter.checksum()),
-            Self::Load(..) | Self::Loss | Self::Release(_) => None,
+            Self::Load(..) | Self::Loss | Self::Release(..) => None,
         }
     }
 }

@@ -5,7 +5,8 @@
 //! again. So a reopened kernel begins a new [`Era`], and runs nothing until it has compared accounts:
 //!
 //! 1. It asks every peer for a [`Tally`] of their two streams. From then on the peer ignores the packets
-//!    of earlier eras, so the tally stays true.
+//!    of earlier eras, so the tally stays true. The peer also names its releases, whose announcements
+//!    may have been lost.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
 //! 3. If there is no gap anywhere, no kernel ever saw the lost batches, and it goes on as if it had only
 //!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight.
@@ -19,7 +20,7 @@ use crate::era::{Era, Recovery, Tally};
 use crate::parcel::Frame;
 use crate::state::State;
 use crate::work::Work;
-use crate::{Attempt, Fault, KernelId, Packet, Time};
+use crate::{Attempt, Fault, KernelId, Packet, Release, Time};
 
 /// How long a peer has to answer before it is asked again.
 const ASK_AGAIN_MS: u64 = 500;
@@ -65,23 +66,23 @@ impl State {
                 return Ok(());
             }
             let news = self.mail.receive(packet, &mut work.needs);
-            // Only with lost batches can the module be missing. Then it must be deployed again.
-            news.releases.into_iter().for_each(|release| _ = self.follow(release));
+            news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             if news.has_lost_batches {
                 self.limit_waits(peer, at, work);
-                self.remind(peer);
             }
         } else if packet.probe {
             let mut tally = Vec::new();
-            append(&mut tally, &(packet.era, self.mail.streams.tally(peer)));
+            append(&mut tally, &(packet.era, self.mail.streams.tally(peer), self.apps.releases()));
             work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
-        } else if let Some((era, tally)) = decode::<(Era, Tally)>(&packet.messages)
+        } else if let Some((era, tally, releases)) =
+            decode::<(Era, Tally, Vec<(String, Release)>)>(&packet.messages)
             && era == self.eras.own
             && self.eras.is_reconciling()
             && self.eras.recovery().awaited.contains(&peer)
             && tally.is_possible()
         {
             let gap = self.mail.streams.reconcile(peer, tally)?;
+            releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             let recovery = self.eras.recovery();
             recovery.awaited.retain(|&awaited| awaited != peer);
             recovery.gaps.push(gap);
@@ -113,6 +114,7 @@ impl State {
         }
         self.eras.ask_at = None;
         self.mail.streams.announce();
+        self.follow_pending();
         let gaps = &mut self.eras.recovery().gaps;
         // Acting on a message again repeats nothing, unless a peer saw the first time.
         let was_seen = gaps.iter().any(|gap| gap.orphaned > 0);

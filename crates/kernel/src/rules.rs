@@ -82,7 +82,7 @@ pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
 /// How much a kernel may have open in calls to the outside, and what each weighs besides its bytes.
 pub(crate) const OPEN_FETCH_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FETCH_ENTRY_BYTES: u64 = 16 << 10;
-/// How long a module that was installed waits for its release: far longer than any deploy takes.
+/// How long a module that was installed waits for its release, once its app has been deployed again: far longer than any deploy takes.
 pub const OFFER_MS: u64 = 3_600_000;
 /// How many directives its logbook keeps, likewise.
 pub(crate) const LOGBOOK_ENTRIES_MAX: usize = 1000;

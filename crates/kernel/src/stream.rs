@@ -341,7 +341,8 @@ impl Streams {
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
-            Frame::Loss | Frame::Release(_) => return true,
+            Frame::Loss => return true,
+            Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
             Frame::Message(message) => message,
         };
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)

@@ -3,22 +3,24 @@
 //! Kernels take a release at different moments. Old code's messages suit new code, since the deploy was
 //! checked for that; but new code's need not suit old. So a kernel that takes a release *announces* it on
 //! every stream before it runs the new code. Streams keep their order, so whoever gets a message from the new
-//! code has taken the release already. This also finishes a deploy whose door has died midway.
+//! code has taken the release already. This also finishes a deploy whose door has died midway. A kernel that
+//! lacks the module holds those messages back, in the way described next, until it has been deployed again.
 //!
 //! A migration may fail on some value. To fail the delivery for that could strand a settlement between its
 //! two commits. So the delivery is *held back*: it stays at the head of its lane, and its vat is paused until
 //! the next release, which may mend the migration or roll it back. A client's request is simply refused.
 
-use crank_abi::{Address, CallId, Failure, FailureKind, TimerId};
+use crank_abi::{Address, CallId, Caller, Failure, FailureKind, TimerId};
 
 use crate::actors::{ActorName, Place};
 use crate::chain::Link;
 use crate::crank::Crank;
 use crate::encoding::encode;
+use crate::message::{Message, Sender, Start};
 use crate::parcel::Frame;
 use crate::state::State;
 use crate::task::{OpenCall, Task, Wait};
-use crate::{Hash, KernelId, Pause, Problem, Release};
+use crate::{Hash, Pause, Problem, Release};
 
 impl State {
     /// Makes a module's next release. If it is active already, announces that again.
@@ -41,17 +43,39 @@ impl State {
         Ok(is_news)
     }
 
-    /// Tells a peer that has lost batches of the releases that it may have lost with them.
-    pub fn remind(&mut self, peer: KernelId) {
-        for release in self.apps.contested() {
-            self.mail.streams.send(peer, Frame::Release(release));
+    /// Takes a release that a peer has told of or, if it cannot yet, remembers it.
+    pub fn hear_of_release(&mut self, app: String, release: Release) {
+        if self.follow(release).is_err() {
+            self.apps.add_pending(app, release);
         }
+    }
+
+    /// Takes the releases that it heard of while it was reconciling.
+    pub fn follow_pending(&mut self) {
+        for release in self.apps.ready_releases() {
+            self.follow(release).expect("its module is here, and the kernel has reconciled");
+        }
+    }
+
+    /// Why a message cannot be delivered yet, if it may come from code that this kernel lacks.
+    pub fn missing_code(&self, message: &Message, start: Start<'_>) -> Option<Failure> {
+        let (Sender::Vat(vat), Caller::Actor(caller)) = (message.lane.from, start.caller) else {
+            return None;
+        };
+        let (app, release) = self.apps.pending_for([caller, start.envelope.to])?;
+        (self.mail.slots.owner(vat) != self.id).then(|| {
+            let module = release.module;
+            let words =
+                format!("other kernels run module {module} of `{app}`, which this one lacks; deploy it again");
+            Failure::new(FailureKind::Migration, words)
+        })
     }
 
     /// An app's only module needs no announcement, which keeps a new cluster's streams silent.
     fn announce(&mut self, release: Release) {
-        if self.apps.contested().any(|it| self.apps.is_same_app(it.module, release.module)) {
-            self.peers().for_each(|peer| self.mail.streams.send(peer, Frame::Release(release)));
+        let Some(app) = self.apps.contested_app(release.module) else { return };
+        for peer in self.peers() {
+            self.mail.streams.send(peer, Frame::Release(app.into(), release));
         }
     }
 }
