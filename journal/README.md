@@ -22,6 +22,9 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
+- [Late copies](late-copies.md): a request that outlasts the memory of its key.
+- [State outside the checkpoint](hidden-state.md): how we know that there is none.
+- [Missed releases](missed-releases.md): a kernel that lacks the code that the others run.
 - [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.

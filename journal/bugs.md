@@ -82,7 +82,19 @@ the trap. Now the fetch begins with the load, from the peer that has just answer
 ready, until it ends. The simulator asserts this of every status. Found by `settlements_go_on_while_every_disk_is_replaced_in_turn`, on a
 machine fast enough to get through three disks in the time.
 
+**A request that was sent once took effect twice.** Its node forwarded it again, and the copy waited in a paused vat until the key was
+forgotten. A suspended node could do the same. See [late copies](late-copies.md). Found by an independent review.
+
+**Retrying an incident parked an unrelated vat, except on a restored replica.** The repair's messages were counted towards the next crank, in
+a field that was not saved. See [state outside the checkpoint](hidden-state.md). Found by an independent review.
+
+**New code's messages ran on old code.** A kernel that was away for an hour dropped the installed module, and ignored the error when it heard of
+the release. A kernel that lost the release with its batches did the same. See [missed releases](missed-releases.md). Found by an independent review.
+
 ## Crashes
+
+**One message after `crank vouch` stopped every replica.** The write-off queued another kernel's reply as if a vat of this kernel had sent it.
+That sender's next message was then subtracted from an account that it had never been added to. Found by an independent review.
 
 **One flipped bit in a log file's header could keep a node from ever starting.** The header has no checksum and holds an alignment.
 On meeting a torn tail raft-engine allocates that much, and a failed allocation aborts, so the log was never set aside. We now check
