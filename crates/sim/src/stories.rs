@@ -250,3 +250,37 @@ fn every_story_ends_as_it_is_told() -> std::io::Result<()> {
     }
     Ok(())
 }
+
+/// The node hears nothing of the first try, is suspended for longer than the key window, and then sends
+/// the call again, since by its steady clock no time has passed.
+#[test]
+fn a_node_that_was_suspended_does_not_repeat_a_call_whose_key_is_forgotten() {
+    let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
+    let mut shape = Shape::new(4, 1, 3);
+    shape.settings.key_window_ms = 4_000;
+    let world = world(&app, Shape::new(1, 1, 1));
+    let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
+    stage.found(shape);
+    let (member, door) = (Node(NodeId(1)), Node(NodeId(4)));
+    let open =
+        |firm: &str| call(firm, "open", serde_json::json!({"cash": 100, "holdings": {"ACME": 1}}));
+    assert_eq!(stage.call(door, open("firm/a"), None), "firm/a open: done");
+
+    let answers = (1..=3).map(|node| (NodeId(node), door.0)).collect();
+    stage.world.cut(&answers);
+    let (Call { actor, method, argument }, key) = (open("firm/b"), Key::Text("once".into()));
+    let argument = encode(&argument);
+    let request = Request { principal: String::new(), key, actor, method, argument };
+    stage.world.ask(door.0, KernelId(0), Operation::Call(request, Until::Finished), PATIENCE);
+    stage.wait(ms(100));
+    stage.world.pause(door.0, true);
+    for number in 0..60 {
+        stage.call(member, open(&format!("firm/c{number}")), None);
+        stage.wait(ms(100));
+    }
+    stage.world.mend(&answers);
+    stage.world.resume(door.0);
+    let answer = stage.world.advance(stage.world.now() + PATIENCE * 2);
+    assert!(matches!(answer, Some((_, Some(Reply::Unknown(_))))), "{answer:?}");
+    stage.world.audit();
+}

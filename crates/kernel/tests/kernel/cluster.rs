@@ -1,7 +1,8 @@
 //! Several kernels, driven one batch at a time from a seed.
 //!
 //! This does what nodes do, less consensus: it routes requests, cuts batches, carries packets and
-//! sends again what was not acknowledged. It checks the contract on notices as it goes.
+//! sends again what was not acknowledged. As it goes, it checks the contract on notices, and that a
+//! restore would lose nothing.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -27,6 +28,8 @@ const CALM_FUEL: u64 = 20_000_000;
 const MAX_STEPS: u64 = 200_000;
 /// How many of its own batches a kernel waits for an ack before it sends again.
 const RESEND_AFTER_BATCHES: u64 = 8;
+/// A kernel with fewer records is compared with a restored one after every batch that does anything.
+const RECORDS_CHECKED_PER_BATCH: usize = 300;
 
 pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
 
@@ -64,6 +67,8 @@ pub struct Member {
     inbox: Vec<(Ticket, Input)>,
     /// For each peer, its last ack, and for how many batches it has owed another.
     silence: BTreeMap<KernelId, (u64, u64)>,
+    /// How many more batches pass before it is next compared with a restored kernel.
+    unchecked: usize,
 }
 
 pub struct Cluster {
@@ -74,12 +79,27 @@ pub struct Cluster {
     pub fuel: Option<u64>,
     pub time: Time,
     pub random: StdRng,
+    settings: Settings,
     steps: u64,
     placement: BTreeMap<String, Vats>,
     fates: Vec<Fate>,
     attempts: BTreeMap<(KernelId, Attempt), Ticket>,
     waiting: BTreeMap<RequestId, Vec<Ticket>>,
     finished: BTreeMap<RequestId, Finished>,
+}
+
+impl Member {
+    /// Fails if the kernel holds anything that its records do not. A large one is checked less often.
+    fn check_restore(&mut self, id: KernelId, settings: &Settings) {
+        if self.unchecked > 0 {
+            self.unchecked -= 1;
+            return;
+        }
+        let records = self.kernel.records();
+        self.unchecked = records.len() / RECORDS_CHECKED_PER_BATCH;
+        let restored = Kernel::restore(id, settings.clone(), SANDBOX.clone(), records.into_iter());
+        assert_eq!(self.kernel.difference(&restored.unwrap()), None, "live, but restored");
+    }
 }
 
 /// # Setting up
@@ -96,6 +116,7 @@ impl Cluster {
             log: Vec::new(),
             inbox: Vec::new(),
             silence: BTreeMap::new(),
+            unchecked: 0,
         };
         let mut cluster = Self {
             members: (0..settings.kernels).map(member).collect(),
@@ -104,6 +125,7 @@ impl Cluster {
             fuel: None,
             time: START,
             random: StdRng::seed_from_u64(seed),
+            settings: settings.clone(),
             steps: 0,
             placement: BTreeMap::new(),
             fates: Vec::new(),
@@ -331,6 +353,9 @@ impl Cluster {
         let batch = Batch { time: self.time, fuel, seed, inputs, ..Batch::default() };
         let outputs = member.kernel.run(&batch).unwrap();
         assert_eq!((outputs.batch, outputs.hash), (member.kernel.batch(), member.kernel.hash()));
+        if !batch.inputs.is_empty() || outputs.fuel_used > 0 {
+            member.check_restore(id, &self.settings);
+        }
         member.log.push((batch, outputs.clone()));
 
         outputs.notices.into_iter().for_each(|notice| self.hear(id, notice));

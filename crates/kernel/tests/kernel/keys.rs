@@ -1,6 +1,6 @@
 //! A request with the same key takes effect once.
 
-use crank_kernel::{Code, Key, Request, Settings};
+use crank_kernel::{Code, Command, Key, Request, Settings};
 use probe_actors::Step::{self, *};
 
 use crate::cluster::{Cluster, encode};
@@ -88,4 +88,43 @@ fn a_key_that_tells_its_age_is_never_applied_twice() {
         }
         assert_eq!((last.refusal().code, cluster.count(&a)), (Code::KeyExpired, count));
     }
+}
+
+/// A node forwards a request twice, and the copy is still queued when the first has been answered.
+#[test]
+fn a_queued_copy_does_not_run_once_its_key_is_forgotten() {
+    // The second is a UUID without an age, as a node makes up for a request that has no key.
+    for key in [Key::Text("order-17".into()), Key::Uuid([0x44; 16])] {
+        let (mut cluster, [a, ..]) = stage(Calm, 0);
+        let other = cluster.id_on(0, "puppet", "other");
+        let once = Request { key, ..request(&mut cluster, &a, &[Add(1)]) };
+        let [first, copy] = [(); 2].map(|()| cluster.submit(once.clone()));
+        cluster.fuel = Some(1);
+        cluster.wait(first).bytes();
+        cluster.pull(&format!("puppet/{a}"), Command::Pause);
+        assert!(cluster.fate(copy).is_open());
+        for _ in 0..2 * STEPS {
+            cluster.time.0 += window_ms() / STEPS;
+            cluster.tell(&other, &[Count]);
+        }
+        cluster.pull(&format!("puppet/{a}"), Command::Resume);
+        let fate = cluster.wait(copy);
+        assert_eq!(cluster.count(&a), 1);
+        assert_eq!(fate.refusal().code, Code::KeyExpired);
+    }
+}
+
+#[test]
+fn a_request_that_waits_for_less_than_the_window_runs() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let other = cluster.id_on(0, "puppet", "other");
+    let waiting = cluster.begin(&a, &[Add(1)]);
+    cluster.pull(&format!("puppet/{a}"), Command::Pause);
+    for _ in 1..STEPS {
+        cluster.time.0 += window_ms() / STEPS;
+        cluster.tell(&other, &[Count]);
+    }
+    assert!(cluster.fate(waiting).is_open());
+    cluster.pull(&format!("puppet/{a}"), Command::Resume);
+    cluster.wait(waiting).bytes();
 }

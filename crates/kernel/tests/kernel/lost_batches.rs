@@ -6,18 +6,18 @@ use crank_kernel::{
     Answer, Code, Command, Era, Gap, Input, Kernel, KernelId, Key, LOST_REPLY_PATIENCE_MS, Query,
     Recovery, Request, Settings,
 };
-use probe_actors::Step::{Add, Call, Count, Forward, Send, Sleep};
+use probe_actors::Step::{Add, Call, Count, Forward, Put, Send, Sleep};
 
 use crate::cluster::{Cluster, SANDBOX, encode};
 use crate::network::Weather;
 use crate::puppets::stage;
 
 impl Cluster {
-    fn batch(&self, kernel: usize) -> usize {
+    pub fn batch(&self, kernel: usize) -> usize {
         self.members[kernel].log.len()
     }
 
-    fn lose(&mut self, kernel: usize, after: usize) {
+    pub fn lose(&mut self, kernel: usize, after: usize) {
         self.forget_after(kernel, after);
         let era = Era(self.members[kernel].kernel.pressure().era.0 + 1);
         self.submit_to(kernel, Input::Command(Command::Reopen { era }));
@@ -199,4 +199,25 @@ fn kernels_that_lose_batches_together_come_to_rest_and_restore() {
             assert_eq!(restored.unwrap().records(), records);
         }
     }
+}
+
+#[test]
+fn another_kernels_reply_that_outlives_a_write_off_is_not_counted_as_sent_from_here() {
+    let (mut cluster, [a, b, _]) = stage(Weather::Calm, 0);
+    let other = cluster.id_on(0, "puppet", "other");
+    // A reply from `b` waits in kernel 0's queue where the surviving log ends.
+    cluster.begin(&a, &[Call(b.clone(), vec![Sleep(20), Count])]);
+    (0..9).for_each(|_| cluster.step());
+    cluster.pull(&format!("puppet/{a}"), Command::Pause);
+    cluster.pass_time(100);
+    let survives = cluster.batch(0);
+    cluster.add(&other, &b, 1);
+    cluster.lose(0, survives);
+    cluster.drain();
+
+    // This weighs more than the reply, and is delivered before it.
+    cluster.tell(&b, &[Send(other.clone(), vec![Put(1, "x".repeat(2000)), Add(1)])]);
+    cluster.drain();
+    assert_eq!(cluster.count(&other), 1);
+    cluster.assert_replays(1);
 }

@@ -2,7 +2,7 @@
 
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    Answer, Code, Command, Incident, Invocation, Outcome, Query, Remedy, RequestState,
+    Answer, Code, Command, Incident, Invocation, KernelId, Outcome, Query, Remedy, RequestState,
 };
 use probe_actors::Step::{self, *};
 
@@ -133,4 +133,36 @@ fn only_a_task_that_a_request_heard_of_can_be_given_an_outcome() {
     let failed = Outcome::Failed(Failure::new(FailureKind::Error, "undone by hand"));
     assert_eq!(cluster.resolve(&task, Remedy::Decide(failed)).refusal().code, Code::Conflict);
     assert_eq!(only(&mut cluster, 1), task);
+}
+
+/// A vat is parked, since its messages for a kernel that is down pile up. An operator then retries one
+/// of its incidents. Returns what becomes of a later request to an unrelated vat.
+fn retry_for_a_parked_vat() -> (Cluster, Fate) {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let bystander = cluster.id_on(0, "puppet", "bystander");
+    cluster.perform(&a, &[Undo(b.clone(), vec![Refuse]), Sleep(1), Panic]).stall();
+    cluster.drain();
+    let [task] = cluster.incidents(0).try_into().unwrap();
+    let mut quotas = cluster.standing(0).quotas;
+    (quotas.runaway_backlog, quotas.window_messages) = (100, 10);
+    cluster.direct(0, Command::SetQuotas(quotas));
+    cluster.network.cut_off = Some(KernelId(1));
+    cluster.tell(&a, &vec![Send(b, vec![Add(1)]); 200]);
+    assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
+    (0..6).for_each(|_| cluster.step());
+    cluster.tell(&bystander, &[Add(1)]);
+    cluster.network.cut_off = None;
+    cluster.drain();
+    let fate = cluster.perform(&bystander, &[Add(1)]);
+    (cluster, fate)
+}
+
+#[test]
+fn a_repair_parks_no_other_vat() {
+    retry_for_a_parked_vat().1.bytes();
+}
+
+#[test]
+fn a_kernel_that_is_restored_after_a_repair_runs_like_one_that_never_stopped() {
+    retry_for_a_parked_vat().0.assert_replays(1);
 }
