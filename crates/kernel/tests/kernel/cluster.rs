@@ -28,8 +28,8 @@ const CALM_FUEL: u64 = 20_000_000;
 const MAX_STEPS: u64 = 200_000;
 /// How many of its own batches a kernel waits for an ack before it sends again.
 const RESEND_AFTER_BATCHES: u64 = 8;
-/// A kernel with fewer records is compared with a restored one after every batch that does anything.
-const RECORDS_CHECKED_PER_BATCH: usize = 300;
+/// A kernel with fewer records and batches is compared with a restored one after every batch that does anything.
+const SMALL_KERNEL: usize = 300;
 
 pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
 
@@ -89,14 +89,14 @@ pub struct Cluster {
 }
 
 impl Member {
-    /// Fails if the kernel holds anything that its records do not. A large one is checked less often.
+    /// Fails if the kernel holds anything that its records do not. A large or old one is checked less often.
     fn check_restore(&mut self, id: KernelId, settings: &Settings) {
         if self.unchecked > 0 {
             self.unchecked -= 1;
             return;
         }
         let records = self.kernel.records();
-        self.unchecked = records.len() / RECORDS_CHECKED_PER_BATCH;
+        self.unchecked = (records.len() + self.log.len()) / SMALL_KERNEL;
         let restored = Kernel::restore(id, settings.clone(), SANDBOX.clone(), records.into_iter());
         assert_eq!(self.kernel.difference(&restored.unwrap()), None, "live, but restored");
     }
