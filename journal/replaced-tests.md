@@ -147,3 +147,19 @@ refusal, and the promise gives two seconds for the other.
 *It is as strict.* What the test is for is a write that succeeds with the victim's help. Every try is looked at, and any answer but 429 ends the loop and must be 503 or 504, so
 a 200 at any try fails it. A node that pushes back for ever fails it too, when the wait runs out. The read, the victim's readiness and its abstaining are demanded as before. It
 sets no tight limit on how long 429 may last; the simulator and chaos hold a leader to refusing in time.
+
+## The workload of the Prometheus test
+
+**`prometheus_sees_a_cluster_work_and_fail`** had its workload changed after it failed. Checked by someone who wrote neither the test nor the change.
+The first draft was never committed, and no note says what the change was, so **whether it is as strict as that draft cannot be told**. What
+could be checked is whether its present workload hides anything. Each row is one run.
+
+| The test, or the system, was changed so | Result |
+|---|---|
+| Checkpoints come at the default 8 MiB instead of 200 kB | It passes, so the small checkpoints hide nothing |
+| Trading stops before the metrics are read | It fails, waiting for `CrankReplicaHalted`. That is right: the planted fault alters a write, so an idle kernel never diverges |
+| Archive lag is `batch - stored`, the mistake in [metrics.md](metrics.md) | It fails, so it still catches the one bug that it is known to have found. There the system was wrong, and was fixed |
+| Archive lag is always 0 | It *passed* |
+
+So nothing suggests that the workload covers for a bug, but the test was *too loose*: it demanded only that the lag ends at zero. It now takes the
+shared store away under load, demands counted failures and a lag on both kernels, and gives the store back. With the lag fixed at 0 it now fails.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -52,8 +53,18 @@ fn every_alert_is_tested_and_documented() {
 
 #[test]
 fn prometheus_sees_a_cluster_work_and_fail() {
-    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let flags = ["--secure", "--allow-faults", "--archive", store.path().to_str().unwrap()];
+    // The shared store's folder of kernels is a link, so that it can be taken away in one step.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [store, link, new_link, kernels] =
+        ["store", "store/kernels", "new", "kernels"].map(|name| folder.path().join(name));
+    let point_link_at = |target: &Path| {
+        symlink(target, &new_link).unwrap();
+        fs::rename(&new_link, &link).unwrap();
+    };
+    fs::create_dir(&store).unwrap();
+    fs::create_dir(&kernels).unwrap();
+    point_link_at(&kernels);
+    let flags = ["--secure", "--allow-faults", "--archive", store.to_str().unwrap()];
     let (programs, mut cluster) = (
         programs(),
         setup(3, 2).flags(flags).flags(["--checkpoint-bytes", "200000"]).start().unwrap(),
@@ -87,6 +98,16 @@ fn prometheus_sees_a_cluster_work_and_fail() {
     }
 
     expect(&mut cluster, &prometheus, "count(max by (kernel) (crank_replica_stored) > 0) == 2");
+
+    // The lag must rise while the store is gone, or its return to zero below would show nothing.
+    point_link_at(Path::new("/dev/null"));
+    expect(&mut cluster, &prometheus, "sum(crank_archive_failures_total) > 0");
+    expect(
+        &mut cluster,
+        &prometheus,
+        "count(min by (kernel) (crank_archive_lag_batches) > 0) == 2",
+    );
+    point_link_at(&kernels);
 
     crank(&cluster, &["fault", "diverge", "--node", "2", "--kernel", "1"]);
     let halted = r#"ALERTS{alertname="CrankReplicaHalted", alertstate="firing", kernel="1"}"#;
