@@ -23,5 +23,5 @@ as one does that wakes from suspension. Otherwise its longer log would win it th
 A replica whose leader refuses input reports `catching_up`, with the reason, as one of a shut kernel does. A state of its own would have said
 no more than the reason, and every client, alert and dashboard would have had to learn it.
 
-**Not closed.** A checkpoint's piece holds at least one whole record, and a task is one record. A task may register 4,096 undo calls of 1 MiB each,
-over many cranks, while a piece cannot be read back beyond 1 GiB. Only an app's own code can do that. This is from reading, and was not reproduced.
+**A task's undo calls.** A checkpoint's piece holds at least one whole record, and a task is one record. A task could register 4,096 undo calls of 1 MiB each,
+over many cranks, while a piece cannot be read back beyond 1 GiB. They are now limited to 16 MiB together.

@@ -64,6 +64,8 @@ pub(crate) const FAILURE_BYTES_MAX: usize = 4096;
 pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
 /// How many calls and sleeps a task may have open, and how many undo calls it may register.
 pub(crate) const TASK_CALLS_MAX: usize = 4096;
+/// How large a task's undo calls may be together. A task is one record, which must fit a checkpoint's piece.
+pub(crate) const UNDO_BYTES_MAX: usize = 16 << 20;
 /// How many of a join's replies wait in the kernel, and how large one may be. Beyond that the handler runs.
 pub(crate) const EARLY_REPLIES_MAX: usize = 64;
 pub(crate) const EARLY_REPLY_BYTES_MAX: usize = 4096;

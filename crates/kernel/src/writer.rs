@@ -10,7 +10,7 @@ use crate::effects::Effects;
 use crate::encoding::{append, decode_own, encode};
 use crate::message::{Body, Handle, Manner, Start, Waiter};
 use crate::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
-use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
+use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::shape::Lens;
 use crate::stored::Stored;
 use crate::task::{OpenCall, Task, Wait};
@@ -196,12 +196,18 @@ impl Writer<'_, '_> {
 
     fn register_undo(&mut self, envelope: Envelope<'_>, call: Option<CallId>) -> Result<(), Halt> {
         check_envelope(envelope)?;
-        let kept = if self.effects.clear_undo { 0 } else { self.task.undos.list().len() };
-        if kept + self.effects.undos.len() >= TASK_CALLS_MAX {
+        let kept = if self.effects.clear_undo { &[] } else { self.task.undos.list() };
+        if kept.len() + self.effects.undos.len() >= TASK_CALLS_MAX {
             let message = format!("a task may register at most {TASK_CALLS_MAX} undo calls");
             return Err(Halt::violation(message));
         }
         let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
+        let others = kept.iter().chain(self.effects.undos.iter().map(|(_, undo)| undo));
+        if others.map(|undo| undo.message.len()).sum::<usize>() + message.len() > UNDO_BYTES_MAX {
+            let message =
+                format!("a task may register at most {UNDO_BYTES_MAX} bytes of undo calls");
+            return Err(Halt::violation(message));
+        }
         self.effects.undos.push((Receiver::new(self.actor, envelope.to), Undo { message, call }));
         Ok(())
     }

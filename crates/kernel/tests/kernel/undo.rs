@@ -208,3 +208,13 @@ fn the_undo_of_a_write_that_is_rolled_back_is_not_taken_for_a_calls() {
     cluster.perform(&a, &[add(&b), Add(1), release(&a), Panic]).stall();
     assert_eq!([&a, &b].map(|id| cluster.count(id)), [0, 1]);
 }
+
+/// A task is one record of a checkpoint, so it must stay far below the size of a piece.
+#[test]
+fn a_tasks_undo_calls_have_a_limit_in_bytes_over_all_its_cranks() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let crank = [LargeUndos(6, 1_000_000), Sleep(1)];
+    cluster.tell(&a, &[crank.clone(), crank.clone()].concat());
+    let fate = cluster.perform(&a, &[crank.clone(), crank.clone(), crank].concat());
+    assert!(fate.failure().message.contains("bytes of undo calls"), "{fate:?}");
+}

@@ -59,6 +59,8 @@ pub enum Step {
     Forward(String, Script),
     /// Register a call to be made on failure.
     Undo(String, Script),
+    /// Register so many calls to be made on failure, each of about so many bytes.
+    LargeUndos(usize, usize),
     /// Call several side by side, each with a script that undoes it and a timeout of a second. Fail if any does.
     Saga(Vec<(String, Script, Script)>),
     /// Post to this URL, with a script of our own that undoes it.
@@ -128,6 +130,10 @@ impl Puppet {
                 }
                 Step::Forward(id, script) => return Ok(ask(&id, script).forward()),
                 Step::Undo(id, script) => ctx.undo(ask(&id, script)),
+                Step::LargeUndos(count, bytes) => {
+                    let script = || vec![Step::Put(0, "x".repeat(bytes))];
+                    (0..count).for_each(|_| ctx.undo(ctx.me().perform(script())));
+                }
                 Step::Saga(steps) => {
                     let calls = steps.into_iter().map(|(id, script, undo)| {
                         ask(&id, script).timeout(Duration::from_secs(1)).undo_with(ask(&id, undo))
