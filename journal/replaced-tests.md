@@ -163,3 +163,17 @@ could be checked is whether its present workload hides anything. Each row is one
 
 So nothing suggests that the workload covers for a bug, but the test was *too loose*: it demanded only that the lag ends at zero. It now takes the
 shared store away under load, demands counted failures and a lag on both kernels, and gives the store back. With the lag fixed at 0 it now fails.
+## The tests of size limits, slow archives, undo and the shared store
+
+Checked by someone who wrote neither the tests nor the fixes. The first three were new, and were edited after they first failed.
+
+| Test | Verdict |
+|---|---|
+| `a_lone_replica_whose_archive_stalls…` allows 50 calls of 600, not 20 | *The test was wrong* (run). The design lets one checkpoint of 4 calls and two overdue ones of 16 pass before the kernel waits, and 32 calls run. With the fix reverted all 600 run, and it fails |
+| `a_segment_that_arrives_after_the_courier…` gained a restart | *Justified* (read): without it, the test put back segments that the same courier had just compared. It fails if segments are deleted by name, and also if late ones are not compared (both run) |
+| `batches_that_were_given_up…` has other waits | *Strict* (run): it waits for either outcome, and then demands both a replay and the warning. Without the courier's check for overlap, the replay gives a wrong hash. Its first version was not kept, so the two were not compared |
+| `garbled_bytes_never_panic…` passed the reference's value through `json!` | *Weaker* (read): that would also have excused a decoder that took byte strings, or booleans as keys. Now only integer keys are converted, and it passes |
+| `a_module_that_is_never_released…` | *As strict* (read): the old rule was the bug, and both sides of the new one are asserted |
+| The kernel's tests of undo | *Unchanged*, with five added. Tidewater's `a_broken_hold…` has a new name and the same assertions |
+| `full_disk`, and the kernel tests' cluster | *Stricter* (read): the first fails where it cannot mount, and the second also compares with a restored kernel |
+| The simulator does not demand the remark `stuck` | *A gap* (read): no seed makes a leader step down for it, so only the node's own tests cover that |

@@ -177,10 +177,26 @@ fn garbled_bytes_never_panic_and_are_read_as_the_reference_reads_them() {
         }
         let _ = decode::<Everything>(&bytes);
         if let Ok(value) = decode::<Value>(&bytes) {
-            // It is `serde_json` that makes a string of an integer key.
-            let reference: ciborium::Value = ciborium::from_reader(&bytes[..]).unwrap();
-            assert_eq!(json!(reference), value);
+            let mut reference: ciborium::Value = ciborium::from_reader(&bytes[..]).unwrap();
+            quote_integer_keys(&mut reference);
+            assert_eq!(reference.deserialized::<Value>().ok(), Some(value));
         }
+    }
+}
+
+/// Makes strings of integer keys, which is all that the decoder may accept and the reference not.
+fn quote_integer_keys(value: &mut ciborium::Value) {
+    match value {
+        ciborium::Value::Array(items) => items.iter_mut().for_each(quote_integer_keys),
+        ciborium::Value::Map(members) => {
+            for (key, member) in members {
+                if let Some(number) = key.as_integer() {
+                    *key = i128::from(number).to_string().into();
+                }
+                quote_integer_keys(member);
+            }
+        }
+        _ => {}
     }
 }
 
