@@ -232,9 +232,15 @@ One limit remains, and `docs/upgrades.md` now states it: a field that a call set
 later version's first value.
 
 Suspected from reading and not reproduced: methods are compared only with the active version, so a field that one version drops and the
-next brings back with another type could fail an older timer; a page of rows is limited by its size before migration; a TypeScript union
-of overlapping objects may choose the smaller one for a value with an unknown member; and to assign a new `Map` or `Table` to its field
-clears no rows.
+next brings back with another type could fail an older timer; and a page of rows is limited by its size before migration.
+
+An independent check reproduced two more of its suspicions:
+
+- **A TypeScript union dropped members that its type declares.** A value with an unknown member fitted no type exactly, and then took the first
+  that fitted at all, in the order of the schemas' text. It now takes the one that keeps most, both when it is read and when it is written.
+- **To assign a new `Map` or `Table` to its field succeeded and cleared no rows,** so `*self = Self::default()` left old rows to be read.
+  It now fails the delivery and says what to do. It cannot clear them, since a map may hold more rows than a crank can remove.
+
 **`crank replay --receipts` and `crank node --restore` could hang.** They restored kernels on rayon's threads, and the one that compiled a module
 stole a job that waited for that module. The first fix only made the receipts serial, so the restore still hung with 16 threads. The sandbox now
 compiles on a pool of its own, whoever calls it, and receipts are checked in the replay's pass. Found by the independent check, and then by a review.

@@ -16,7 +16,13 @@ use crate::{Data, Key, Scan, WriteKey, host, key, root};
 ///
 /// The field holds nothing. Rows are read and written one at a time and by value, so a map of a
 /// million costs a crank no more than an empty one. `N` is the field's name, which `state` fills in.
-pub struct Map<K, V, N>(PhantomData<(K, V, N)>);
+///
+/// To replace the field would clear no rows, so that panics. Remove the rows instead.
+pub struct Map<K, V, N> {
+    /// Whether it came with the state that is lent to a handler, and was not made by that handler.
+    is_loaded: bool,
+    types: PhantomData<(K, V, N)>,
+}
 
 /// The name under which a [`Map`]'s rows are stored.
 pub trait MapName {
@@ -27,7 +33,7 @@ pub trait MapName {
 impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     /// The map, for a constructor to put in its field. A new actor's maps are empty.
     pub fn new() -> Self {
-        Self(PhantomData)
+        Self { is_loaded: !root::is_lent(), types: PhantomData }
     }
 
     /// A copy of the value under a key.
@@ -108,6 +114,15 @@ impl<A: Key, B: Key, V: Data, N: MapName> Map<(A, B), V, N> {
 impl<K: Key, V: Data, N: MapName> Default for Map<K, V, N> {
     fn default() -> Self {
         Self::new()
+    }
+}
+
+impl<K, V, N> Drop for Map<K, V, N> {
+    fn drop(&mut self) {
+        assert!(
+            !(self.is_loaded && root::is_lent()),
+            "a `Map` cannot be replaced: to empty it, remove its rows"
+        );
     }
 }
 

@@ -73,6 +73,11 @@ pub fn destroy() {
     }
 }
 
+/// Whether the state of an actor that still exists is lent out.
+pub fn is_lent() -> bool {
+    LOAN.get() == Loan::Out
+}
+
 pub fn is_stored() -> bool {
     crank::with(|crank| crank.root.is_some())
 }

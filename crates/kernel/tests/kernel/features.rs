@@ -241,3 +241,11 @@ fn a_batch_stops_at_its_budget_and_the_next_goes_on() {
     let told = tickets.iter().flat_map(|&ticket| cluster.fate(ticket).result::<Vec<String>>());
     assert!(told.eq(["1", "2", "3", "4", "5"]), "one client's requests keep their order");
 }
+
+#[test]
+fn assigning_a_new_map_fails_since_it_would_clear_no_rows() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    cluster.tell(&a, &[Put(1, "old".into())]);
+    let fate = cluster.perform(&a, &[ReplaceRows, Get(1)]);
+    assert!(fate.failure().message.contains("remove its rows"));
+}

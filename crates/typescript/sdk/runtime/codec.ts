@@ -5,6 +5,7 @@
 
 import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
+import { bytes } from "./engine.ts";
 import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
 
 /** As much of JSON Schema as `compiler/schema.mjs` writes. */
@@ -190,30 +191,43 @@ function oneOf(values: unknown[]): Codec {
 /** Whether an object may have only its type's members. A union looks for such a fit first, so that none is dropped. */
 let isExact = false;
 
-/** Tries each member in turn. If none fits, it complains as the one that came nearest did. */
+/** Counts the members of objects that were read or written, and not passed over. Only a union looks at it. */
+let kept = 0;
+
+/** Takes the first member that fits exactly, or else the one that keeps most. If none fits, it complains as the nearest did. */
 function union(all: Codec[]): Codec {
   const nothing = all.find((member) => member === NULL || member === UNDEFINED);
   const members = all.filter((member) => member !== nothing);
   const nearness = (misfit: Misfit) => (misfit.isWrongTag ? -1 : misfit.path.length);
   const choose = (isRead: boolean, value: unknown, depth: number) => {
-    const start = at, wasExact = isExact;
+    const start = at, wasExact = isExact, keptBefore = kept;
     let nearest: Misfit | undefined;
+    let best: { kept: number; result: unknown; end: number; written: Uint8Array | undefined } | undefined;
     for (let round = 0; round < (wasExact ? 1 : 2); round++) {
       nearest = undefined;
       for (let index = 0; index < members.length; index++) {
         try {
           isExact = round === 0;
-          return isRead ? members[index].read(depth) : members[index].write(value, depth);
+          kept = keptBefore;
+          const result = isRead ? members[index].read(depth) : members[index].write(value, depth);
+          if (round === 0) return result;
+          if (best === undefined || kept > best.kept) {
+            best = { kept, result, end: at, written: isRead ? undefined : bytes.slice(start, at) };
+          }
         } catch (error) {
           if (!(error instanceof Misfit)) throw error;
           if (nearest === undefined || nearness(error) > nearness(nearest)) nearest = error;
-          seek(start);
         } finally {
           isExact = wasExact;
         }
+        seek(start);
       }
     }
-    throw nearest;
+    if (best === undefined) throw nearest;
+    if (best.written !== undefined) bytes.set(best.written, start);
+    seek(best.end);
+    kept = best.kept;
+    return best.result;
   };
   const only = members.length === 1 ? members[0] : undefined;
   return {
@@ -277,6 +291,7 @@ function record(member: Codec): Codec {
         try {
           // Not an assignment, which would let a member named `__proto__` be lost.
           Object.defineProperty(into, name, { value: member.read(inner), writable: true, enumerable: true, configurable: true });
+          kept++;
         } catch (error) {
           throw within(error, name);
         }
@@ -287,6 +302,7 @@ function record(member: Codec): Codec {
       if (Object.prototype.toString.call(value) !== "[object Object]") throw unfit(value, "plain data");
       const names = Object.keys(value).filter((name) => value[name] !== undefined), inner = deeper(depth);
       cbor.writeHead(Major.Map, names.length);
+      kept += names.length;
       for (const name of names) {
         cbor.writeString(name);
         try {
@@ -311,7 +327,8 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
         const name = cbor.readString(), codec = named.get(name);
         if (isExact && codec === undefined) throw new Misfit(`unknown field \`${name}\``);
         try {
-          const value = (codec ?? ANYTHING).read(inner);
+          const keptBefore = kept, value = (codec ?? ANYTHING).read(inner);
+          kept = codec === undefined ? keptBefore : kept + 1;
           if (codec !== undefined && value !== undefined) into[name] = value;
         } catch (error) {
           throw within(error, name);
@@ -333,6 +350,7 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
       let present = count, index = 0;
       for (let each = 0; each < optional.length; each++) if (value[optional[each].name] === undefined) present--;
       cbor.writeHead(Major.Map, present);
+      kept += present;
       try {
         for (; index < count; index++) {
           const member = members[index], item = value[member.name];

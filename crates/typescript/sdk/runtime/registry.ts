@@ -5,6 +5,7 @@ import { declared, type Migration } from "../migration.ts";
 import { Table } from "../table.ts";
 import { type Codec, compile, type Schema } from "./codec.ts";
 import { compileKey } from "./key.ts";
+import { isLoaded } from "./state.ts";
 
 /** What a method does with its actor's fields. */
 export type Use = "writes" | "reads" | "creates" | "none";
@@ -62,8 +63,11 @@ export function register(actorClass: Class, description: Description): void {
 
   for (const { name, key, value } of tables) {
     const table = Object.assign(new Table(), { name, keyCodec: compileKey(key), valueCodec: compile(value) });
-    // A table holds nothing, so all actors share one. The setter drops the one that the field is given.
-    Object.defineProperty(prototype, name, { get: () => table, set() {} });
+    // A table holds nothing, so all actors share one. The setter drops the one that a new actor is given.
+    function set(this: object) {
+      if (isLoaded(this)) throw new TypeError(`the table \`${name}\` cannot be replaced: to empty it, delete its rows`);
+    }
+    Object.defineProperty(prototype, name, { get: () => table, set });
   }
   types.set(name, {
     name,

@@ -45,6 +45,11 @@ export function isStored(): boolean {
   return stored !== 0;
 }
 
+/** Whether an object is the handler's `this`, and not one that is still being constructed. */
+export function isLoaded(actor: object): boolean {
+  return actor === self;
+}
+
 /** The actor, for a handler that is starting. */
 export function load(): object {
   const { type } = scene;

@@ -123,3 +123,24 @@ fn a_map_from_rust_with_integer_keys_is_a_record() {
     let delivery = Delivery::start_encoded("shapes.names", NONE, &counts);
     assert_eq!(delivery.run(&load(&probe(), Optimize::None)).result(), Ok(json!(["-1", "300"])));
 }
+
+#[test]
+fn a_union_takes_the_type_that_keeps_most_of_a_value() {
+    let module = load(&probe(), Optimize::None);
+    let run = |target, argument| Delivery::start(target, NONE, &argument).run(&module).result();
+    let wrap = json!({"to": "b", "paper": "red", "bow": true});
+    let orders = json!([{"item": "a", "wrap": wrap, "note": "c"}, {"item": "d", "note": "e"}]);
+    let kept = Ok(json!([{"item": "a", "wrap": {"to": "b"}}, {"item": "d"}]));
+    assert_eq!(
+        [run("shapes.echo", orders), run("shapes.noted", json!(null))],
+        [kept.clone(), kept]
+    );
+}
+
+#[test]
+fn assigning_a_new_table_fails_since_it_would_clear_no_rows() {
+    let outcome =
+        Delivery::start("shapes.replace", NONE, NONE).run(&load(&probe(), Optimize::None));
+    let result = outcome.result();
+    assert!(format!("{result:?}").contains("delete its rows"), "{result:?}");
+}

@@ -103,6 +103,8 @@ pub enum Step {
     Spin,
     /// Recurse for ever.
     Recurse,
+    /// Assign a new map to the field of the rows.
+    ReplaceRows,
 }
 
 /// Follows scripts.
@@ -204,6 +206,7 @@ impl Puppet {
     fn act(ctx: Context<Self>, step: Step) -> Result<()> {
         match step {
             Step::Add(amount) => ctx.with(|me| me.count += amount)?,
+            Step::ReplaceRows => ctx.with(|me| me.rows = Map::new())?,
             Step::Put(key, value) => ctx.with(|me| me.rows.insert(&key, &value))?,
             Step::Fill(from, until, bytes) => {
                 let value = "x".repeat(bytes);

@@ -25,6 +25,9 @@ interface Everything {
   anything: unknown;
 }
 
+/** Whatever fits one of these fits the first too. */
+type Order = { item: string } | { wrap: { to: string }; item: string } | { item: string; count: number };
+
 type Place = [string, i64];
 
 @actor
@@ -46,6 +49,20 @@ export class Shapes {
 
   @view names(counts: Record<string, number>): string[] {
     return Object.keys(counts).sort();
+  }
+
+  @view echo(orders: Order[]): Order[] {
+    return orders;
+  }
+
+  /** Returns an object with a member that its type lacks. */
+  @view noted(): Order[] {
+    const order = { item: "a", wrap: { to: "b", paper: "red", bow: true }, note: "c" };
+    return [order, { item: "d" }];
+  }
+
+  @method replace(): void {
+    this.rows = new Table();
   }
 
   @method fill(places: Place[]): void {
