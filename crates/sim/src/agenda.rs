@@ -30,6 +30,10 @@ impl<T> Agenda<T> {
         Some((first.key().0, first.remove()))
     }
 
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.items.retain(|_, item| keep(item));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }

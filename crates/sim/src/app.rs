@@ -4,7 +4,7 @@ use bytes::Bytes;
 use crank_abi::Manifest;
 use crank_kernel::{
     ActorId, Answer, Batch, Command, Hash, Input, Kernel, KernelId, Notice, Optimize, Query,
-    Sandbox, Settings,
+    Sandbox, Settings, Vat,
 };
 
 /// Stands for the module in most seeds. A real one outweighs all the rest of a small kernel's state, so
@@ -85,10 +85,15 @@ impl App {
     /// # Panics
     /// If the app has no such type of actor.
     pub fn home(&self, actor: &ActorId, kernels: u32) -> KernelId {
+        KernelId(self.vat(actor).id.slot().home(kernels))
+    }
+
+    pub(crate) fn vat(&self, actor: &ActorId) -> Vat {
         let Some(actor_type) = self.manifest.actor_type(&actor.actor_type) else {
             panic!("{} has no actor like {actor}", self.manifest.name);
         };
-        KernelId(actor_type.vats.vat_of(actor.address()).slot().home(kernels))
+        let (vats, address) = (actor_type.vats, actor.address());
+        Vat { id: vats.vat_of(address), name: vats.vat_name(address) }
     }
 }
 

@@ -7,19 +7,26 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, Directive, KernelId, Key, Outcome, Query, Request,
+    ActorId, Answer, BatchIndex, Code, KernelId, Key, Outcome, Problem, Query, Request,
     RequestState,
 };
 use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
 
 use crate::agenda::Agenda;
 use crate::judge::Replay;
+use crate::operator::{Operator, directive};
+use crate::oversized::swell;
 use crate::probe::Probe;
 use crate::rollout::Rollout;
 use crate::shape::ms;
 use crate::workload::{decode, encode};
-use crate::world::true_time;
-use crate::{Action, Aftermath, App, Call, Chance, Workload, World};
+use crate::{Action, Aftermath, App, Call, Chance, Fault, Faults, Workload, World};
+
+/// How long the operator waits for each answer.
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How often the operator tries a node that is full.
+const OPERATOR_ATTEMPTS: u32 = 20;
 
 /// All the clients of one run.
 pub(crate) struct Clients {
@@ -32,6 +39,9 @@ pub(crate) struct Clients {
     /// The last key that a workload used with each actor.
     keys: BTreeMap<ActorId, Key>,
     rollout: Rollout,
+    pub operator: Operator,
+    /// The odds that a call comes with a burst of oversized ones.
+    oversized_odds: f64,
 }
 
 /// A workload, with every call that it has made.
@@ -48,6 +58,7 @@ enum Errand {
 
 #[derive(Clone)]
 struct Job {
+    purpose: Purpose,
     kernel: KernelId,
     operation: Operation,
     /// Whether it is sent again until it has an answer.
@@ -55,14 +66,26 @@ struct Job {
     attempts: u32,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Work,
+    Rollout,
+    /// It is the [`Operator`]'s, who gives up on any other refusal than that of a full node.
+    Operator,
+    /// It must be refused.
+    Oversized,
+}
+
 impl Clients {
-    pub fn new(chance: Chance, workloads: Vec<Box<dyn Workload>>) -> Self {
+    pub fn new(mut chance: Chance, workloads: Vec<Box<dyn Workload>>, faults: &Faults) -> Self {
         let workloads = workloads
             .into_iter()
             .map(|workload| Activity { workload, calls: Vec::new() })
             .collect();
         let (sent, keys, rollout) = Default::default();
         Self {
+            operator: Operator::new(chance.fork(), faults.clone()),
+            oversized_odds: if faults.contains(&Fault::Oversized) { 0.05 } else { 0.0 },
             chance,
             workloads,
             agenda: Agenda::new(),
@@ -90,9 +113,7 @@ impl Clients {
     fn direct(&mut self, world: &World) {
         let Some((wait, commands)) = self.rollout.advance() else { return };
         for (kernel, command) in commands {
-            let directive =
-                Directive { principal: "operator".into(), note: String::new(), command };
-            let job = Job::new(kernel, Operation::Directive(Box::new(directive)));
+            let job = Job { purpose: Purpose::Rollout, ..Job::new(kernel, directive(command)) };
             self.agenda.add(world.now() + wait, Errand::Send(job));
         }
     }
@@ -101,7 +122,8 @@ impl Clients {
     pub fn set_up(&mut self, world: &World) {
         for workload in 0..self.workloads.len() {
             for call in self.workloads[workload].workload.set_up(&mut self.chance) {
-                let key = self.fresh_key(world);
+                // A UUID would be refused if a storm made it outlive its window.
+                let key = self.text_key();
                 let job = self.call(world, workload, call, key, Until::Finished);
                 self.agenda.add(world.now(), Errand::Send(job));
             }
@@ -121,12 +143,24 @@ impl Clients {
         }
     }
 
+    /// Spreads so many actions evenly over a time. Keys age only while their kernel is in use.
+    pub fn plan_steady(&mut self, world: &World, actions: u32, span: Duration) {
+        (0..actions).for_each(|n| self.agenda.add(world.now() + span * n / actions, Errand::Begin));
+    }
+
+    /// Gives up on all that is planned or under way.
+    pub fn abandon(&mut self) {
+        (self.agenda, self.rollout) = (Agenda::new(), Rollout::default());
+        self.sent.clear();
+        self.operator.stop();
+    }
+
     pub fn due(&self) -> Duration {
-        self.agenda.due().min(self.timeouts.due())
+        self.agenda.due().min(self.timeouts.due()).min(self.operator.due())
     }
 
     pub fn are_done(&self) -> bool {
-        self.agenda.is_empty() && self.sent.is_empty()
+        self.agenda.is_empty() && self.sent.values().all(|job| job.purpose == Purpose::Operator)
     }
 
     /// Does all that is due.
@@ -140,6 +174,14 @@ impl Clients {
                 Errand::Send(job) => self.send(world, job),
             }
         }
+        while let Some((kernel, operation)) = self.operator.take(world) {
+            self.send(world, Job::once(Purpose::Operator, kernel, operation));
+        }
+    }
+
+    /// Whether an operation is a step of the rollout.
+    pub fn is_rollout(&self, ticket: Ticket) -> bool {
+        self.sent.get(&ticket).is_some_and(|job| job.purpose == Purpose::Rollout)
     }
 
     /// Takes the end of an operation.
@@ -147,9 +189,34 @@ impl Clients {
         let Some(job) = self.sent.remove(&ticket) else { return };
         match reply {
             None | Some(Reply::Unknown(_)) => self.retry(world, job),
+            Some(Reply::Read(answer, _)) if job.purpose == Purpose::Operator => {
+                self.operator.hear(world, job.kernel, answer);
+            }
+            // Clients that wait for a parked vat can fill the node that the operator needs to resume it.
+            Some(Reply::Refused(Problem { code: Code::Overloaded, .. }))
+                if job.purpose == Purpose::Operator && job.attempts < OPERATOR_ATTEMPTS =>
+            {
+                self.agenda.add(world.now() + self.chance.within(ms(30)), Errand::Send(job));
+            }
+            Some(_) if job.purpose == Purpose::Operator => {}
+            Some(reply) if job.purpose == Purpose::Oversized => {
+                assert!(
+                    matches!(reply, Reply::Refused(_)),
+                    "#{} is oversized: {reply:?}",
+                    ticket.0
+                );
+            }
             Some(Reply::Refused(problem)) => match problem.code {
-                Code::Overloaded | Code::Unavailable | Code::Timeout => self.retry(world, job),
+                Code::Overloaded | Code::Unavailable | Code::Timeout | Code::Paused => {
+                    self.retry(world, job);
+                }
                 Code::KeyConflict | Code::KeyExpired => {}
+                // A module that nobody has released for an hour is dropped.
+                Code::BadModule
+                    if job.purpose == Purpose::Rollout && !world.judge.skipped.is_zero() =>
+                {
+                    self.direct(world);
+                }
                 _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
             },
             Some(Reply::Saved(request, ..)) => {
@@ -164,7 +231,7 @@ impl Clients {
                 self.retry(world, job);
             }
             Some(Reply::Read(Answer::Request(RequestState::Absent), _)) => {
-                let expires = world.shape.forgets_keys();
+                let expires = world.shape.forgets_keys() || world.has_lost_batches();
                 assert!(expires, "promise 1: a saved request is absent: {:?}", job.operation);
             }
             Some(Reply::Finished(finished)) if self.chance.one_in(4) => {
@@ -173,11 +240,9 @@ impl Clients {
                     Query::Request(finished.request, String::new()),
                     Freshness::Linearizable,
                 );
-                self.send(world, Job { persistent: false, ..Job::new(job.kernel, operation) });
+                self.send(world, Job::once(Purpose::Work, job.kernel, operation));
             }
-            Some(Reply::Done(_)) if matches!(job.operation, Operation::Directive(_)) => {
-                self.direct(world);
-            }
+            Some(Reply::Done(_)) if job.purpose == Purpose::Rollout => self.direct(world),
             Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}
         }
     }
@@ -188,15 +253,15 @@ impl Clients {
             let mut ended = BTreeMap::new();
             for (call, request) in calls {
                 let replay = &replays[app.home(&call.actor, replays.len() as u32).0 as usize];
-                let admission = replay.admission(request).filter(|first| first.request == *request);
-                let Some(finished) = admission.and_then(|first| replay.finished(first.id)) else {
-                    continue;
-                };
-                let result = match &finished.outcome {
-                    Outcome::Returned(result) => Ok(decode(result)),
-                    failed => Err(failed.clone()),
-                };
-                ended.insert(finished.request, (call.clone(), result));
+                let admissions = replay.admissions_of(request).iter();
+                let own = admissions.filter(|admission| admission.request == *request);
+                for finished in own.filter_map(|admission| replay.finished(admission.id)) {
+                    let result = match &finished.outcome {
+                        Outcome::Returned(result) => Ok(decode(result)),
+                        failed => Err(failed.clone()),
+                    };
+                    ended.insert(finished.request, (call.clone(), result));
+                }
             }
             workload.check(&Aftermath { app, replays, ended: ended.into_values().collect() });
         }
@@ -204,7 +269,15 @@ impl Clients {
 
     fn begin(&mut self, world: &mut World) {
         let workload = self.chance.index(self.workloads.len());
-        let mut job = match self.workloads[workload].workload.next(&mut self.chance) {
+        let action = self.workloads[workload].workload.next(&mut self.chance);
+        if let Action::Call(call) = &action
+            && self.chance.one_in(30)
+        {
+            return self.send_pipeline(world, workload, &call.actor);
+        }
+        let (Action::Read(call) | Action::Call(call)) = &action;
+        self.operator.notice(world, &call.actor, 1);
+        let mut job = match action {
             Action::Read(view) => self.read(world, &view),
             Action::Call(call) => {
                 let used = self.keys.get(&call.actor).filter(|_| self.chance.one_in(12)).cloned();
@@ -219,11 +292,38 @@ impl Clients {
             let twin_at = world.now() + self.chance.time(Duration::from_micros(10), ms(2_000));
             self.agenda.add(twin_at, Errand::Send(job.clone()));
         }
+        if let Operation::Call(request, until) = &job.operation
+            && self.chance.odds(self.oversized_odds)
+        {
+            let mut request = Request { key: self.text_key(), ..request.clone() };
+            let copies = swell(&mut self.chance, &mut request);
+            let node = self.any_node(world, job.kernel);
+            let job = Job::once(Purpose::Oversized, job.kernel, Operation::Call(request, *until));
+            (0..copies).for_each(|_| self.send_to(world, node, job.clone()));
+        }
         self.send(world, job);
     }
 
+    /// Sends one node many calls of one actor, and then all of them again, as a client does whose
+    /// connection has broken.
+    fn send_pipeline(&mut self, world: &mut World, workload: usize, actor: &ActorId) {
+        let (node, mut jobs) = (self.any_node(world, world.home(actor)), Vec::new());
+        for _ in 0..self.chance.scale(16..=255) {
+            if let Action::Call(call) = self.workloads[workload].workload.next(&mut self.chance)
+                && call.actor == *actor
+            {
+                let key = self.fresh_key(world);
+                jobs.push(self.call(world, workload, call, key, Until::Finished));
+            }
+        }
+        for job in jobs.iter().chain(&jobs) {
+            self.send_to(world, node, job.clone());
+        }
+        self.operator.notice(world, actor, 2 * jobs.len() as u64);
+    }
+
     fn call(&mut self, world: &World, workload: usize, call: Call, key: Key, until: Until) -> Job {
-        let kernel = world.app.home(&call.actor, world.shape.settings.kernels);
+        let kernel = world.home(&call.actor);
         let (actor, method) = (call.actor.clone(), call.method.clone());
         let argument = encode(&call.argument);
         let request = Request { principal: String::new(), key, actor, method, argument };
@@ -232,9 +332,10 @@ impl Clients {
     }
 
     fn read(&mut self, world: &World, view: &Call) -> Job {
-        let kernel = world.app.home(&view.actor, world.shape.settings.kernels);
+        let kernel = world.home(&view.actor);
         let shown = world.judge.clients.shown(kernel);
         let freshness = match self.chance.between(1..=6) {
+            _ if world.has_lost_batches() => Freshness::Linearizable,
             1 => Freshness::AtLeast(shown),
             2 => Freshness::AtLeast(BatchIndex(self.chance.between(0..=shown.0))),
             _ => Freshness::Linearizable,
@@ -243,27 +344,43 @@ impl Clients {
     }
 
     /// Half are version 7 UUIDs, which would be refused as too old if a wrong clock had its way.
-    /// Where keys expire, all are, since no other kind is safe to send again after its window.
     fn fresh_key(&mut self, world: &World) -> Key {
-        let random = self.chance.between(0..=u64::MAX >> 2);
-        if self.chance.one_in(2) && !world.shape.forgets_keys() {
-            return Key::Text(format!("{random:x}"));
+        if self.chance.one_in(2) {
+            return self.text_key();
         }
-        let stamp = u128::from(true_time(world.now()).0 << 16 | 0x7000);
+        let random = self.chance.between(0..=u64::MAX >> 2);
+        let stamp = u128::from(world.true_time().0 << 16 | 0x7000);
         Key::Uuid((stamp << 64 | 1 << 63 | u128::from(random)).to_be_bytes())
     }
 
-    fn send(&mut self, world: &mut World, mut job: Job) {
-        job.attempts += 1;
-        // Some clients know the leader, some still believe in one that was deposed, and the rest
-        // knock anywhere.
+    fn text_key(&mut self) -> Key {
+        Key::Text(format!("{:x}", self.chance.between(0..=u64::MAX)))
+    }
+
+    /// Some clients know the leader, some still believe in one that was deposed, and the rest knock
+    /// anywhere.
+    fn any_node(&mut self, world: &World, kernel: KernelId) -> NodeId {
         let leader = match self.chance.between(1..=4) {
-            1 => world.leader(job.kernel),
-            2 => world.claimants(job.kernel).first().copied(),
+            1 => world.leader(kernel),
+            2 => world.claimants(kernel).first().copied(),
             _ => None,
         };
-        let node = leader.unwrap_or_else(|| NodeId(self.chance.between(1..=world.shape.nodes)));
-        let patience = self.chance.time(ms(20), ms(4_000));
+        leader.unwrap_or_else(|| NodeId(self.chance.between(1..=world.shape.nodes)))
+    }
+
+    fn send(&mut self, world: &mut World, job: Job) {
+        let is_informed = job.purpose == Purpose::Operator && self.chance.one_in(2);
+        let leader = is_informed.then(|| world.leader(job.kernel)).flatten();
+        let node = leader.unwrap_or_else(|| self.any_node(world, job.kernel));
+        self.send_to(world, node, job);
+    }
+
+    fn send_to(&mut self, world: &mut World, node: NodeId, mut job: Job) {
+        job.attempts += 1;
+        let patience = match job.purpose {
+            Purpose::Operator => OPERATOR_PATIENCE,
+            _ => self.chance.time(ms(20), ms(4_000)),
+        };
         match world.ask(node, job.kernel, job.operation.clone(), patience) {
             Some(ticket) => {
                 self.timeouts.add(world.now() + patience + ms(1_000), ticket);
@@ -283,6 +400,10 @@ impl Clients {
 
 impl Job {
     fn new(kernel: KernelId, operation: Operation) -> Self {
-        Self { kernel, operation, persistent: true, attempts: 0 }
+        Self { persistent: true, ..Self::once(Purpose::Work, kernel, operation) }
+    }
+
+    fn once(purpose: Purpose, kernel: KernelId, operation: Operation) -> Self {
+        Self { purpose, kernel, operation, persistent: false, attempts: 0 }
     }
 }

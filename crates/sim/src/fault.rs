@@ -46,6 +46,8 @@ pub enum Fault {
     Blackout,
     /// A group loses its majority for some seconds.
     Outage,
+    /// The whole cluster is off for hours, and its nodes come back one by one.
+    Absence,
     /// A node hands over its leaderships and restarts.
     Drain,
     /// A node comes back with an empty disk.
@@ -56,7 +58,7 @@ pub enum Fault {
     DamagedLog,
     /// A checkpoint or a piece of history rots on disk.
     Rot,
-    /// More than a minority of a group's disks are wiped. Its kernel must stay shut.
+    /// More than a minority of a group's disks are wiped. Its kernel must stay shut until an operator vouches.
     MajorityWipe,
     /// Syncs take a long time.
     SlowDisk,
@@ -66,6 +68,8 @@ pub enum Fault {
     SlowRuns,
     /// Archives take a long time over each order.
     SlowArchive,
+    /// One node's archives do nothing at all for a long time.
+    StuckArchive,
     /// One node's wall clock jumps by hours, either way.
     ClockJump,
     /// Steady clocks run at different rates.
@@ -74,6 +78,14 @@ pub enum Fault {
     Diverge,
     /// A kernel is wanted on other nodes, or on more or fewer, and the nodes hear of it late or not at all.
     Move,
+    /// An operator pauses a vat that is in use, or limits its backlog.
+    PausedVat,
+    /// An operator lowers a kernel's quotas, so far that vats are parked.
+    LowQuota,
+    /// An operator retries, decides and discards incidents.
+    Remedy,
+    /// Clients send bursts of requests that have a part of up to a megabyte.
+    Oversized,
 }
 
 /// A set of kinds of fault.
@@ -89,14 +101,23 @@ impl Fault {
     /// nothing done, and a bug that needs the same fault three times running never shows.
     pub(crate) fn mix(chance: &mut Chance) -> Faults {
         let share = chance.pick(&[0.1, 0.2, 0.3, 0.5, 0.8]);
-        // These stop a kernel for long or for good, so they would hide every other bug there.
-        let is_rare = |fault| matches!(fault, Self::MajorityWipe | Self::Hibernation);
         let odds = |fault| match fault {
-            _ if is_rare(fault) => 0.03,
-            // This one gives every other new ground to strike.
-            Self::Move => 0.5,
+            // These stop a kernel for long or for good, so they would hide every other bug there.
+            Self::Hibernation => 0.03,
+            Self::MajorityWipe | Self::Absence => 0.1,
+            // This one costs much time and memory.
+            Self::Oversized => 0.1,
+            // These give every other new ground to strike.
+            Self::Move | Self::LowQuota => 0.5,
+            Self::PausedVat => 0.75,
             _ => share,
         };
-        Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect()
+        let mut faults: Faults =
+            Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect();
+        // No majority is wiped once a kernel has moved.
+        if faults.contains(&Self::MajorityWipe) {
+            faults.remove(&Self::Move);
+        }
+        faults
     }
 }

@@ -26,6 +26,8 @@ mod failure;
 mod fault;
 mod judge;
 mod nemesis;
+mod operator;
+mod oversized;
 mod probe;
 pub mod rehearsal;
 mod rollout;

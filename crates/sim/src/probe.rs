@@ -52,6 +52,11 @@ pub(crate) enum Probe {
     ReplacedUnderSiege,
     AbandonedUnderSiege,
     SpoiledAfterChange,
+    RefusedPaused,
+    RefusedTooLarge,
+    VatParked,
+    IncidentResolved,
+    ExpiredKeyAdmitted,
 }
 
 /// Where a probe is.

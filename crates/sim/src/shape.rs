@@ -78,6 +78,9 @@ impl Shape {
         let nodes = replicas as u64 + chance.pick(&[0, 0, 0, 1, 2, 4]);
         let kernels = chance.pick(&[1, 1, 2, 2, 2, 3, 4]);
         let heartbeat = Duration::from_millis(chance.between(30..=100));
+        // Where keys expire, batches are short, so that requests wait in queues while their keys age.
+        let forgets_keys = chance.one_in(4);
+        let fuel_max = if forgets_keys { 500_000 } else { 20_000_000 };
         let mut usually = |most_ms| chance.time(Duration::from_micros(100), ms(most_ms));
         Self {
             pace: Pace {
@@ -95,7 +98,7 @@ impl Shape {
 
                 gather: std::time::Duration::from_micros(chance.between(0..=3000)),
                 batch_bytes: chance.scale(64..=65_535) as usize,
-                batch_fuel: chance.scale(100_000..=20_000_000),
+                batch_fuel: chance.scale(100_000..=fuel_max),
                 checkpoint_bytes: chance.scale(512..=65_535),
                 checkpoint_fuel: chance.scale(1_000_000..=1_000_000_000),
             },
@@ -115,11 +118,7 @@ impl Shape {
                     window_bytes: chance.scale(256..=1 << 22),
                     ..Quotas::default()
                 },
-                key_window_ms: if chance.one_in(6) {
-                    chance.between(4_000..=8_000)
-                } else {
-                    900_000
-                },
+                key_window_ms: if forgets_keys { chance.scale(256..=8_000) } else { 900_000 },
                 kernels,
             },
             encodes: chance.one_in(3),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crank_kernel::Hash;
-use crank_node::Intervention;
+use crank_node::{Intervention, Reply};
 
 use crate::clients::Clients;
 use crate::failure::catch;
@@ -89,7 +89,7 @@ impl Simulator {
         let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
         let world = World::new(app, shape.clone(), chance.fork(), self.tracing);
         let nemesis = Nemesis::new(chance.fork(), faults.clone(), &world);
-        let clients = Clients::new(chance.fork(), (self.workloads)(&mut chance.fork()));
+        let clients = Clients::new(chance.fork(), (self.workloads)(&mut chance.fork()), &faults);
         let mut run = Run { chance, operator: Chance::new(!seed), world, clients, nemesis };
 
         // What goes wrong in the open often began with a false word, so the audit is held either way.
@@ -121,6 +121,10 @@ impl Run {
         if self.nemesis.shut.is_empty() {
             self.nemesis.rage(&mut self.world);
             self.clients.plan(&self.world, self.chance.scale(24..=200), storm);
+            if self.world.shape.forgets_keys() || self.chance.one_in(4) {
+                self.clients.plan_steady(&self.world, self.chance.between(64..=256) as u32, storm);
+            }
+            self.clients.operator.plan(&self.world, storm);
             let rollout = Rollout::plan(&mut self.operator, &self.world, storm);
             self.clients.roll_out(&self.world, rollout);
             self.pass(storm, |_| false);
@@ -128,8 +132,9 @@ impl Run {
         self.nemesis.relent(&mut self.world);
         if !self.nemesis.shut.is_empty() {
             self.stay_shut();
-            return self.reopen();
+            return self.reopen(storm);
         }
+        self.clients.operator.restore(&self.world);
         self.clients.plan(&self.world, 4, ms(500));
         self.demand("finish the clients' work", |run| run.clients.are_done());
         if self.chance.one_in(2) {
@@ -168,6 +173,7 @@ impl Run {
 
     /// A kernel that may have lost committed batches must not go on as if it had not.
     fn stay_shut(&mut self) {
+        self.clients.operator.stop();
         self.clients.deploy(&self.world, 0);
         self.pass(Duration::from_secs(6), |_| false);
         for (&kernel, &since) in &self.nemesis.shut {
@@ -182,9 +188,9 @@ impl Run {
 
     /// The operator accepts the loss. No promise covers what follows, but the kernels must work again,
     /// unless a survivor lacks the checkpoint that its log goes on from, and says so.
-    fn reopen(&mut self) {
+    fn reopen(&mut self, span: Duration) {
         self.world.judge.adjourned = true;
-        self.clients = Clients::new(self.chance.fork(), Vec::new());
+        self.clients.abandon();
         for &kernel in self.nemesis.shut.keys() {
             for node in self.world.shape.placement.group(kernel).to_vec() {
                 self.world.intervene(node, kernel, Intervention::Vouch);
@@ -199,6 +205,20 @@ impl Run {
         }
         assert!(has_reopened(self), "the cluster does not reopen{}", self.world.describe());
         self.world.probes.reach(Probe::KernelReopened);
+
+        self.clients.deploy(&self.world, 1);
+        self.demand("activate the app again", |run| run.clients.are_done());
+        // Its actors may have been lost, or never opened.
+        self.clients.set_up(&self.world);
+        self.clients.plan(&self.world, self.chance.scale(24..=200), span);
+        self.clients.operator.plan(&self.world, span);
+        self.pass(span, |_| false);
+        self.clients.operator.restore(&self.world);
+        self.demand("work after it was reopened", |run| run.clients.are_done());
+        self.demand("come to rest after it was reopened", |run| {
+            run.world.now() >= run.world.last_write + QUIET && run.world.agrees()
+        });
+        self.world.assert_histories_replay();
     }
 
     /// The checks that need a cluster at rest.
@@ -229,7 +249,12 @@ impl Run {
             let glance = self.world.now() + ms(100);
             let until = end.min(glance).min(self.clients.due()).min(self.nemesis.due());
             if let Some((ticket, reply)) = self.world.advance(until) {
+                let is_release =
+                    self.clients.is_rollout(ticket) && matches!(reply, Some(Reply::Done(_)));
                 self.clients.hear(&mut self.world, ticket, reply);
+                if is_release {
+                    self.nemesis.provoke(&mut self.world);
+                }
             }
             self.nemesis.act(&mut self.world);
             self.clients.act(&mut self.world);

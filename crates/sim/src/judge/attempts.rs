@@ -6,7 +6,7 @@ use std::time::Duration;
 use crank_kernel::{BatchIndex, Code, KernelId};
 use crank_node::{Freshness, Instant, NodeId, Operation, Reply, Ticket, Until};
 
-use super::replay::{Replay, scope};
+use super::replay::Replay;
 use crate::Probes;
 use crate::probe::Probe;
 
@@ -29,7 +29,7 @@ pub(crate) struct Attempt {
     /// When its node took it, on that node's clock.
     pub taken_at: Instant,
     due: Option<Instant>,
-    sent_at: Duration,
+    pub sent_at: Duration,
     /// The latest batch that any client had been shown by then.
     shown: BatchIndex,
     fate: Fate,
@@ -97,6 +97,8 @@ impl Attempts {
         let waits = matches!(attempt.operation, Operation::Call(_, Until::Finished));
         assert!(!(waits && matches!(reply, Reply::Saved(..))), "#{} is not finished", ticket.0);
         probes.reach_if(attempt.fate == Fate::Refused(Code::Overloaded), Probe::RefusedOverloaded);
+        probes.reach_if(attempt.fate == Fate::Refused(Code::Paused), Probe::RefusedPaused);
+        probes.reach_if(attempt.fate == Fate::Refused(Code::TooLarge), Probe::RefusedTooLarge);
         attempt
     }
 
@@ -125,27 +127,28 @@ impl Attempts {
         let mut explained = BTreeSet::new();
         for (ticket, attempt) in self.attempts.iter().enumerate() {
             let Operation::Call(request, _) = &attempt.operation else { continue };
-            let admission = replays[attempt.kernel.0 as usize].admission(request);
-            let mine = admission.filter(|admission| admission.request == *request);
-            let mine = mine.filter(|admission| attempt.sent_at <= admission.cut_at);
+            let admissions = replays[attempt.kernel.0 as usize].admissions_of(request);
+            let is_absent = admissions.is_empty();
+            let mine = admissions.iter().filter(|admission| admission.request == *request);
+            let mut mine = mine.filter(|admission| attempt.sent_at <= admission.cut_at);
             match attempt.fate {
                 Fate::Refused(Code::KeyConflict) => {
                     probes.reach(Probe::RefusedKeyConflict);
-                    let rival = admission.is_some_and(|admission| admission.request != *request);
+                    let rival = admissions.iter().any(|admission| admission.request != *request);
                     assert!(rival, "#{ticket} was refused for a conflict that is not in the log");
                 }
-                Fate::Refused(_) => probes.reach_if(admission.is_none(), Probe::RefusalNotRetried),
+                Fate::Refused(_) => probes.reach_if(is_absent, Probe::RefusalNotRetried),
                 Fate::Unknown | Fate::Answered => {
-                    explained.extend(mine.map(|_| scope(request)));
+                    explained.extend(mine.clone().map(|admission| admission.id));
                     let unknown = attempt.fate == Fate::Unknown;
-                    probes.reach_if(unknown && mine.is_some(), Probe::UnknownWasAdmitted);
-                    probes.reach_if(admission.is_none(), Probe::UnknownWasNotAdmitted);
+                    probes.reach_if(unknown && mine.next().is_some(), Probe::UnknownWasAdmitted);
+                    probes.reach_if(is_absent, Probe::UnknownWasNotAdmitted);
                 }
             }
         }
         for admission in replays.iter().flat_map(Replay::admissions) {
             assert!(
-                explained.contains(&scope(&admission.request)),
+                explained.contains(&admission.id),
                 "promise 1: every attempt so far was refused, yet this is admitted as {}: {:?}",
                 admission.id,
                 admission.request,

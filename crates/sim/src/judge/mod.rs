@@ -13,6 +13,7 @@
 mod attempts;
 mod contact;
 mod ledger;
+mod memory;
 mod outbound;
 mod replay;
 mod replicas;
@@ -30,9 +31,10 @@ use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply
 use crate::probe::Probe;
 use crate::world::{Machine, true_time};
 use crate::{App, Probes, Shape};
-use attempts::Attempts;
+use attempts::{Attempt, Attempts};
 use contact::Contact;
 use ledger::Ledger;
+use memory::Memory;
 pub(crate) use replay::Replay;
 use replay::{Claim, Statement};
 use replicas::Replicas;
@@ -52,8 +54,11 @@ pub(crate) struct Judge {
     contact: Contact,
     dockets: BTreeMap<KernelId, Docket>,
     key_window_ms: u64,
+    memory: Memory,
     /// When a stream last carried a message that it had never carried before.
     pub last_news: Duration,
+    /// How much time has passed while the whole cluster was off.
+    pub skipped: Duration,
     /// An operator has written off part of a true log, so nothing more is held against the ledgers.
     pub adjourned: bool,
     /// More disks were wiped than the promises allow for, so history may be gone.
@@ -92,7 +97,9 @@ impl Judge {
             contact: Contact::default(),
             dockets: shape.placement.kernels().map(|kernel| (kernel, docket(kernel))).collect(),
             key_window_ms: shape.settings.key_window_ms,
+            memory: Memory::new(shape),
             last_news: Duration::ZERO,
+            skipped: Duration::ZERO,
             adjourned: false,
             expects_loss: false,
             calls: BTreeMap::new(),
@@ -119,13 +126,14 @@ impl Judge {
     pub fn worst_lateness_ms(&self, kernel: KernelId) -> u64 {
         let lateness = self.dockets[&kernel].ledger.pinned().iter().filter_map(|proposal| {
             let batch = Batch::decode(&proposal.batch).ok().filter(|it| *it != Batch::default())?;
-            true_time(proposal.cut_at).0.checked_sub(batch.time.0)
+            true_time(proposal.cut_at, self.skipped).0.checked_sub(batch.time.0)
         });
         lateness.max().unwrap_or(0)
     }
 
     pub fn started(&mut self, node: NodeId, steady: Instant) {
         self.contact.started(node, steady);
+        self.memory.started(node);
     }
 
     /// The members that any leader of a kernel has last named.
@@ -173,12 +181,14 @@ impl Judge {
         probes: &mut Probes,
     ) {
         if self.adjourned {
-            return;
+            let batches = write.entries.iter().filter_map(|it| Batch::decode(&it.batch).ok());
+            return batches.flat_map(|batch| batch.inputs).for_each(|it| self.note_news(now, &it));
         }
         let (node, kernel) = (machine.id, write.kernel);
         probes.reach_if(write.clear, Probe::LogCleared);
         if let Some(cut) = write.cut.filter(|_| !write.clear) {
             probes.reach(Probe::LogCut);
+            self.memory.cut(kernel, cut);
             let docket @ Docket { histories, .. } = &self.dockets[&kernel];
             assert!(
                 docket.holders(cut).next().is_some(),
@@ -201,7 +211,7 @@ impl Judge {
         if batch.time == Batch::default().time && batch.inputs.is_empty() {
             return;
         }
-        let (docket, true_ms) = (self.docket(kernel), true_time(now).0);
+        let (true_ms, docket) = (true_time(now, self.skipped).0, self.docket(kernel));
         docket.time_ms = docket.time_ms.max(batch.time.0);
         assert!(
             (true_ms - LATE_MS_MAX..=true_ms + EARLY_MS_MAX).contains(&docket.time_ms),
@@ -209,27 +219,37 @@ impl Judge {
             docket.time_ms as i64 - true_ms as i64,
         );
         for input in batch.inputs {
+            self.note_news(now, &input);
             match input {
                 Input::Request(_) | Input::Command(_) | Input::Directive(_) => assert!(
                     self.contact.may_have_majority(node, members),
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"
                 ),
-                Input::Fetched(_) => self.last_news = now,
+                Input::Fetched(_) => {}
                 // It has left its kernel, so all that it says must be in that one's durable log.
                 Input::Packet(packet) => {
                     assert_eq!(packet.to, kernel, "a packet is in the wrong kernel's log");
-                    let end = packet.first + u64::from(packet.count);
-                    let offered = self.docket(packet.from).offered.entry(kernel).or_default();
-                    if end > *offered {
-                        *offered = end;
-                        self.last_news = now;
-                    }
                     let sender = self.docket(packet.from);
                     let claim = Claim { at: now, by: node, statement: Statement::Sent(packet) };
                     sender.claims.entry(sender.ledger.frontier()).or_default().push(claim);
                 }
             }
+        }
+    }
+
+    fn note_news(&mut self, now: Duration, input: &Input) {
+        match input {
+            Input::Fetched(_) => self.last_news = now,
+            Input::Packet(packet) => {
+                let end = packet.first + u64::from(packet.count);
+                let offered = self.docket(packet.from).offered.entry(packet.to).or_default();
+                if end > *offered {
+                    *offered = end;
+                    self.last_news = now;
+                }
+            }
+            Input::Request(_) | Input::Command(_) | Input::Directive(_) => {}
         }
     }
 
@@ -256,8 +276,8 @@ impl Judge {
             return;
         }
         let attempt = self.clients.answered(ticket, reply, probes);
-        let (kernel, operation, taken_at) =
-            (attempt.kernel, attempt.operation.clone(), attempt.taken_at);
+        let &Attempt { kernel, taken_at, sent_at, .. } = attempt;
+        let operation = attempt.operation.clone();
         let named = self.dockets[&kernel].ledger.named();
         if matches!(operation, Operation::Call(..)) && self.contact.alone(node, named, taken_at) {
             probes.reach(Probe::RefusedWithoutMajority);
@@ -272,8 +292,13 @@ impl Judge {
                 Reply::Refused(Problem { code: Code::KeyExpired, .. }),
             ) => {
                 probes.reach(Probe::RefusedKeyExpired);
-                let Key::Uuid(uuid) = request.key else { panic!("a key of text has no age") };
-                let age_ms = true_time(now).0 - (u128::from_be_bytes(uuid) >> 80) as u64;
+                let age_ms = match request.key {
+                    Key::Uuid(uuid) => {
+                        true_time(now, self.skipped).0 - (u128::from_be_bytes(uuid) >> 80) as u64
+                    }
+                    // It has no age but the time that a copy of the request has waited.
+                    Key::Text(_) => (now + self.skipped - sent_at).as_millis() as u64,
+                };
                 let early = age_ms + EARLY_MS_MAX < self.key_window_ms;
                 return assert!(!early, "#{} has a key that expires after {age_ms} ms", ticket.0);
             }
@@ -331,6 +356,9 @@ impl Judge {
         if self.adjourned {
             return;
         }
+        if let Report::Loaded { .. } = report {
+            self.memory.loaded(by, kernel);
+        }
         let docket = self.docket(kernel);
         match report {
             Report::Sealed(checkpoint) => {
@@ -358,6 +386,7 @@ impl Judge {
             if self.adjourned {
                 continue;
             }
+            self.memory.inspect(at, machine, status.kernel);
             let is_alone = ledger::is_quorum(&status.members, |node| node == by);
             let docket = self.docket(status.kernel);
             assert!(
@@ -377,14 +406,14 @@ impl Judge {
     /// Replays every kernel's true log, and checks all that was said against it.
     pub fn audit(&self, app: &App, shape: &Shape, probes: &mut Probes) -> Vec<Replay> {
         let replays = self.dockets.iter().map(|(&kernel, docket)| {
-            let mut replay = Replay::new(kernel, app, &shape.settings);
+            let mut replay = Replay::new(kernel, app, shape);
             let check = |replay: &Replay| {
                 let claims = docket.claims.get(&replay.batch()).into_iter().flatten();
                 claims.for_each(|claim| replay.check(claim));
             };
             check(&replay);
             for proposal in docket.ledger.pinned() {
-                replay.run(proposal, probes);
+                replay.run(&proposal.batch, proposal.cut_at, probes);
                 check(&replay);
             }
             replay

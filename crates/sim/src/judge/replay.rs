@@ -7,17 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, BatchIndex, Command, Fetch, Finished, Hash, Input, Kernel,
-    KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, Settings,
-    StreamPosition,
+    KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, StreamPosition, Time,
 };
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
 
-use super::ledger::Proposal;
 use super::twin::Twin;
 use crate::probe::Probe;
 use crate::trace::brief;
-use crate::{App, Probes};
+use crate::{App, Probes, Shape};
+
+/// A log may hold this many times the bytes that call for a checkpoint, before it takes one. Replicas
+/// keep all of that in memory, and it becomes one segment of history.
+const CHECKPOINT_OVERDUE_MAX: u64 = 16;
 
 /// Something that a node said about the state after one batch.
 pub(crate) struct Claim {
@@ -45,7 +47,7 @@ pub(crate) enum Statement {
 }
 
 /// What makes two calls one request.
-pub(crate) type Scope = (ActorId, Vec<u8>);
+type Scope = (ActorId, Vec<u8>);
 
 /// A request that the log admits.
 pub(crate) struct Admission {
@@ -53,6 +55,16 @@ pub(crate) struct Admission {
     pub id: RequestId,
     /// When the batch that carried it was cut.
     pub cut_at: Duration,
+    /// The time of the batch that ended it.
+    ended_at: Option<Time>,
+}
+
+/// An input that has had no notice yet.
+struct Waiting {
+    input: Input,
+    cut_at: Duration,
+    /// The time of its batch.
+    logged_at: Time,
 }
 
 /// The reference for one kernel.
@@ -66,8 +78,14 @@ pub(crate) struct Replay {
     /// The root, if the last batch asked for a checkpoint.
     root: Option<Hash>,
     /// The inputs that have had no notice yet.
-    waiting: BTreeMap<Attempt, (Input, Duration)>,
-    admitted: BTreeMap<Scope, Admission>,
+    waiting: BTreeMap<Attempt, Waiting>,
+    /// There are several only for a key that was used again after its window.
+    admitted: BTreeMap<Scope, Vec<Admission>>,
+    scopes: BTreeMap<RequestId, Scope>,
+    key_window_ms: u64,
+    checkpoint_bytes: u64,
+    /// The size of the batches since the last checkpoint. None counts for more than `checkpoint_bytes`.
+    bytes_since_checkpoint: u64,
     finished: BTreeMap<RequestId, Finished>,
     done: Vec<Command>,
     /// The messages sent, by receiver, first number and count.
@@ -79,7 +97,8 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(id: KernelId, app: &App, settings: &Settings) -> Self {
+    pub fn new(id: KernelId, app: &App, shape: &Shape) -> Self {
+        let Shape { settings, limits, .. } = shape;
         Self {
             id,
             kernel: Kernel::new(id, settings.clone(), app.sandbox.clone()),
@@ -89,6 +108,10 @@ impl Replay {
             root: Some(RootSum::default().root()),
             waiting: BTreeMap::new(),
             admitted: BTreeMap::new(),
+            scopes: BTreeMap::new(),
+            key_window_ms: settings.key_window_ms,
+            checkpoint_bytes: limits.checkpoint_bytes,
+            bytes_since_checkpoint: 0,
             finished: BTreeMap::new(),
             done: Vec::new(),
             sent: BTreeMap::new(),
@@ -97,12 +120,14 @@ impl Replay {
         }
     }
 
-    pub fn run(&mut self, proposal: &Proposal, probes: &mut Probes) {
-        let batch = Batch::decode(&proposal.batch).expect("a committed batch decodes");
+    pub fn run(&mut self, bytes: &Bytes, cut_at: Duration, probes: &mut Probes) {
+        let batch = Batch::decode(bytes).expect("a committed batch decodes");
         let outputs = self.kernel.run(&batch).expect("a lone kernel has no faults");
         self.twin.follow(&batch, &self.kernel, &outputs);
         let (index, hash) = (outputs.batch, outputs.hash);
-        self.history.push(Recorded { index, batch: proposal.batch.clone(), hash });
+        self.history.push(Recorded { index, batch: bytes.clone(), hash });
+        self.check_checkpoint_comes(bytes.len() as u64, batch.checkpoint);
+        self.check_parked(probes);
         self.root = batch.checkpoint.then(|| {
             self.twin.restore(self.kernel.checkpoint().seal(&mut self.sum), &self.kernel);
             self.sum.root()
@@ -113,7 +138,9 @@ impl Replay {
                 probes.reach_if(count > 0 && first <= *offered, Probe::PacketRepeatedInLog);
                 *offered = (*offered).max((first + u64::from(count)).saturating_sub(1));
             } else if !matches!(input, Input::Fetched(_)) {
-                self.waiting.insert(Attempt { batch: index, position }, (input, proposal.cut_at));
+                let logged_at = outputs.pressure.time;
+                let attempt = Attempt { batch: index, position };
+                self.waiting.insert(attempt, Waiting { input, cut_at, logged_at });
             }
         }
         for Packet { to, first, count, messages, .. } in outputs.packets {
@@ -123,13 +150,40 @@ impl Replay {
         outputs.notices.into_iter().for_each(|notice| self.note(notice, probes));
     }
 
+    fn check_checkpoint_comes(&mut self, bytes: u64, is_checkpoint: bool) {
+        self.bytes_since_checkpoint += bytes.min(self.checkpoint_bytes);
+        assert!(
+            self.bytes_since_checkpoint <= CHECKPOINT_OVERDUE_MAX * self.checkpoint_bytes,
+            "kernel {} has logged {} bytes by batch {} without a checkpoint, which is due after {}",
+            self.id,
+            self.bytes_since_checkpoint,
+            self.batch(),
+            self.checkpoint_bytes,
+        );
+        if is_checkpoint {
+            self.bytes_since_checkpoint = 0;
+        }
+    }
+
+    /// A vat is woken as its messages go, so one that is parked with none waiting would stay so.
+    fn check_parked(&self, probes: &mut Probes) {
+        let Answer::Parked(parked) = self.query(&Query::Parked) else { return };
+        probes.reach_if(!parked.is_empty(), Probe::VatParked);
+        for vat in parked {
+            let (id, batch) = (self.id, self.batch());
+            assert!(vat.sent > 0, "batch {batch} of kernel {id} leaves {vat:?} for no reason");
+        }
+    }
+
     fn note(&mut self, notice: Notice, probes: &mut Probes) {
-        let mut input = |attempt| self.waiting.remove(attempt).expect("one notice for each input");
+        let mut take = |attempt| self.waiting.remove(attempt).expect("one notice for each input");
         match &notice {
-            Notice::Refused(attempt, _) => drop(input(attempt)),
-            Notice::Done(attempt) => match input(attempt) {
-                (Input::Command(command), _) => self.done.push(command),
-                (Input::Directive(directive), _) => {
+            Notice::Refused(attempt, _) => drop(take(attempt)),
+            Notice::Done(attempt) => match take(attempt).input {
+                Input::Command(command) => self.done.push(command),
+                Input::Directive(directive) => {
+                    let resolves = matches!(directive.command, Command::Resolve { .. });
+                    probes.reach_if(resolves, Probe::IncidentResolved);
                     self.done.push(directive.command);
                     let Answer::Versions(kept) = self.query(&Query::Versions) else { return };
                     let drains = kept.iter().any(|it| it.role == Role::Previous && it.tasks > 0);
@@ -138,25 +192,49 @@ impl Replay {
                 _ => panic!("{notice:?} is for no command"),
             },
             &Notice::Saved(ref attempt, id) => {
-                let (Input::Request(request), cut_at) = input(attempt) else {
+                let Waiting { input: Input::Request(request), cut_at, logged_at } = take(attempt)
+                else {
                     panic!("{notice:?} is for no request");
                 };
-                probes.reach_if(self.admission(&request).is_some(), Probe::KeyRepeatedInLog);
-                let admission = Admission { request: request.clone(), id, cut_at };
-                let first = self.admitted.entry(scope(&request)).or_insert(admission);
-                assert_eq!((first.id, &first.request), (id, &request), "one key is two requests");
+                self.admit(Admission { request, id, cut_at, ended_at: None }, logged_at, probes);
             }
             Notice::Finished(finished) => {
                 let first = self.finished.entry(finished.request).or_insert(finished.clone());
                 assert_eq!(first, finished, "one key has two answers");
+                let admissions = self.admitted.get_mut(&self.scopes[&finished.request]);
+                let admission = admissions.and_then(|all| all.last_mut()).expect("it was saved");
+                admission.ended_at.get_or_insert(self.kernel.pressure().time);
             }
         }
+    }
+
+    /// Checks that one key is one request. Only a key of text may stand for a second, and only in an
+    /// attempt that was logged more than the window after the first had ended.
+    fn admit(&mut self, new: Admission, logged_at: Time, probes: &mut Probes) {
+        let admissions = self.admitted.entry(scope(&new.request)).or_default();
+        if let Some(last) = admissions.last() {
+            probes.reach(Probe::KeyRepeatedInLog);
+            if (last.id, &last.request) == (new.id, &new.request) {
+                return;
+            }
+            let is_late = last.ended_at.is_some_and(|end| logged_at.0 > end.0 + self.key_window_ms);
+            assert!(
+                is_late && matches!(new.request.key, Key::Text(_)),
+                "promise 1: one key is two requests, {} and {}: {:?}",
+                last.id,
+                new.id,
+                new.request,
+            );
+            probes.reach(Probe::ExpiredKeyAdmitted);
+        }
+        self.scopes.insert(new.id, scope(&new.request));
+        admissions.push(new);
     }
 
     /// Checks a claim about the batch that was run last.
     pub fn check(&self, claim: &Claim) {
         let saved = |request, id| {
-            self.admission(request).is_some_and(|first| first.id == id && first.request == *request)
+            self.admissions_of(request).iter().any(|it| it.id == id && it.request == *request)
         };
         let (promise, holds) = match &claim.statement {
             Statement::Saved(request, id, hash) => {
@@ -218,13 +296,13 @@ impl Replay {
         &self.history
     }
 
-    /// The request that holds the same key as this one, if any does.
-    pub fn admission(&self, request: &Request) -> Option<&Admission> {
-        self.admitted.get(&scope(request))
+    /// The requests that have held the same key as this one.
+    pub fn admissions_of(&self, request: &Request) -> &[Admission] {
+        self.admitted.get(&scope(request)).map_or(&[], Vec::as_slice)
     }
 
     pub fn admissions(&self) -> impl Iterator<Item = &Admission> {
-        self.admitted.values()
+        self.admitted.values().flatten()
     }
 
     pub fn finished(&self, request: RequestId) -> Option<&Finished> {
@@ -239,7 +317,7 @@ impl Replay {
     }
 }
 
-pub(crate) fn scope(request: &Request) -> Scope {
+fn scope(request: &Request) -> Scope {
     let key = match &request.key {
         Key::Uuid(uuid) => uuid.as_slice(),
         Key::Text(text) => text.as_bytes(),

@@ -44,8 +44,9 @@ impl Replicas {
                 self.drilled.contains(&replica),
                 "promise 2: kernel {kernel} halts on n{node}, which nobody made diverge: {reason}"
             );
-            // An order to repair may be waiting in its inbox.
-            if machine.is_idle() {
+            // An order to repair may be waiting in its inbox, or its archive may be about to find that
+            // there was one, of which the log has lost the record.
+            if machine.is_idle() && !machine.is_checking_halt(kernel) {
                 let boot = *self.halted.entry(replica).or_insert(machine.boots);
                 probes.reach_if(boot < machine.boots, Probe::HaltedAcrossRestart);
             }

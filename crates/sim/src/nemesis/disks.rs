@@ -15,7 +15,9 @@ impl Nemesis {
     /// Now and then takes a backup, for someone to restore by mistake.
     pub(super) fn keep_copy(&mut self, world: &World, node: NodeId) {
         let copies = self.copies.entry(node).or_default();
-        if self.faults.contains(&Fault::Rollback) && (copies.is_empty() || self.chance.one_in(8)) {
+        let is_needed =
+            [Fault::Rollback, Fault::MajorityWipe].iter().any(|it| self.faults.contains(it));
+        if is_needed && (copies.is_empty() || self.chance.one_in(8)) {
             if copies.len() == COPIES_MAX {
                 copies.remove(self.chance.index(COPIES_MAX));
             }
@@ -73,8 +75,9 @@ impl Nemesis {
 
     /// Wipes a majority of a group, and leaves witnesses. A group in which nobody remembers anything
     /// cannot be told from a new one, so no group is left in that state.
-    pub(super) fn wipe_majority(&mut self, world: &mut World, group: &[NodeId]) {
-        if world.has_moved() {
+    pub(super) fn wipe_majority(&mut self, world: &mut World, kernel: KernelId, group: &[NodeId]) {
+        // It mostly waits until there is something to lose.
+        if world.has_moved() || world.judge.frontier(kernel).0 < self.chance.between(0..=160) {
             return;
         }
         let (victims, placement) = (&group[..world.shape.majority()], &world.shape.placement);
@@ -104,5 +107,33 @@ impl Nemesis {
             world.swap_disk(node, Disk::default());
             world.kernels_of(node).into_iter().for_each(|id| self.wounds.wound(world, id, node));
         }
+        if !self.chance.one_in(4) {
+            for &node in &group[victims.len()..] {
+                self.restore_backup(world, kernel, node);
+            }
+        }
+    }
+
+    /// Gives one replica an earlier copy of its data, which its peer kernels have seen it go beyond.
+    fn restore_backup(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
+        let remembers = |copy: &&Disk| {
+            let is_whole = copy.files.get(&kernel).is_some_and(|files| files.rotten().is_empty());
+            is_whole && copy.logs.get(&kernel).is_some_and(|log| !log.entries.is_empty())
+        };
+        let copies: Vec<_> =
+            self.copies.get(&node).into_iter().flatten().filter(remembers).collect();
+        if copies.is_empty() {
+            return;
+        }
+        // Later copies hold more unfinished work.
+        let age = self.chance.scale(1..=copies.len() as u64) as usize;
+        let mut copy = copies[copies.len() - age].clone();
+        self.take_down(world, node, Death::PowerLoss);
+        let mut disk = world.copy_disk(node);
+        disk.logs.extend(copy.logs.remove_entry(&kernel));
+        disk.files.extend(copy.files.remove_entry(&kernel));
+        world.tell(format_args!("n{node} k{kernel} is restored from a backup"));
+        world.swap_disk(node, disk);
+        self.wounds.wound(world, kernel, node);
     }
 }

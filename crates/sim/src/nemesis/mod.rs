@@ -30,6 +30,9 @@ const HIBERNATION: Duration = Duration::from_secs(11);
 const WEATHER: [Fault; 5] =
     [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::Garbling, Fault::MissedAlarm];
 
+/// The faults that clients and the operator bring about.
+const HUMAN: [Fault; 4] = [Fault::PausedVat, Fault::LowQuota, Fault::Remedy, Fault::Oversized];
+
 /// The author of a storm.
 pub(crate) struct Nemesis {
     chance: Chance,
@@ -67,6 +70,7 @@ enum Move {
     Clog(NodeId, Duration),
     /// Back to its usual pace.
     Hurry(NodeId),
+    Unstick(NodeId),
     MakeRoom(NodeId),
     /// Tell it the placement.
     Inform(NodeId),
@@ -74,7 +78,7 @@ enum Move {
 
 impl Nemesis {
     pub fn new(mut chance: Chance, faults: Faults, world: &World) -> Self {
-        let striking = faults.iter().filter(|fault| !WEATHER.contains(fault));
+        let striking = faults.iter().filter(|it| !WEATHER.contains(it) && !HUMAN.contains(it));
         let arsenal =
             striking.flat_map(|&fault| vec![fault; chance.scale(1..=7) as usize]).collect();
         let election = world.shape.timing.election;
@@ -134,6 +138,7 @@ impl Nemesis {
             if self.drained.get(&node) == Some(&world.machines[&node].boots) {
                 world.stop(node, Death::Killed);
             }
+            self.make(world, Move::Unstick(node));
             for undo in [Move::Start, Move::Resume, Move::Hurry, Move::MakeRoom, Move::Inform] {
                 self.make(world, undo(node));
             }
@@ -143,6 +148,13 @@ impl Nemesis {
     /// How much longer a storm must be for its faults to run their course.
     pub fn longest_fault(&self) -> Duration {
         if self.faults.contains(&Fault::Hibernation) { HIBERNATION } else { Duration::ZERO }
+    }
+
+    /// Something has just happened that a fault could leave half done. Now and then one strikes at once.
+    pub fn provoke(&mut self, world: &mut World) {
+        if self.raging && !self.arsenal.is_empty() && self.chance.one_in(2) {
+            self.strike_any(world);
+        }
     }
 
     pub fn due(&self) -> Duration {
@@ -159,9 +171,7 @@ impl Nemesis {
     fn make(&mut self, world: &mut World, next: Move) {
         match next {
             Move::Strike => {
-                let fault = self.chance.pick(&self.arsenal);
-                self.strikes.push((world.now(), fault));
-                self.strike(world, fault);
+                self.strike_any(world);
                 self.agenda.add(world.now() + self.chance.within(self.gap * 2), Move::Strike);
             }
             Move::Review => {
@@ -183,6 +193,7 @@ impl Nemesis {
                 world.network.clog(node, until);
             }
             Move::Hurry(node) => world.machine(node).pace = world.shape.pace,
+            Move::Unstick(node) => world.machine(node).is_archive_stuck = false,
             Move::Inform(node) => world.inform(node),
             Move::MakeRoom(node) => world.set_room(node, Room::Plenty),
         }
@@ -206,6 +217,12 @@ impl Nemesis {
         }
     }
 
+    fn strike_any(&mut self, world: &mut World) {
+        let fault = self.chance.pick(&self.arsenal);
+        self.strikes.push((world.now(), fault));
+        self.strike(world, fault);
+    }
+
     fn strike(&mut self, world: &mut World, fault: Fault) {
         let kernel = KernelId(self.chance.index(world.shape.placement.kernels().len()) as u32);
         let group = self.chance.shuffled(world.shape.placement.group(kernel).iter().copied());
@@ -221,6 +238,9 @@ impl Nemesis {
             | Fault::Garbling
             | Fault::MissedAlarm => {
                 unreachable!("weather does not strike")
+            }
+            Fault::PausedVat | Fault::LowQuota | Fault::Remedy | Fault::Oversized => {
+                unreachable!("people bring these about")
             }
             Fault::Echo => (0..self.chance.scale(1..=40)).for_each(|_| world.echo()),
             Fault::FalseAlarm => {
@@ -282,6 +302,10 @@ impl Nemesis {
                     self.restart(member, end);
                 }
             }
+            Fault::Absence => {
+                world.shape.node_ids().for_each(|id| self.take_down(world, id, Death::PowerLoss));
+                world.skip(Duration::from_secs(60 * self.chance.scale(32..=3_000)));
+            }
             Fault::Drain => {
                 self.drained.insert(node, world.machines[&node].boots);
                 world.tell(format_args!("n{node} drains"));
@@ -292,7 +316,7 @@ impl Nemesis {
                 self.spoil_disk(world, fault, node)
             }
             Fault::Rot => self.rot(world, kernel, group[0]),
-            Fault::MajorityWipe => self.wipe_majority(world, &group),
+            Fault::MajorityWipe => self.wipe_majority(world, kernel, &group),
             Fault::SlowDisk | Fault::SlowRuns | Fault::SlowArchive => {
                 let slow = self.chance.time(ms(20), world.shape.timing.election * 2);
                 world.tell(format_args!("n{node} suffers {fault}: {slow:?}"));
@@ -303,6 +327,12 @@ impl Nemesis {
                     _ => &mut pace.archive,
                 } = slow;
                 self.agenda.add(end, Move::Hurry(node));
+            }
+            Fault::StuckArchive => {
+                world.tell(format_args!("n{node}'s archives are stuck"));
+                world.machine(node).is_archive_stuck = true;
+                let time = world.shape.timing.election * self.chance.scale(2..=31) as u32;
+                self.agenda.add(now + time, Move::Unstick(node));
             }
             Fault::FullDisk => {
                 world.set_room(node, self.chance.pick(&[Room::Short, Room::None]));

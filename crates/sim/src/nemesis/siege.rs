@@ -14,7 +14,7 @@ use crate::world::Room;
 use crate::{Death, Fault, World};
 
 /// The faults that can last. The first four leave nothing of a node to be seen.
-const LASTING: [Fault; 7] = [
+const LASTING: [Fault; 8] = [
     Fault::Kill,
     Fault::PowerLoss,
     Fault::Pause,
@@ -22,6 +22,7 @@ const LASTING: [Fault; 7] = [
     Fault::OneWay,
     Fault::PartialPartition,
     Fault::FullDisk,
+    Fault::StuckArchive,
 ];
 
 impl Nemesis {
@@ -54,6 +55,7 @@ impl Nemesis {
                 Fault::PowerLoss => world.stop(node, Death::PowerLoss),
                 Fault::Pause => world.pause(node, false),
                 Fault::FullDisk => world.set_room(node, Room::None),
+                Fault::StuckArchive => world.machine(node).is_archive_stuck = true,
                 // Streams go from leader to leader and nothing relays them, so two kernels whose
                 // leaders cannot reach each other do wait for that link.
                 Fault::PartialPartition if world.shape.settings.kernels > 1 => {

@@ -9,7 +9,8 @@ use crate::nemesis::Nemesis;
 use crate::{Chance, Fault, Faults, World};
 
 /// These stop a kernel for long or for good, which is the operator's concern and not the app's.
-const SPARED: [Fault; 2] = [Fault::MajorityWipe, Fault::Hibernation];
+const SPARED: [Fault; 4] =
+    [Fault::MajorityWipe, Fault::Hibernation, Fault::Absence, Fault::StuckArchive];
 
 pub(super) struct Storms {
     pub nemesis: Nemesis,

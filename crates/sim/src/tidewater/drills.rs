@@ -8,11 +8,17 @@ use crate::{Action, Aftermath, Call, Chance, Workload};
 
 const SINKS: [&str; 2] = ["sink0", "sink1"];
 
+/// A firm that is never opened, so that notices to it become dead letters.
+const NOBODY: &str = "nobody";
+
 /// Sends numbered notices, and checks that each arrived once and in order.
 pub struct Floods;
 
 /// Calls from drill to drill across kernels, and checks that every hop was made.
-pub struct Relays;
+pub struct Relays {
+    /// Every drill's name is at least this long. Long ones make messages that count as several.
+    pub name_bytes: usize,
+}
 
 /// Sleeps, and checks that nobody woke early.
 pub struct Naps;
@@ -27,6 +33,10 @@ impl Workload for Floods {
         let sink = chance.pick(&SINKS);
         if chance.one_in(3) {
             return Action::Read(balance(sink));
+        }
+        if chance.one_in(8) {
+            let flood = json!({"firm": NOBODY, "count": chance.scale(1..=15), "spin": 0});
+            return Action::Call(Call::new("drill", &drill(chance), "flood", flood));
         }
         let count =
             if chance.one_in(60) { chance.between(500..=1_200) } else { chance.scale(1..=15) };
@@ -52,7 +62,12 @@ impl Workload for Relays {
     }
 
     fn next(&mut self, chance: &mut Chance) -> Action {
-        let path: Vec<String> = (0..chance.between(1..=4)).map(|_| drill(chance)).collect();
+        let drill = |chance: &mut Chance| format!("{:_<1$}", drill(chance), self.name_bytes);
+        if chance.one_in(4) {
+            let rally = json!({"partner": drill(chance), "calls": chance.scale(1..=15)});
+            return Action::Call(Call::new("drill", &drill(chance), "rally", rally));
+        }
+        let path: Vec<String> = (0..chance.between(1..=8)).map(|_| drill(chance)).collect();
         let relay = json!({"path": path, "forward": chance.one_in(2)});
         Action::Call(Call::new("drill", &drill(chance), "relay", relay))
     }
@@ -61,6 +76,9 @@ impl Workload for Relays {
         for (call, result) in aftermath.returned("relay") {
             let hops = call.argument["path"].as_array().map_or(0, Vec::len);
             assert_eq!(result["hops"], hops, "{call:?} lost its way");
+        }
+        for (call, result) in aftermath.returned("rally") {
+            assert_eq!(result["hops"], call.argument["calls"], "{call:?} lost count");
         }
     }
 }

@@ -6,6 +6,7 @@
 mod drills;
 mod market;
 
+use crank_kernel::NAME_BYTES_MAX;
 use serde_json::Value;
 
 use crate::{Chance, Workload};
@@ -15,7 +16,8 @@ use market::Market;
 /// One seed's workloads: always a market, and some drills beside it.
 pub fn workloads(chance: &mut Chance) -> Vec<Box<dyn Workload>> {
     let mut workloads: Vec<Box<dyn Workload>> = vec![Box::new(Market::default())];
-    let drills: [Box<dyn Workload>; 3] = [Box::new(Floods), Box::new(Relays), Box::new(Naps)];
+    let relays = Relays { name_bytes: chance.pick(&[0, NAME_BYTES_MAX]) };
+    let drills: [Box<dyn Workload>; 3] = [Box::new(Floods), Box::new(relays), Box::new(Naps)];
     workloads.extend(drills.into_iter().filter(|_| chance.one_in(2)));
     workloads
 }

@@ -8,9 +8,9 @@ use crank_node::{Instant, Now};
 /// The true time when every run begins: the first moment of 2027.
 const START: Time = Time(1_798_761_600_000);
 
-/// The true time, so long into a run.
-pub(crate) fn true_time(now: Duration) -> Time {
-    Time(START.0 + now.as_millis() as u64)
+/// The true time, so long into a run, if the calendar has `skipped` so much besides.
+pub(crate) fn true_time(now: Duration, skipped: Duration) -> Time {
+    Time(START.0 + (now + skipped).as_millis() as u64)
 }
 
 /// Turns the simulator's time into a machine's readings.
@@ -23,17 +23,23 @@ pub(crate) struct Clocks {
     suspended: bool,
     /// How far the wall clock is ahead.
     pub error_ms: i64,
+    /// How much time has passed while the whole cluster was off.
+    pub skipped: Duration,
 }
 
 impl Clocks {
     pub fn new(steady: Duration, error_ms: i64) -> Self {
-        Self { steady, since: Duration::ZERO, rate_percent: 100, suspended: false, error_ms }
+        let (since, skipped) = Default::default();
+        Self { steady, since, rate_percent: 100, suspended: false, error_ms, skipped }
     }
 
     pub fn read(&self, now: Duration) -> Now {
         let running = if self.suspended { Duration::ZERO } else { now - self.since };
         let steady = Instant(self.steady + running * self.rate_percent / 100);
-        Now { steady, wall: Time(true_time(now).0.saturating_add_signed(self.error_ms)) }
+        Now {
+            steady,
+            wall: Time(true_time(now, self.skipped).0.saturating_add_signed(self.error_ms)),
+        }
     }
 
     pub fn set_rate(&mut self, now: Duration, percent: u32) {

@@ -165,6 +165,16 @@ impl World {
         self.machine(node).clocks.error_ms = error_ms;
     }
 
+    /// Lets much time pass in an instant, while every node is down. No message lasts that long.
+    pub(crate) fn skip(&mut self, time: Duration) {
+        assert!(!self.shape.node_ids().any(|node| self.is_up(node)), "a node would notice");
+        self.tell(format_args!("{time:?} pass"));
+        self.agenda.retain(|step| !matches!(step, Step::Arrive(_)));
+        self.network.forget_echoes();
+        self.judge.skipped += time;
+        self.machines.values_mut().for_each(|machine| machine.clocks.skipped += time);
+    }
+
     /// Acts as the operator on one replica.
     pub fn intervene(&mut self, node: NodeId, kernel: KernelId, intervention: Intervention) {
         self.tell(format_args!("n{node} k{kernel} operator: {intervention:?}"));

@@ -28,6 +28,8 @@ pub(crate) struct Machine {
     pub retired: BTreeSet<KernelId>,
     pub pace: Pace,
     pub room: Room,
+    /// Its archives finish no order for now.
+    pub is_archive_stuck: bool,
     /// The power fails at the persistence step that brings this to zero.
     pub tripwire: Option<u64>,
     /// How many processes have been started here.
@@ -75,6 +77,7 @@ impl Machine {
             retired: BTreeSet::new(),
             pace: shape.pace,
             room: Room::Plenty,
+            is_archive_stuck: false,
             tripwire: None,
             boots: 0,
             process: None,
@@ -128,6 +131,12 @@ impl Machine {
     /// Whether the node has handled every event.
     pub fn is_idle(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.inbox.is_empty())
+    }
+
+    /// Whether a replica has asked its archive if a halt still stands, and has had no answer.
+    pub fn is_checking_halt(&self, kernel: KernelId) -> bool {
+        let mut orders = self.process.iter().flat_map(|process| &process.archives[&kernel].orders);
+        orders.any(|order| matches!(order, Order::LookBeyond(_)))
     }
 
     /// Whether the node has handled every event, and all that it asked to write is synced.

@@ -20,8 +20,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
-use crank_kernel::KernelId;
+use crank_kernel::{ActorId, KernelId, Time};
 use crank_node::archive::Order;
+use crank_node::sizes::{FRAME_BYTES_MAX, encoded_bytes};
 use crank_node::{Effect, Event, NodeId, Operation, Remark, ReplicaStatus, Reply, Run, Ticket};
 
 use crate::agenda::Agenda;
@@ -42,6 +43,9 @@ const REACTION: Duration = Duration::from_micros(60);
 
 /// How often the judge looks at what each replica says of itself.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(40);
+
+/// How often an archive that is stuck is looked at again.
+const STUCK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A cluster and all that surrounds it, with a judge looking on.
 pub struct World {
@@ -120,6 +124,16 @@ impl World {
     /// The true time since the run began.
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    /// What a wall clock should say.
+    pub(crate) fn true_time(&self) -> Time {
+        true_time(self.now, self.judge.skipped)
+    }
+
+    /// The kernel on which an actor lives.
+    pub(crate) fn home(&self, actor: &ActorId) -> KernelId {
+        self.app.home(actor, self.shape.settings.kernels)
     }
 
     /// Lets time pass until `until`, or until a client's operation ends: with a reply, or with none
@@ -202,6 +216,9 @@ impl World {
             Chore::Wake => self.take_turn(node),
             Chore::Sync(writes) => self.finish_sync(node, writes),
             Chore::Run(run) => self.post(node, Event::Ran(run.perform())),
+            Chore::Archive(_) if self.machines[&node].is_archive_stuck => {
+                self.later(node, STUCK_INTERVAL, chore);
+            }
             Chore::Archive(kernel) => self.work_archive(node, kernel),
             Chore::Hear(answer) => self.post(node, *answer),
             Chore::Tick => {
@@ -323,6 +340,9 @@ impl World {
     }
 
     fn send(&mut self, mut letter: Letter) {
+        let Letter { from, message, .. } = &letter;
+        let bytes = encoded_bytes(message);
+        assert!(bytes <= FRAME_BYTES_MAX, "n{from} sends {bytes} bytes, which no frame can hold");
         if self.shape.encodes {
             let bytes = postcard::to_allocvec(&letter.message).expect("every message encodes");
             letter.message = postcard::from_bytes(&bytes).expect("what was encoded decodes");

@@ -108,6 +108,10 @@ impl Network {
         (!self.echoes.is_empty()).then(|| self.chance.pick(&self.echoes))
     }
 
+    pub fn forget_echoes(&mut self) {
+        self.echoes.clear();
+    }
+
     pub fn cut(&mut self, links: &BTreeSet<(NodeId, NodeId)>) {
         for &link in links {
             *self.cuts.entry(link).or_default() += 1;

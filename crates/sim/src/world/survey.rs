@@ -1,6 +1,7 @@
 //! How the cluster stands as a whole, once the faults are over.
 
 use crank_kernel::KernelId;
+use crank_node::archive::Recorded;
 use crank_node::{NodeId, ReplicaState, ReplicaStatus};
 use crank_storage::Store;
 use crank_storage::segment::{self, Segment};
@@ -44,6 +45,11 @@ impl World {
         })
     }
 
+    /// Whether the true log may be short of work that a kernel has done, since it was reopened.
+    pub(crate) fn has_lost_batches(&self) -> bool {
+        self.judge.adjourned
+    }
+
     /// Whether a replica's log goes on from a checkpoint that none of its group has, and it says so.
     pub(crate) fn is_stranded(&self, kernel: KernelId) -> bool {
         let statuses = self.statuses(kernel);
@@ -59,19 +65,7 @@ impl World {
     pub(crate) fn assert_histories(&self, replays: &[Replay]) {
         for (kernel, replay) in self.shape.placement.kernels().zip(replays) {
             for node in self.shape.placement.group(kernel) {
-                let machine = &self.machines[node];
-                let process = machine.process.as_ref().expect("every node is up in the end");
-                let store = &machine.stores[&kernel];
-                let mut history = Vec::new();
-                for name in store.list(segment::FOLDER).expect("the power is on") {
-                    let file = store.get(&name).expect("the power is on").expect("it is listed");
-                    let batches = Segment::decode(kernel, &file)
-                        .and_then(|found| found.batches_within(self.shape.tuning.segment_bytes));
-                    history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
-                }
-                history.extend(process.node.of(kernel).tail(kernel));
-                history.sort_by_key(|recorded| recorded.index);
-                history.dedup();
+                let history = self.history(*node, kernel);
                 let pairs = history.iter().zip(replay.history());
                 let same = pairs.take_while(|(held, true_batch)| held == true_batch).count();
                 assert!(
@@ -83,6 +77,47 @@ impl World {
                 );
             }
         }
+    }
+
+    /// After a reopening the true log is whatever the replicas hold. Replays each kernel's, if one of
+    /// them has all of it, and panics unless the hashes are the same.
+    pub(crate) fn assert_histories_replay(&mut self) {
+        for kernel in self.shape.placement.kernels() {
+            let is_sound = |node: &&NodeId| {
+                self.machines[node].stores[&kernel].folder().files.rotten().is_empty()
+            };
+            let sound = self.shape.placement.group(kernel).iter().filter(is_sound);
+            let is_whole =
+                |history: &Vec<Recorded>| history.iter().zip(1..).all(|(it, n)| it.index.0 == n);
+            let history = sound.map(|&node| self.history(node, kernel)).find(is_whole);
+            let mut replay = Replay::new(kernel, &self.app, &self.shape);
+            for recorded in history.unwrap_or_default() {
+                replay.run(&recorded.batch, self.now, &mut self.probes);
+                assert!(
+                    replay.history().last() == Some(&recorded),
+                    "promise 2: batch {} of kernel {kernel} does not replay after a reopening",
+                    recorded.index,
+                );
+            }
+        }
+    }
+
+    /// Every batch that a replica can produce.
+    fn history(&self, node: NodeId, kernel: KernelId) -> Vec<Recorded> {
+        let machine = &self.machines[&node];
+        let process = machine.process.as_ref().expect("every node is up in the end");
+        let store = &machine.stores[&kernel];
+        let mut history = Vec::new();
+        for name in store.list(segment::FOLDER).expect("the power is on") {
+            let file = store.get(&name).expect("the power is on").expect("it is listed");
+            let batches = Segment::decode(kernel, &file)
+                .and_then(|found| found.batches_within(self.shape.tuning.segment_bytes));
+            history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
+        }
+        history.extend(process.node.of(kernel).tail(kernel));
+        history.sort_by_key(|recorded| recorded.index);
+        history.dedup();
+        history
     }
 
     pub(crate) fn statuses(&self, kernel: KernelId) -> Vec<(NodeId, ReplicaStatus)> {

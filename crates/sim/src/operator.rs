@@ -1,0 +1,185 @@
+//! An operator who pauses vats, lowers quotas and resolves incidents while the storm goes on.
+//!
+//! A command that goes unanswered is not sent again, and may take effect long afterwards.
+//! So after the storm the operator keeps reading how each kernel is set, and puts back whatever differs.
+
+use std::time::Duration;
+
+use crank_kernel::{
+    ActorId, Answer, Command, Directive, Incident, KernelId, Outcome, Query, Quotas, Remedy,
+    Standing, Vat,
+};
+use crank_node::{Freshness, Operation};
+use serde_json::Value;
+
+use crate::agenda::Agenda;
+use crate::shape::ms;
+use crate::workload::encode;
+use crate::{Chance, Fault, Faults, World};
+
+/// How often kernels are read after the storm. That is several times within the quiet that ends a seed.
+const REVIEW_INTERVAL: Duration = ms(600);
+
+/// The operator of one run.
+pub(crate) struct Operator {
+    chance: Chance,
+    faults: Faults,
+    agenda: Agenda<Plan>,
+    /// How long the storm lasts.
+    span: Duration,
+    /// The odds that the actor of a client's action has its vat paused or limited.
+    pause_odds: f64,
+    has_commanded: bool,
+    is_restoring: bool,
+}
+
+enum Plan {
+    Send(KernelId, Operation),
+    Review,
+}
+
+impl Operator {
+    pub fn new(chance: Chance, faults: Faults) -> Self {
+        let (span, pause_odds, has_commanded, is_restoring) = Default::default();
+        let agenda = Agenda::new();
+        Self { chance, faults, agenda, span, pause_odds, has_commanded, is_restoring }
+    }
+
+    /// Spreads its work over a storm of this length.
+    pub fn plan(&mut self, world: &World, span: Duration) {
+        self.span = span;
+        if self.faults.contains(&Fault::PausedVat) {
+            self.pause_odds = self.chance.scale(10..=150) as f64 / 1e3;
+        }
+        for kernel in world.shape.placement.kernels() {
+            for _ in 0..self.times(Fault::LowQuota, 3) {
+                let (wait, quotas) = (self.chance.time(ms(10), span), self.low_quotas(world));
+                self.command(world.now() + wait, kernel, Command::SetQuotas(quotas));
+            }
+            for _ in 0..self.times(Fault::Remedy, 8) {
+                let time = world.now() + self.chance.within(span);
+                self.read(time, kernel, Query::DeadLetters { after: 0 });
+                self.read(time, kernel, Query::Stalled { after: 0 });
+            }
+        }
+    }
+
+    /// A client has just sent an actor so many operations. Now and then its vat is paused or limited at once.
+    pub fn notice(&mut self, world: &World, actor: &ActorId, operations: u64) {
+        if !self.chance.odds(self.pause_odds * operations as f64) {
+            return;
+        }
+        let (vat, kernel) = (world.app.vat(actor), world.home(actor));
+        let start = world.now() + self.chance.time(Duration::from_micros(10), ms(20));
+        let end = start + self.chance.time(self.span / 8, self.span * 2);
+        let (command, undo) = if self.chance.one_in(5) {
+            let limit = Some(self.chance.scale(1..=20));
+            (Command::LimitVat(vat.clone(), limit), Command::LimitVat(vat, None))
+        } else {
+            (Command::Pause(vat.clone()), Command::Resume(vat))
+        };
+        self.command(start, kernel, command);
+        self.command(end, kernel, undo);
+    }
+
+    /// Drops all plans, and leaves the kernels as they are.
+    pub fn stop(&mut self) {
+        (self.agenda, self.pause_odds, self.is_restoring) = (Agenda::new(), 0.0, false);
+    }
+
+    /// From now on, puts back all that was changed, and resumes parked vats.
+    pub fn restore(&mut self, world: &World) {
+        self.stop();
+        self.is_restoring = true;
+        if self.has_commanded {
+            self.agenda.add(world.now(), Plan::Review);
+        }
+    }
+
+    pub fn due(&self) -> Duration {
+        self.agenda.due()
+    }
+
+    /// The next operation that is due.
+    pub fn take(&mut self, world: &World) -> Option<(KernelId, Operation)> {
+        loop {
+            match self.agenda.take(world.now())?.1 {
+                Plan::Send(kernel, operation) => return Some((kernel, operation)),
+                Plan::Review => {
+                    for kernel in world.shape.placement.kernels() {
+                        self.read(world.now(), kernel, Query::Standing);
+                        self.read(world.now(), kernel, Query::Parked);
+                    }
+                    self.agenda.add(world.now() + REVIEW_INTERVAL, Plan::Review);
+                }
+            }
+        }
+    }
+
+    /// Acts on what a kernel has answered.
+    pub fn hear(&mut self, world: &World, kernel: KernelId, answer: Answer) {
+        let commands = match answer {
+            Answer::DeadLetters(incidents) | Answer::Stalled(incidents) => {
+                let some = incidents.iter().take(self.chance.scale(1..=20) as usize);
+                some.map(|incident| self.resolve(incident)).collect()
+            }
+            Answer::Standing(Standing { quotas, limits, paused, .. }) if self.is_restoring => {
+                let usual = world.shape.settings.quotas;
+                let quotas = (quotas != usual).then_some(Command::SetQuotas(usual));
+                let limits = limits.into_iter().map(|(vat, _)| Command::LimitVat(vat, None));
+                let paused = paused.into_iter().map(|(pause, _)| Command::Resume(pause.vat));
+                quotas.into_iter().chain(limits).chain(paused).collect()
+            }
+            // Under a low quota, two vats can each be parked on what waits for the other.
+            Answer::Parked(parked) if self.is_restoring => {
+                let vat = |id: crank_abi::VatId| Vat { id, name: format!("{:016x}", id.0) };
+                parked.into_iter().map(|parked| Command::Resume(vat(parked.vat))).collect()
+            }
+            _ => Vec::new(),
+        };
+        commands.into_iter().for_each(|command| self.command(world.now(), kernel, command));
+    }
+
+    fn times(&mut self, fault: Fault, most: u64) -> u64 {
+        if self.faults.contains(&fault) { self.chance.between(1..=most) } else { 0 }
+    }
+
+    fn low_quotas(&mut self, world: &World) -> Quotas {
+        let usual = world.shape.settings.quotas;
+        let mut lower =
+            |quota| if self.chance.one_in(3) { self.chance.scale(1..=quota) } else { quota };
+        Quotas {
+            vat_backlog: lower(usual.vat_backlog),
+            kernel_backlog: lower(usual.kernel_backlog),
+            window_messages: lower(usual.window_messages),
+            window_bytes: lower(usual.window_bytes),
+            runaway_backlog: self.chance.scale(1..=255),
+        }
+    }
+
+    fn resolve(&mut self, incident: &Incident) -> Command {
+        let remedy = match (self.chance.index(8), incident.undos.first()) {
+            (0, _) => Remedy::Discard,
+            (1, _) => Remedy::Decide(Outcome::Returned(encode(&Value::Null))),
+            (2, Some(undo)) => Remedy::Call(undo.clone()),
+            _ => Remedy::Retry,
+        };
+        let key = self.chance.between(0..=u64::MAX);
+        Command::Resolve { incident: incident.number, key, remedy }
+    }
+
+    fn command(&mut self, time: Duration, kernel: KernelId, command: Command) {
+        self.has_commanded = true;
+        self.agenda.add(time, Plan::Send(kernel, directive(command)));
+    }
+
+    fn read(&mut self, time: Duration, kernel: KernelId, query: Query) {
+        self.agenda.add(time, Plan::Send(kernel, Operation::Read(query, Freshness::Linearizable)));
+    }
+}
+
+/// A command as an operator gives it.
+pub(crate) fn directive(command: Command) -> Operation {
+    let (principal, note) = ("operator".into(), String::new());
+    Operation::Directive(Box::new(Directive { principal, note, command }))
+}
