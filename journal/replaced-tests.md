@@ -177,3 +177,10 @@ Checked by someone who wrote neither the tests nor the fixes. The first three we
 | The kernel's tests of undo | *Unchanged*, with five added. Tidewater's `a_broken_hold…` has a new name and the same assertions |
 | `full_disk`, and the kernel tests' cluster | *Stricter* (read): the first fails where it cannot mount, and the second also compares with a restored kernel |
 | The simulator does not demand the remark `stuck` | *A gap* (read): no seed makes a leader step down for it, so only the node's own tests cover that |
+
+
+## Pausing a node in the harness
+
+**`a_principal_that_fills_a_kernels_queue_is_the_only_one_refused`** failed on a crowded machine: a trade settled while both followers were meant to be paused.
+The harness had sent `SIGSTOP` and returned, but one thread takes that signal for the whole process, and the others work until it gets a core. The harness now waits
+until every thread has stopped. The test is unchanged. With 16 copies at once it failed 10 times of 96 before, and none of 96 after.

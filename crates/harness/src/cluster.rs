@@ -127,7 +127,10 @@ impl Cluster {
 
     /// Freezes nodes. Their connections stay open.
     pub fn pause(&mut self, nodes: &[u64]) -> Result<()> {
-        self.signal(nodes, Signal::STOP, State::Paused)
+        self.signal(nodes, Signal::STOP, State::Paused)?;
+        // One thread takes the signal for all. Until it gets a core, the others go on working.
+        let have_stopped = || nodes.iter().all(|&id| has_stopped(self.node(id).pid));
+        poll("the nodes to stop", || Ok(have_stopped().then_some(())))
     }
 
     /// Wakes paused nodes.
@@ -270,6 +273,13 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Whether every thread of a process has stopped or ended. Without `/proc`, that is assumed.
+fn has_stopped(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut states = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
+    states.all(|stat| stat.rsplit(") ").next().is_some_and(|it| it.starts_with(['T', 'Z', 'X'])))
 }
 
 impl Drop for Cluster {
