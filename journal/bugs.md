@@ -294,3 +294,9 @@ Suspected from reading, and not reproduced:
 - A node reads its join secret once. If that is replaced and the node's certificate then expires, it needs a restart.
 - A seed that was away while a node was removed may renew that node's certificate before it hears of the removal.
 - A principal's allowance counts the bytes of requests and not of answers, so a view with a large result lets it hold much memory.
+
+## Found by the simulator's operator and heavier clients
+
+**A whole group loaded its kernel again and again** (seed 879). After a long replay the gate released many checkpoints at once, and the
+order to keep the first queued behind the last seal. Every archive exceeded `sealed_bytes` and gave up before it got there. An archive now
+gives up only if it is still over that budget two ticks later. The seed had a budget of 9 KB; the default is 512 MiB.

@@ -22,6 +22,10 @@ const MERGE_PAUSE_TICKS: u64 = 30;
 /// back would load the same checkpoint, seal the same ones, and give up again.
 const SEALED_ANYWAY: usize = 8;
 
+/// More may wait for this long. A replica that has replayed far hands over all its checkpoints at once,
+/// and the order to keep the first of them queues behind the last.
+const VOTE_TICKS: u64 = 2;
+
 /// The state of an archive whose kernel is loaded.
 pub(super) struct Keeping {
     /// Of the last checkpoint that was sealed or loaded.
@@ -30,6 +34,8 @@ pub(super) struct Keeping {
     /// Oldest first. Each builds on the one before it, and the first on the kept checkpoint.
     sealed: VecDeque<Sealed>,
     merge_from_tick: u64,
+    /// Since when every seal has found too much waiting.
+    over_since_tick: Option<u64>,
 }
 
 struct Sealed {
@@ -45,7 +51,7 @@ struct Sealed {
 
 impl Keeping {
     pub fn new(sum: RootSum, summary: Summary) -> Self {
-        Self { sum, summary, sealed: VecDeque::new(), merge_from_tick: 0 }
+        Self { sum, summary, sealed: VecDeque::new(), merge_from_tick: 0, over_since_tick: None }
     }
 
     fn bytes(&self) -> usize {
@@ -60,9 +66,10 @@ impl Keeping {
 impl Archive {
     pub(super) fn seal(&mut self, delta: Delta, batches: Vec<Recorded>) {
         let Phase::Keeping(keeping) = &mut self.phase else { return };
-        if keeping.sealed.len() >= SEALED_ANYWAY
-            && keeping.bytes() > self.config.tuning.sealed_bytes
-        {
+        let is_over = keeping.sealed.len() >= SEALED_ANYWAY
+            && keeping.bytes() > self.config.tuning.sealed_bytes;
+        keeping.over_since_tick = is_over.then(|| keeping.over_since_tick.unwrap_or(self.ticks));
+        if keeping.over_since_tick.is_some_and(|since| self.ticks >= since + VOTE_TICKS) {
             return self.give_up("too many checkpoints wait for a majority, or for room".into());
         }
         let batch = delta.batch();
