@@ -104,3 +104,33 @@ Three sweeps of five found something, so more seeds would probably find more.
 | 29fc80d, 20,000 from 1799092458000000 | None, and every probe was reached |
 
 Each is in [bugs.md](bugs.md), and passes since its fix. One clean sweep after three that were not is thin evidence.
+
+## Six bugs that it missed
+
+A review reproduced six bugs that 20,000 seeds had passed, because no seed came near them. The simulator gained an operator, oversized
+input, the frame limit, stuck archives, absences of hours, text keys that expire, and work after a forced recovery. Each fix is now
+reverted in a planted bug. These rates are from seed 0, in the dev profile, just before the fix for seed 879.
+
+| Planted bug | Seeds to the first failure | Failed / run | Caught by |
+|---|---|---|---|
+| `copy-outlives-its-key` | 1,253 | 3 / 3,000 | one key is two requests |
+| `repair-parks-another-vat` | 333 | 5 / 1,000 | a vat parked for no reason (4), and the twin (1) |
+| `absent-kernel-misses-release` | 10 | 2 / 1,000 | kernels end on different versions |
+| `slow-archive-stops-checkpoints` | 85 | 24 / 1,000 | the bytes between two checkpoints |
+| `slow-archive-keeps-whole-log` | 813 | 1 / 1,000 | the bound on a replica's log |
+| `names-not-counted-in-batch` | 589 | 1 / 1,000 | the frame limit |
+| `write-off-counts-foreign-reply` | 678 | 1 / 3,000 | the kernel's panic |
+
+All but one are too rare for CI's 300 seeds to be relied on, and the last may escape 5,000 seeds after a change. Each has a test of its own.
+
+- **The hour passes in an instant**, while every node is off. To live through it would take 36,000 heartbeats a group, and to make it a
+  setting would have changed production code for a test.
+- **The frame limit is not scaled down**, since the sizes of values and packets are constants of the rules. One seed in ten pays for real megabytes.
+- **The late copy was not found at first.** It needs a pause between two queued copies. Clients now repeat a whole pipeline, and seeds
+  whose keys expire have short batches.
+- **My first bound on the log was wrong.** It asked that a replica cut what any past majority had archived, but during a move the new group must
+  have it too. It now counts what another replica has cut.
+- **Under a very low `runaway_backlog`, vats can be parked on each other** until an operator resumes them, and the clients that wait for them can fill
+  the node that the operator needs. The simulated operator therefore tries a full node again.
+
+The new workloads found one more bug, seed 879 in [bugs.md](bugs.md).
