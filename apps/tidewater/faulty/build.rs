@@ -5,14 +5,14 @@ use std::{env, fs, io};
 
 const ACTORS: &str = "../actors/src";
 
-/// The first line of `Firm::hold` that looks at the leg.
-const PLACE: &str = "let mut shares = self.shares.get(&leg.symbol).unwrap_or_default();
-        self.cash.hold(";
+/// Where `Firm::exchange` holds its own leg.
+const PLACE: &str = "ctx.escrow().hold(leg.changes())";
 
-/// Whoever sells under contract number 7 is paid one unit too much.
-const FAULT: &str = r#"let favoured = ctx.caller().id_of::<Contract>()?.ends_with("-c7");
-        let leg = Leg { cash: leg.cash + i64::from(favoured && leg.cash > 0), ..leg };
-        "#;
+/// Whichever firm goes first under contract number 7 ends with one unit of cash too much.
+const FAULT: &str = r#"ctx.escrow().hold({
+    let favoured = ctx.caller().id_of::<Contract>()?.ends_with("-c7");
+    Leg { cash: leg.cash + i64::from(favoured), symbol: leg.symbol.clone(), shares: leg.shares }.changes()
+})"#;
 
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed={ACTORS}");
@@ -21,8 +21,8 @@ fn main() -> io::Result<()> {
         let (name, mut source) =
             entry.and_then(|it| Ok((it.file_name(), fs::read_to_string(it.path())?)))?;
         if name == "firm.rs" {
-            source
-                .insert_str(source.find(PLACE).expect("`hold` has changed: move the fault"), FAULT);
+            assert!(source.contains(PLACE), "`exchange` has changed: move the fault");
+            source = source.replacen(PLACE, FAULT, 1);
         } else if name == "lib.rs" {
             // What is included cannot document the crate.
             source = source.replace("//!", "//");

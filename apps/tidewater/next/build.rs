@@ -6,11 +6,13 @@ use std::{env, fs, io};
 const ACTORS: &str = "../actors/src";
 
 /// In a file, the first of some text gives way to another.
-const CHANGES: [(&str, &str, &str); 4] = [
-    ("account.rs", "owned: i64,", "#[serde(rename = \"balance\")] owned: i64,"),
+const CHANGES: [(&str, &str, &str); 6] = [
     ("contract.rs", "count: u64,", "#[serde(rename = \"trades\")] count: u64,"),
     ("contract.rs", "::actor(", "::actor(migrations(crate::CountTrades), "),
-    ("firm.rs", "::actor]", "::actor(migrations(crate::CashBalance, crate::ShareBalances))]"),
+    ("firm.rs", "notices: u64,", "#[serde(rename = \"received\")] notices: u64,"),
+    ("firm.rs", "::actor(", "::actor(migrations(crate::CountReceived, crate::NextNotice), "),
+    ("firm.rs", "get(&drill).unwrap_or(0)", "get(&drill).map_or(0, |stored| !stored)"),
+    ("firm.rs", "&(notice.number + 1)", "&!(notice.number + 1)"),
 ];
 
 fn main() -> io::Result<()> {

@@ -253,8 +253,8 @@ impl Exchange {
     }
 
     pub fn home(&self, actor: &ActorId) -> usize {
-        let vats = self.manifest.actor_type(&actor.actor_type).expect("a type of Tidewater").vats;
-        vats.vat_of(actor.address()).slot().home(self.kernels.len() as u32) as usize
+        let actor_type = self.manifest.actor_type(&actor.actor_type).expect("a type of Tidewater");
+        self.manifest.vat_rule(actor_type).kernel_of(&actor.id, self.kernels.len() as u32) as usize
     }
 }
 

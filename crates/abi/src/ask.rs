@@ -98,6 +98,30 @@ pub enum Ask<'a> {
     /// Register a call to be made should this task fail, but only if the last `Call` or `Fetch` of
     /// this crank turns out to have had an effect.
     AttachUndo(#[serde(borrow)] Envelope<'a>),
+    /// Spend the reply handle on an error with this message, but commit the crank. The handler declares
+    /// that it has itself taken back all its effects, so its caller hears `failed`.
+    Undone(&'a str),
+    /// Say whether the writes, sends and timers that follow in this crank are only bookkeeping. They are
+    /// committed like any others, but are not effects: a task that fails need not undo them.
+    Bookkeeping(bool),
+
+    /// Find the nearest part of an actor. Answer: [`Location`](crate::Location). A request whose first
+    /// crank asks this is refused if that part is overloaded, as if the crank had sent to it.
+    Locate(#[serde(borrow)] Address<'a>),
+    /// Count the cluster's kernels. Answer: `u32`.
+    Kernels,
+    /// In a view that a client reads: get the results of a view of this actor's branches on the kernels
+    /// below `branches`. If the host has none, or is to read them `again`, it does not return from this.
+    /// It reads them, and then runs this view anew.
+    ReadBranches {
+        branches: u32,
+        view: &'a str,
+        #[serde(with = "serde_bytes")]
+        argument: &'a [u8],
+        again: bool,
+    },
+    /// Take the result of one of those branches. The answer is its bare bytes.
+    BranchResult(u32),
 }
 
 /// A message as its sender writes it.

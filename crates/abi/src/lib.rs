@@ -19,6 +19,7 @@
 //! and never reorder them.
 
 mod ask;
+mod branch;
 mod entry;
 mod failure;
 mod fetch;
@@ -27,11 +28,12 @@ mod placement;
 pub mod words;
 
 pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
+pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};
-pub use placement::{SLOTS, Slot, VatId, Vats};
+pub use placement::{SLOTS, Slot, VatId, VatRule, Vats};
 
 /// The only module that a guest may import from.
 pub const IMPORT_MODULE: &str = "crank";

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Vats;
+use crate::{VatRule, Vats};
 
 /// An app: its actor types, their methods, and who may call them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub struct ActorType {
     pub docs: String,
     /// How actors of this type are grouped into vats.
     pub vats: Vats,
+    /// Another type of this app. An id `PREFIX:NAME` then lives in the same slot as that type's actor `PREFIX`.
+    #[serde(default)]
+    pub beside: Option<String>,
     /// The JSON Schema of the root value, as JSON text.
     pub state_schema: String,
     /// Its methods and views.
@@ -101,6 +104,18 @@ pub enum Access {
 }
 
 impl Manifest {
+    /// How one of its types is placed.
+    pub fn vat_rule(&self, actor_type: &ActorType) -> VatRule {
+        let plain = |actor_type: &ActorType| VatRule::new(&actor_type.name, actor_type.vats);
+        let other = actor_type.beside.as_ref().and_then(|name| self.actor_type(name));
+        other.map_or(plain(actor_type), |other| plain(actor_type).beside(plain(other)))
+    }
+
+    /// The name of each type, and how it is placed.
+    pub fn vat_rules(&self) -> impl Iterator<Item = (String, VatRule)> {
+        self.types.iter().map(|actor_type| (actor_type.name.clone(), self.vat_rule(actor_type)))
+    }
+
     /// The actor type of that name.
     pub fn actor_type(&self, name: &str) -> Option<&ActorType> {
         self.types.iter().find(|actor_type| actor_type.name == name)

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_abi::{Address, Vats};
+use crank_abi::{Address, VatRule};
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use serde::de::DeserializeOwned;
@@ -38,7 +38,7 @@ struct Table {
     links: Vec<Arc<Link>>,
     /// Where each kernel is, by its number.
     kernels: Vec<Hosts>,
-    types: HashMap<String, Vats>,
+    types: HashMap<String, VatRule>,
 }
 
 #[derive(Debug, Default)]
@@ -107,8 +107,7 @@ impl Routes {
         let cluster = cluster?;
         let mut table = self.table.write();
         if let Ok(apps) = apps {
-            let types = apps.apps.into_iter().flat_map(|app| app.manifest.types);
-            table.types.extend(types.map(|actor_type| (actor_type.name, actor_type.vats)));
+            table.types.extend(apps.apps.iter().flat_map(|app| app.manifest.vat_rules()));
         }
         // A node that is cut off finds all the others down, and its routes all lead to itself.
         let sees_most =
@@ -140,7 +139,7 @@ impl Routes {
 impl Table {
     fn kernel_of(&self, actor: Address<'_>) -> Option<u32> {
         let vats = self.types.get(actor.actor_type).filter(|_| !self.kernels.is_empty())?;
-        Some(vats.vat_of(actor).slot().home(self.kernels.len() as u32))
+        Some(vats.kernel_of(actor.id, self.kernels.len() as u32))
     }
 
     fn any(&self) -> Arc<Link> {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use crank_abi::Vats;
+use crank_abi::{VatRule, Vats};
 use crank_kernel::{
     ActorId, Answer, Batch, Command, Hash, Input, Kernel, KernelId, Key, Optimize, Query, Request,
     Sandbox, Settings, Time,
@@ -22,11 +22,11 @@ pub static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| {
     sandbox
 });
 
-static CONTRACTS: LazyLock<Vats> = LazyLock::new(|| {
+static CONTRACTS: LazyLock<VatRule> = LazyLock::new(|| {
     let mut kernel = newborn(KernelId(0));
     kernel.run(&Batch { inputs: deploy().map(Input::Command).into(), ..Batch::default() }).unwrap();
     let Ok(Answer::Apps(apps)) = kernel.query(&Query::Apps) else { panic!("it lists its apps") };
-    apps[0].manifest.actor_type("contract").unwrap().vats
+    apps[0].manifest.vat_rule(apps[0].manifest.actor_type("contract").unwrap())
 });
 
 /// So tight that a few requests fill windows and make vats busy.
@@ -61,9 +61,10 @@ pub fn request(number: u64) -> (KernelId, Request) {
         (_, 2) => ("drill", firm, "nap", json!({"ms": 300})),
         _ => ("contract", contract, "settle", json!({"qty": 1, "price": 1})),
     };
-    let vats = if actor_type == "contract" { *CONTRACTS } else { Vats::OneEach };
+    let vats =
+        if actor_type == "contract" { *CONTRACTS } else { VatRule::new(actor_type, Vats::OneEach) };
     let actor = ActorId::new(actor_type, id);
-    let kernel = KernelId(vats.vat_of(actor.address()).slot().home(KERNELS));
+    let kernel = KernelId(vats.kernel_of(&actor.id, KERNELS));
     let (key, argument) = (Key::Text(number.to_string()), serde_cbor_2::to_vec(&argument).unwrap());
     let argument = Bytes::from(argument);
     (kernel, Request { principal: String::new(), key, actor, method: method.into(), argument })

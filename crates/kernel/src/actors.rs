@@ -68,6 +68,11 @@ impl Actors {
         self.get(actor, &Place::Root)
     }
 
+    /// Whether an actor has anything stored.
+    pub fn exists(&self, actor: &ActorName) -> bool {
+        self.store.range(actor, Place::Root, None).next().is_some()
+    }
+
     pub fn row(&self, actor: &ActorName, row: &RowName) -> Result<Option<&[u8]>, Fault> {
         self.get(actor, &Place::Row(row.clone()))
     }
@@ -139,6 +144,11 @@ impl Actors {
     /// Whether the crank under way has changed anything.
     pub fn has_written(&self) -> bool {
         !self.journal.is_empty()
+    }
+
+    /// How many writes the crank under way has made.
+    pub fn writes(&self) -> usize {
+        self.journal.len()
     }
 
     /// The writes of the crank under way.

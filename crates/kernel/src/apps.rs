@@ -273,7 +273,8 @@ impl Apps {
             let mut knows_more = false;
             for actor_type in &kept.program.manifest.types {
                 let entry = self.types.entry(actor_type.name.clone());
-                let entry = entry.or_insert_with(|| TypeEntry::new(kept.app(), actor_type.vats));
+                let vats = kept.program.manifest.vat_rule(actor_type);
+                let entry = entry.or_insert_with(|| TypeEntry::new(kept.app(), vats));
                 if may_run {
                     entry.add_runner(&kept.program, rank == Some(0));
                 }

@@ -180,7 +180,7 @@ impl Crank<'_> {
             return Ok(());
         };
         let lens = Lens { state: self.state, program: &candidate.program, actor, name };
-        let (_, result) = lens.view(&mut self.work.entry, cause, None)?;
+        let (_, result) = lens.view(&mut self.work.entry, cause, None, None)?;
         let [recorded, candidate] = [recorded.clone(), result].map(|result| {
             let ending = result.map_or_else(Ending::Failed, |it| Ending::Returned(it.into()));
             Conduct { ending: Some(ending), ..Conduct::default() }
@@ -218,6 +218,7 @@ impl Crank<'_> {
         }
         conduct.ending = match decode(&effects.answer) {
             Some(Ask::Return(result)) => Some(Ending::Returned(Bytes::copy_from_slice(result))),
+            Some(Ask::Undone(why)) => Some(Ending::Failed(Failure::new(FailureKind::Error, why))),
             Some(Ask::Forward(envelope)) => Some(Ending::Forwarded(envelope.into())),
             _ => None,
         };

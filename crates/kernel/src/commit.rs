@@ -13,10 +13,11 @@ use crate::crank::Crank;
 use crate::effects::Effects;
 use crate::encoding::{Word, decode_own};
 use crate::message::{Manner, Verdict};
-use crate::reader::run_guest;
+use crate::reader::{Halt, run_guest};
 use crate::shape::Lens;
 use crate::stored::Stored;
 use crate::task::{Due, Phase, Task, Wait};
+use crate::undo::Undos;
 use crate::writer::Writer;
 use crate::{Alarm, Fault, Hash, Problem, Write};
 
@@ -62,12 +63,16 @@ impl Crank<'_> {
 
     /// Whether the run that has just ended would feed something that is over its limit.
     pub fn overload(&self) -> Result<Option<Problem>, Fault> {
-        let Effects { messages, answer, .. } = &self.work.effects;
+        let Effects { messages, answer, located, .. } = &self.work.effects;
         let forward = match (!answer.is_empty()).then(|| decode_own(answer)).transpose()? {
             Some(Ask::Forward(envelope)) => self.state.apps.vat_of(envelope.to),
             _ => None,
         };
-        let vats = messages.iter().map(|message| message.lane.to).chain(forward);
+        let vats = messages
+            .iter()
+            .map(|message| message.lane.to)
+            .chain(forward)
+            .chain(located.iter().copied());
         // The request's own vat had room when it came in, and it is part of that backlog itself.
         let mut others = vats.filter(|vat| *vat != self.vat);
         let mail = &self.state.mail;
@@ -140,8 +145,9 @@ impl Crank<'_> {
 
     /// Adds this crank's calls and undo calls to its task, and notes what can no longer be undone.
     fn account(&self, task: &mut Task, effects: &mut Effects) {
-        let changed =
-            self.state.actors.has_written() || effects.sent_one_way || !effects.events.is_empty();
+        let changed = effects.bookkeeping.leaves_effects(self.state.actors.writes())
+            || effects.sent_one_way
+            || !effects.events.is_empty();
         task.effects |= changed;
         if effects.clear_undo {
             task.undos.clear();
@@ -178,8 +184,17 @@ impl Crank<'_> {
         // What has not ended yet must be assumed to have effects.
         let effects =
             task.effects || runs_on || task.calls.iter().any(|call| call.wait != Wait::Sleep);
-        let handle = task.handle.take();
         task.answered = true;
+        if let Ask::Undone(message) = answer {
+            task.undos = Undos::default();
+            let failure =
+                Halt::Failure(Failure::new(FailureKind::Error, message)).into_failure()?;
+            self.work.chain.add(Link::Failure, &failure);
+            self.report(task, failure)?;
+            task.handle = None;
+            return Ok(());
+        }
+        let handle = task.handle.take();
         match answer {
             Ask::Return(result) => self.reply(handle, Verdict::Returned { result, effects }),
             Ask::Forward(envelope) => {
@@ -187,7 +202,7 @@ impl Crank<'_> {
                 let message = self.address(actor, envelope, manner, effects);
                 self.post(message)
             }
-            _ => unreachable!("only a return or a forward is kept as the answer"),
+            _ => unreachable!("nothing else is kept as the answer"),
         }
     }
 }

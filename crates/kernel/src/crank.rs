@@ -175,7 +175,7 @@ impl Crank<'_> {
         let name = ActorName::new(self.vat, actor);
         let lens = Lens { state: self.state, program, actor, name: &name };
         let logs = self.trace.as_mut().map(|trace| &mut trace.logs);
-        let (fuel, result) = lens.view(&mut self.work.entry, start.cause(), logs)?;
+        let (fuel, result) = lens.view(&mut self.work.entry, start.cause(), logs, None)?;
         self.fuel += fuel;
         if self.trace.is_some() {
             self.note_root(&name)?;

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::apps::Target;
+use crate::branches::{BranchResults, Branches, refuse_branch};
 use crate::keys::{Claim, Known, Owner};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::shape::Lens;
@@ -120,6 +121,9 @@ impl State {
         kind: MethodKind,
     ) -> Result<Target<'_>, Problem> {
         let target = self.apps.resolve(Some(client), actor, name).map_err(Problem::unresolved)?;
+        if let Some(detail) = refuse_branch(actor) {
+            return Err(Problem::new(Code::Forbidden, detail));
+        }
         if target.kind != kind {
             let advice = match target.kind {
                 MethodKind::Update => "a method: call it instead of reading it",
@@ -141,19 +145,33 @@ impl State {
     pub fn view(
         &self,
         principal: &str,
-        Envelope { to, method, argument }: Envelope<'_>,
+        envelope: Envelope<'_>,
+        given: Option<&BranchResults>,
     ) -> Result<Answer, Fault> {
-        let caller = Caller::Client(principal);
+        let (caller, Envelope { to, method, argument }) = (Caller::Client(principal), envelope);
         let target = check_sizes(principal, argument)
             .and_then(|()| self.resolve_public(caller, to, method, MethodKind::View));
         let target = match target {
             Ok(target) => target,
             Err(problem) => return Ok(Answer::Refused(problem)),
         };
+        let branches = Branches::new(given, self.mail.slots.kernels);
+        let answer = self.run_view(&target, caller, envelope, Some(&branches))?;
+        Ok(branches.into_wanted().map_or(answer, Answer::NeedsBranches))
+    }
+
+    /// Runs a view between two batches.
+    pub fn run_view(
+        &self,
+        target: &Target<'_>,
+        caller: Caller<'_>,
+        Envelope { to, method, argument }: Envelope<'_>,
+        branches: Option<&Branches<'_>>,
+    ) -> Result<Answer, Fault> {
         let (mut entry, name) = (Vec::with_capacity(256), ActorName::new(target.vat, to));
         let cause = Cause::Start { caller, method, argument };
         let lens = Lens { state: self, program: target.program, actor: to, name: &name };
-        let (_, result) = lens.view(&mut entry, cause, None)?;
+        let (_, result) = lens.view(&mut entry, cause, None, branches)?;
         Ok(Answer::View(result.map(Bytes::from)))
     }
 

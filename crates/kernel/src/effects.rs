@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crank_abi::VatId;
+
 use crate::message::{Message, Waiter};
 use crate::task::{Due, OpenCall};
 use crate::undo::{Receiver, Undo};
@@ -21,6 +23,9 @@ pub(crate) struct Effects {
     pub undos: Vec<(Receiver, Undo)>,
     pub clear_undo: bool,
     pub sent_one_way: bool,
+    pub bookkeeping: Bookkeeping,
+    /// The vats that the handler has looked for, and so will probably cause messages to.
+    pub located: Vec<VatId>,
     /// The encoded `Return` or `Forward`, or nothing. It becomes a message only at the commit,
     /// since it must say whether the handler had effects.
     pub answer: Vec<u8>,
@@ -40,7 +45,33 @@ impl Effects {
         self.calls.clear();
         self.undos.clear();
         self.answer.clear();
+        self.located.clear();
+        self.bookkeeping = Bookkeeping::default();
         (self.clear_undo, self.sent_one_way) = (false, false);
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
+    }
+}
+
+/// Which of a crank's writes the handler has declared not to be effects.
+#[derive(Default)]
+pub(crate) struct Bookkeeping {
+    /// While it is on, how many writes the crank had made before.
+    began_at: Option<usize>,
+    writes: usize,
+}
+
+impl Bookkeeping {
+    pub fn is_on(&self) -> bool {
+        self.began_at.is_some()
+    }
+
+    pub fn switch(&mut self, is_on: bool, writes_so_far: usize) {
+        self.writes += self.began_at.map_or(0, |began_at| writes_so_far - began_at);
+        self.began_at = is_on.then_some(writes_so_far);
+    }
+
+    /// Whether any of so many writes is an effect.
+    pub fn leaves_effects(&self, writes: usize) -> bool {
+        self.began_at.unwrap_or(writes) > self.writes
     }
 }

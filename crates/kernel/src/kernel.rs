@@ -68,7 +68,15 @@ impl Kernel {
         let state = &self.state;
         Ok(match query {
             Query::View { principal, actor, view, argument } => {
-                state.view(principal, Envelope { to: actor.address(), method: view, argument })?
+                let envelope = Envelope { to: actor.address(), method: view, argument };
+                state.view(principal, envelope, None)?
+            }
+            Query::Branch { actor, view, argument } => {
+                state.view_branch(Envelope { to: actor.address(), method: view, argument })?
+            }
+            Query::Combine { principal, actor, view, argument, branches } => {
+                let envelope = Envelope { to: actor.address(), method: view, argument };
+                state.view(principal, envelope, Some(branches))?
             }
             Query::Request(request, principal) => {
                 Answer::Request(state.request_state(*request, principal)?)

@@ -6,6 +6,7 @@
 mod actors;
 mod apps;
 mod batch;
+mod branches;
 mod candidate;
 mod chain;
 mod changes;
@@ -75,6 +76,7 @@ mod writer;
 
 pub use apps::{Release, Role, Version};
 pub use batch::{Batch, Command, Directive, Input, Key, Quotas, Request, Settings};
+pub use branches::{BranchRead, BranchResults};
 pub use candidate::{Candidate, Conduct, Ending, Trial};
 pub use checkpoint::{Delta, Record};
 pub use crank_sandbox::{Optimize, Sandbox};

@@ -5,9 +5,9 @@ use crank_abi::{Failure, Manifest, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident, KernelId, LogbookEntry,
-    Packet, Portrait, Problem, Recovery, RequestId, Revision, Since, Standing, StreamPosition,
-    Traffic, Version,
+    ActorId, BranchRead, BranchResults, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident,
+    KernelId, LogbookEntry, Packet, Portrait, Problem, Recovery, RequestId, Revision, Since,
+    Standing, StreamPosition, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -73,6 +73,28 @@ pub enum Query {
     Events(Since),
     /// Which calls to the outside have no answer yet?
     Fetches,
+    /// Run a view of an actor's branch on this kernel. The answer is [`Answer::View`].
+    Branch {
+        /// The actor, not its branch.
+        actor: ActorId,
+        /// The view's name, from [`Answer::NeedsBranches`].
+        view: String,
+        /// Its argument, likewise.
+        argument: Bytes,
+    },
+    /// The same as [`Query::View`], with the results that an [`Answer::NeedsBranches`] asked for.
+    Combine {
+        /// Who asks.
+        principal: String,
+        /// The actor.
+        actor: ActorId,
+        /// The view's name.
+        view: String,
+        /// Its argument, as CBOR.
+        argument: Bytes,
+        /// What the branches answered.
+        branches: Box<BranchResults>,
+    },
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -121,6 +143,8 @@ pub enum Answer {
     Fetches(Vec<Fetch>),
     /// The query names something that does not exist, or that the caller may not see.
     Refused(Problem),
+    /// The view is of a split actor, and has a result only once the branches have been read.
+    NeedsBranches(BranchRead),
 }
 
 /// What has become of a request.

@@ -4,6 +4,7 @@ use crank_abi::{Ask, Cause, Entry, Failure, FailureKind, LogLevel, Rows, Scene};
 use crank_sandbox::{End, Host, Module, Stop};
 
 use crate::actors::{Place, RowName, Span};
+use crate::branches::Branches;
 use crate::encoding::{append, decode, encode};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::shape::Lens;
@@ -107,6 +108,8 @@ pub(crate) struct Reader<'a> {
     /// Nothing while a module describes itself or migrates a value.
     pub lens: Option<Lens<'a>>,
     pub logs: Option<&'a mut Vec<(LogLevel, String)>>,
+    /// Only a view that a client reads has these, since a crank cannot wait for other kernels.
+    pub branches: Option<&'a Branches<'a>>,
 }
 
 impl Reader<'_> {
@@ -135,6 +138,13 @@ impl Reader<'_> {
                 append(answer, &Rows { rows: rows.collect(), more });
                 Ok(fuel + ASK_FUEL * values.len() as u64)
             }
+            (Ask::ReadBranches { branches, view, argument, again }, Some(_)) => {
+                self.branches()?.read(branches, view, argument, again).map(|()| 0)
+            }
+            (Ask::BranchResult(branch), Some(_)) => {
+                answer.extend_from_slice(self.branches()?.result(branch)?);
+                Ok(0)
+            }
             (Ask::Log { level, text }, _) => {
                 if let Some(logs) = &mut self.logs {
                     logs.push((level, text.to_owned()));
@@ -151,6 +161,11 @@ impl Reader<'_> {
             )),
             (_, None) => Err(Halt::violation("a manifest or a migration has no actor to use")),
         }
+    }
+
+    fn branches(&self) -> Result<&Branches<'_>, Halt> {
+        let advice = "only a view that a client reads can add up an actor's branches";
+        self.branches.ok_or_else(|| Halt::violation(advice))
     }
 
     /// Runs a guest that may only read and return.
@@ -191,7 +206,7 @@ pub(crate) fn answered_twice() -> Halt {
 
 /// A module's encoded manifest.
 pub(crate) fn describe(module: &Module) -> Result<Result<Vec<u8>, Failure>, Fault> {
-    let reader = Reader { lens: None, logs: None };
+    let reader = Reader { lens: None, logs: None, branches: None };
     Ok(reader.run(module, encode(&mut Vec::new(), &Entry::Describe))?.1)
 }
 
@@ -221,12 +236,14 @@ impl Lens<'_> {
         entry: &mut Vec<u8>,
         cause: Cause<'_>,
         logs: Option<&mut Vec<(LogLevel, String)>>,
+        branches: Option<&Branches<'_>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
         if let Err(failure) = self.write_entry(entry, cause, &mut fuel)? {
             return Ok((fuel, Err(failure)));
         }
-        let (spent, result) = Reader { lens: Some(self), logs }.run(&self.program.module, entry)?;
+        let (spent, result) =
+            Reader { lens: Some(self), logs, branches }.run(&self.program.module, entry)?;
         Ok((fuel + spent, result))
     }
 }

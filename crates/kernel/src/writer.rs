@@ -1,10 +1,11 @@
 //! The asks that change something. All of it is provisional until the crank is committed.
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, TimerId};
+use crank_abi::{Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, Location, TimerId};
 
 use crate::actors::{ActorName, Place, RowName};
 use crate::apps::Program;
+use crate::branches::refuse_branch;
 use crate::crank::Crank;
 use crate::effects::Effects;
 use crate::encoding::{append, decode_own, encode};
@@ -13,7 +14,7 @@ use crate::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size
 use crate::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::shape::Lens;
 use crate::stored::Stored;
-use crate::task::{OpenCall, Task, Wait};
+use crate::task::{OpenCall, Task, Wait, open_start};
 use crate::undo::{Receiver, Undo};
 use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -30,11 +31,16 @@ pub(crate) struct Writer<'a, 'k> {
 impl Answers for Writer<'_, '_> {
     fn answer(&mut self, ask: Ask<'_>, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt> {
         match ask {
-            Ask::Get { .. } | Ask::Range { .. } | Ask::Log { .. } | Ask::Fail(_) => {
+            Ask::Get { .. }
+            | Ask::Range { .. }
+            | Ask::Log { .. }
+            | Ask::Fail(_)
+            | Ask::ReadBranches { .. }
+            | Ask::BranchResult(_) => {
                 let Self { program, actor, name, .. } = *self;
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                return Reader { lens, logs }.read(ask, answer);
+                return Reader { lens, logs, branches: None }.read(ask, answer);
             }
             Ask::SetRoot(value) => return self.store(None, value),
             Ask::Put { map, key, value } => {
@@ -46,7 +52,7 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Destroy => return self.destroy(),
             Ask::Send(envelope) => {
-                self.effects.sent_one_way = true;
+                self.effects.sent_one_way |= !self.effects.bookkeeping.is_on();
                 self.send(envelope, Manner::OneWay)?;
             }
             Ask::Call { message, timeout_ms } => {
@@ -95,6 +101,13 @@ impl Answers for Writer<'_, '_> {
                 check_size("a result", result, VALUE_BYTES_MAX)?;
                 self.spend_handle(question)?;
             }
+            Ask::Undone(message) => self.declare_undone(message, question)?,
+            Ask::Bookkeeping(is_on) => {
+                self.effects.bookkeeping.switch(is_on, self.crank.state.actors.writes());
+                return Ok(0);
+            }
+            Ask::Locate(actor) => append(answer, &self.locate(actor)?),
+            Ask::Kernels => append(answer, &self.crank.state.mail.slots.kernels),
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
                 self.spend_handle(question)?;
@@ -230,6 +243,30 @@ impl Writer<'_, '_> {
         };
         self.effects.alarms.push((decode_own(due.read()?)?, None));
         Ok(true)
+    }
+
+    fn locate(&mut self, actor: Address<'_>) -> Result<Location, Halt> {
+        check_size("an actor's type", actor.actor_type, NAME_BYTES_MAX)?;
+        check_size("an actor's id", actor.id, NAME_BYTES_MAX)?;
+        if let Some(advice) = refuse_branch(actor) {
+            return Err(Halt::violation(advice));
+        }
+        let (location, vat) = self.crank.state.nearest(actor);
+        self.effects.located.extend(vat);
+        Ok(location)
+    }
+
+    /// A handler can speak only for effects that it knows of.
+    fn declare_undone(&mut self, message: &str, question: &[u8]) -> Result<(), Halt> {
+        check_size("an error's message", message, VALUE_BYTES_MAX)?;
+        let mut calls = self.task.calls.iter().chain(&self.effects.calls);
+        if calls.any(|call| call.wait != Wait::Sleep) || open_start(&self.task.start)?.after_effects
+        {
+            return Err(Halt::violation(format!(
+                "{message}; the handler says that all is undone, but it has a call open, or was forwarded to after effects"
+            )));
+        }
+        self.spend_handle(question)
     }
 
     fn spend_handle(&mut self, question: &[u8]) -> Result<(), Halt> {

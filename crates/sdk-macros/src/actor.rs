@@ -14,10 +14,16 @@ use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type}
 
 use crate::method::{self, Access, Method, State};
 
+/// How many changes a second split an actor, unless its type says otherwise.
+const SPLIT_ABOVE: u64 = 1_000;
+
 #[derive(Default)]
 pub struct Options {
     name: Option<String>,
     vats: Option<NonZeroU32>,
+    beside: Option<Type>,
+    /// The rate at which it splits, if it has an escrow.
+    split_above: Option<u64>,
     migrations: Vec<Type>,
     retired: Vec<Ident>,
 }
@@ -28,13 +34,20 @@ impl Options {
             self.name = Some(option.value()?.parse::<LitStr>()?.value());
         } else if option.path.is_ident("vats") {
             self.vats = Some(option.value()?.parse::<LitInt>()?.base10_parse()?);
+        } else if option.path.is_ident("beside") {
+            self.beside = Some(option.value()?.parse()?);
+        } else if option.path.is_ident("split") {
+            self.split_above.get_or_insert(SPLIT_ABOVE);
+        } else if option.path.is_ident("split_above") {
+            self.split_above = Some(option.value()?.parse::<LitInt>()?.base10_parse()?);
         } else if option.path.is_ident("migrations") {
             self.migrations.extend(listed::<Type>(option)?);
         } else if option.path.is_ident("retired") {
             self.retired.extend(listed::<Ident>(option)?);
         } else {
             return Err(option.error(
-                "the options are `name = \"..\"`, `vats = N`, `migrations(..)` and `retired(..)`",
+                "the options are `name = \"..\"`, `vats = N`, `beside = Type`, `split`, \
+                 `split_above = N`, `migrations(..)` and `retired(..)`",
             ));
         }
         Ok(())
@@ -86,6 +99,19 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
         Some(size) => quote!(Pool(::core::num::NonZeroU32::new(#size).unwrap())),
         None => quote!(OneEach),
     };
+    let beside = match &options.beside {
+        Some(other) => quote!(Some(<#other as ::crankworks::Actor>::NAME.into())),
+        None => quote!(None),
+    };
+    let splits = options.split_above.is_some();
+    let (implement_splits, other_methods, describe_escrow) = match options.split_above {
+        Some(rate) => (
+            quote!(impl ::crankworks::Splits for #actor { const SPLIT_ABOVE: u64 = #rate; }),
+            quote!(__sdk::escrow::start::<Self>(__method, __bytes)),
+            quote!(__sdk::escrow::describe(&mut __described);),
+        ),
+        None => (quote!(), quote!(__sdk::unknown_method(#name, __method)), quote!()),
+    };
     let names = methods.iter().map(Method::name);
     let handlers = methods.iter().map(handler);
     let descriptions = methods.iter().map(description);
@@ -104,6 +130,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
             impl ::crankworks::Actor for #actor {
                 const NAME: &'static str = #name;
                 const MIGRATIONS: &'static [__sdk::Step] = &[#(__sdk::Step::of::<#migrations>()),*];
+                const SPLITS: bool = #splits;
                 type Ref<'a> = #reference<'a>;
 
                 fn initial() -> Option<Self> {
@@ -113,23 +140,29 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                 fn start(__method: &str, __bytes: &[u8]) {
                     match __method {
                         #(#names => { #handlers })*
-                        _ => __sdk::unknown_method(#name, __method),
+                        _ => #other_methods,
                     }
                 }
 
                 fn describe() -> __sdk::abi::ActorType {
-                    __sdk::abi::ActorType {
+                    #[allow(unused_mut)]
+                    let mut __described = __sdk::abi::ActorType {
                         name: #name.into(),
                         docs: #docs.into(),
                         vats: __sdk::abi::Vats::#vats,
+                        beside: #beside,
                         state_schema: __sdk::schema::<Self>(),
                         methods: ::std::vec![#(#descriptions),*],
                         maps: <Self as __sdk::State>::maps(),
                         migrations: Self::MIGRATIONS.iter().map(__sdk::Step::describe).collect(),
                         retired: ::std::vec![#(#retired.into()),*],
-                    }
+                    };
+                    #describe_escrow
+                    __described
                 }
             }
+
+            #implement_splits
 
             impl<'a> From<__sdk::Handle<'a>> for #reference<'a> {
                 fn from(handle: __sdk::Handle<'a>) -> Self {

@@ -13,6 +13,9 @@ use syn::parse_macro_input;
 /// | Option | Meaning |
 /// |---|---|
 /// | `vats = 4096` | Hash the actors into a pool of this many vats. By default each is a vat |
+/// | `beside = Firm` | An id `PREFIX:NAME` lives on the same kernel as the `Firm` whose id is `PREFIX` |
+/// | `split` | It keeps amounts in `ctx.escrow()`, and splits into branches above 1,000 changes a second |
+/// | `split_above = 200` | The same at another rate |
 /// | `name = "firm"` | The `type` of `type/id`. By default the struct's name, in snake case |
 /// | `migrations(A, B)` | The `Migration`s that its state has had, oldest first |
 /// | `retired(a, b)` | Methods and maps that earlier versions had. An upgrade may drop no others |

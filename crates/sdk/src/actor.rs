@@ -7,7 +7,7 @@ use serde::Serialize;
 use crate::call::Call;
 use crate::encoding::{Data, decode, encode};
 use crate::migration::Step;
-use crate::{Result, host};
+use crate::{Error, Result, host};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
 #[diagnostic::on_unimplemented(
@@ -21,6 +21,10 @@ pub trait Actor: Data + 'static {
     /// The changes that its state's shape has had, oldest first.
     #[doc(hidden)]
     const MIGRATIONS: &'static [Step];
+
+    /// Whether it has an escrow.
+    #[doc(hidden)]
+    const SPLITS: bool;
 
     /// What others call it through: it has one method for each of the actor's.
     type Ref<'a>: From<Handle<'a>>;
@@ -55,6 +59,9 @@ pub enum Answer<T> {
     Value(T),
     /// Make this call, and let its result go straight to our caller.
     Forward(Call<T>),
+    /// Fail with this error, but keep this crank's changes, with which the handler has itself taken back all
+    /// its effects. The caller hears `failed`, and no undo is sent. The kernel takes the handler's word for it.
+    Undone(Error),
 }
 
 /// An actor's name, which is all that a typed reference holds.
@@ -63,6 +70,8 @@ pub struct Handle<'a> {
     pub(crate) actor_type: &'static str,
     /// With no id, the actor that is running.
     pub(crate) id: Option<&'a str>,
+    /// The kernel of the branch that is meant, if one is.
+    pub(crate) branch: Option<u32>,
 }
 
 /// `Default`, under a name whose absence the compiler can explain.
@@ -104,9 +113,10 @@ pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
     match result {
         Ok(Answer::Value(value)) => host::tell(&Ask::Return(&encode(&value))),
         Ok(Answer::Forward(call)) => host::tell(&Ask::Forward(call.into_message().envelope())),
+        Ok(Answer::Undone(error)) => host::tell(&Ask::Undone(error.message())),
         // An error passed on from a callee loses its kind: that the callee could not decode its
         // argument says nothing about ours.
-        Err(error) => host::fail(FailureKind::Error, error.0.message),
+        Err(error) => host::fail(FailureKind::Error, error.message()),
     }
 }
 

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use crank_abi::{Address, Ask, Envelope};
+use crank_abi::{Address, Ask, Envelope, FailureKind, branch_id, parse_branch_id};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -60,10 +60,22 @@ impl Message {
     }
 }
 
-impl Handle<'_> {
+impl<'a> Handle<'a> {
+    /// An actor by its id, which may have come from a client and so must not be a branch's.
+    pub(crate) fn new(actor_type: &'static str, id: &'a str) -> Self {
+        if let Some((home, _)) = parse_branch_id(id) {
+            let advice = format!(
+                "{actor_type}/{id} is the name of a branch; address {actor_type}/{home} instead"
+            );
+            host::fail(FailureKind::Violation, advice);
+        }
+        Self { actor_type, id: Some(id), branch: None }
+    }
+
     /// Writes a message to this actor.
     pub fn call<T>(&self, method: &'static str, argument: &impl Serialize) -> Call<T> {
-        let id = self.id.unwrap_or_else(|| crank::with(|crank| crank.id)).to_owned();
+        let id = self.id.unwrap_or_else(|| crank::with(|crank| crank.id));
+        let id = self.branch.map_or_else(|| id.to_owned(), |kernel| branch_id(id, kernel));
         let message =
             Message { actor_type: self.actor_type, id, method, argument: encode(argument) };
         let draft = Box::new(Draft { message, timeout_ms: None, undo: None });
@@ -151,10 +163,7 @@ impl<T: DeserializeOwned> Future for Calling<T> {
         let reply = ready!(self.0.stage.poll(context))?;
         Poll::Ready(decode(&reply).map_err(|error| {
             // Not `FailureKind::Error`, which would say that the callee refused and did nothing.
-            Error::of_kind(
-                crate::FailureKind::Violation,
-                format!("the reply does not fit: {error}"),
-            )
+            Error::of_kind(FailureKind::Violation, format!("the reply does not fit: {error}"))
         }))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 use std::marker::PhantomData;
+use std::ops::Deref;
 use std::time::Duration;
 
-use crank_abi::{Ask, LogLevel, TimerId};
+use crank_abi::{Address, Ask, Location, LogLevel, TimerId, home_id};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::actor::Handle;
 use crate::call::milliseconds;
 use crate::encoding::encode;
 use crate::task::Reply;
-use crate::{Actor, Call, Data, Fetch, Result, crank, host, root};
+use crate::{Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, root};
 
 /// Everything that a handler of an actor of type `A` can reach. It is free to copy.
 ///
@@ -41,6 +42,21 @@ pub enum Caller {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Timer(u64);
 
+/// The nearest part of an actor. It has the actor's methods.
+pub struct Nearest<'a, A: Actor> {
+    /// Where that part is. A call to one on this kernel needs no further commit.
+    pub location: Location,
+    actor: A::Ref<'a>,
+}
+
+impl<'a, A: Actor> Deref for Nearest<'a, A> {
+    type Target = A::Ref<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.actor
+    }
+}
+
 /// The context of the crank that is running.
 pub fn context<A>() -> Context<A> {
     Context(PhantomData)
@@ -63,12 +79,22 @@ impl<A: Actor> Context<A> {
 
     /// Whether the actor has state: it was constructed, or its type needs no constructor.
     pub fn exists(self) -> bool {
-        root::is_stored() || A::initial().is_some()
+        root::is_stored() || A::initial().is_some() || root::is_branch::<A>()
     }
 
     /// Removes the actor's state, maps and timers. Its name can be used again.
     pub fn destroy(self) {
+        let is_split = A::SPLITS && (root::is_branch::<A>() || escrow::is_split(A::NAME));
+        assert!(!is_split, "a split actor cannot be destroyed: merge it first");
         root::destroy();
+    }
+
+    /// The amounts that this actor owns, which its branches share while it is split.
+    pub fn escrow(self) -> Escrow<A>
+    where
+        A: Splits,
+    {
+        Escrow::new()
     }
 }
 
@@ -76,12 +102,20 @@ impl<A: Actor> Context<A> {
 impl<A: Actor> Context<A> {
     /// The actor of type `B` with this id, to be called.
     pub fn actor<B: Actor>(self, id: &str) -> B::Ref<'_> {
-        Handle { actor_type: B::NAME, id: Some(id) }.into()
+        Handle::new(B::NAME, id).into()
+    }
+
+    /// The same, but if that actor is split, its branch on this kernel. A branch has no state but its
+    /// [escrow](Self::escrow), so call only methods that need no other.
+    pub fn nearest<B: Actor>(self, id: &str) -> Nearest<'_, B> {
+        let location = host::parse(&host::ask(&Ask::Locate(Address { actor_type: B::NAME, id })));
+        let branch = if let Location::Branch(kernel) = location { Some(kernel) } else { None };
+        Nearest { location, actor: Handle { actor_type: B::NAME, id: Some(id), branch }.into() }
     }
 
     /// This actor, to be called in a later crank.
     pub fn me(self) -> A::Ref<'static> {
-        Handle { actor_type: A::NAME, id: None }.into()
+        Handle { actor_type: A::NAME, id: None, branch: None }.into()
     }
 
     /// A call that the compiler cannot check, to an actor whose Rust type is not at hand.
@@ -92,7 +126,7 @@ impl<A: Actor> Context<A> {
         method: &'static str,
         argument: &impl Serialize,
     ) -> Call<T> {
-        Handle { actor_type, id: Some(id) }.call(method, argument)
+        Handle::new(actor_type, id).call(method, argument)
     }
 
     /// Registers a call to be made should this handler fail.
@@ -152,9 +186,9 @@ impl<A: Actor> Context<A> {
 
 /// # Surroundings
 impl<A: Actor> Context<A> {
-    /// This actor's id.
+    /// This actor's id. A branch has its actor's.
     pub fn id(self) -> String {
-        crank::with(|crank| crank.id.to_owned())
+        crank::with(|crank| home_id(crank.id).to_owned())
     }
 
     /// Who sent the message that started this handler.
@@ -213,7 +247,7 @@ impl From<crank_abi::Caller<'_>> for Caller {
         match caller {
             crank_abi::Caller::Client(principal) => Self::Client { principal: principal.into() },
             crank_abi::Caller::Actor(actor) => {
-                Self::Actor { actor_type: actor.actor_type.into(), id: actor.id.into() }
+                Self::Actor { actor_type: actor.actor_type.into(), id: home_id(actor.id).into() }
             }
         }
     }

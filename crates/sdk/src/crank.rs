@@ -31,6 +31,11 @@ thread_local! {
 }
 
 impl Crank {
+    /// The caller exactly as the kernel named it, in a handler's first crank.
+    pub fn stamped_caller(&self) -> Option<crank_abi::Caller<'static>> {
+        self.stamped
+    }
+
     pub fn caller(&self) -> Caller {
         let caller = self.stamped.map(Caller::from).or_else(|| self.kept.clone());
         caller.expect("every handler was started by someone")

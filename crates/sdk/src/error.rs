@@ -13,7 +13,13 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// message. Any standard error becomes one with `?`; see also [`bail!`](crate::bail) and
 /// [`ensure!`](crate::ensure).
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Error(pub(crate) Box<Failure>);
+pub struct Error(Box<Inner>);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Inner {
+    failure: Failure,
+    left_no_effect: bool,
+}
 
 impl Error {
     /// An error with a message for the caller.
@@ -23,22 +29,34 @@ impl Error {
 
     /// What went wrong. [`FailureKind::Error`] means that a handler said no, on purpose.
     pub fn kind(&self) -> FailureKind {
-        self.0.kind
+        self.0.failure.kind
     }
 
     /// What went wrong, in words.
     pub fn message(&self) -> &str {
-        &self.0.message
+        &self.0.failure.message
+    }
+
+    /// Whether this came from a call to an actor that certainly changed nothing. That is not so if the call
+    /// timed out or stalled, or if it succeeded and its reply does not fit.
+    pub fn left_no_effect(&self) -> bool {
+        self.0.left_no_effect
+    }
+
+    /// How a call has ended.
+    pub(crate) fn of_call(failure: Failure) -> Self {
+        let left_no_effect = !matches!(failure.kind, FailureKind::Timeout | FailureKind::Stalled);
+        Self(Box::new(Inner { failure, left_no_effect }))
     }
 
     pub(crate) fn of_kind(kind: FailureKind, message: impl Into<String>) -> Self {
-        Self(Box::new(Failure::new(kind, message)))
+        Self(Box::new(Inner { failure: Failure::new(kind, message), left_no_effect: false }))
     }
 }
 
 impl fmt::Display for Error {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
+        self.0.failure.fmt(formatter)
     }
 }
 

@@ -98,7 +98,7 @@ impl Future for Fetching {
         self.reply = None;
         Poll::Ready(match decode(&answer?).expect("the node writes a whole answer") {
             HttpAnswer::Response(response) => Ok(Response(response)),
-            HttpAnswer::Failure(failure) => Err(Error(Box::new(failure))),
+            HttpAnswer::Failure(failure) => Err(Error::of_kind(failure.kind, failure.message)),
         })
     }
 }

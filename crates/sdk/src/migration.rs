@@ -67,6 +67,6 @@ fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
     };
     match converted {
         Ok(value) => host::tell(&Ask::Return(&value)),
-        Err(error) => host::fail(FailureKind::Error, error.0.message),
+        Err(error) => host::fail(FailureKind::Error, error.message()),
     }
 }

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::encoding::{decode_stored, encode};
-use crate::{Actor, Error, Result, bytes, crank, ensure, host};
+use crate::{Actor, Error, Result, bytes, crank, ensure, escrow, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Loan {
@@ -51,7 +51,7 @@ pub fn write<A: Actor, R>(change: impl FnOnce(&mut A) -> R) -> Result<R> {
 
 /// Runs a constructor, and stores the state that it makes.
 pub fn create<A: Actor>(construct: impl FnOnce() -> Result<A>) -> Result<()> {
-    ensure!(!is_stored(), "{} already exists", name::<A>());
+    ensure!(!is_stored() && !is_branch::<A>(), "{} already exists", name::<A>());
     let (state, alive) = lend(construct);
     WROTE_ROW.set(false);
     let root = encode(&state?);
@@ -93,7 +93,13 @@ fn lend<R>(borrower: impl FnOnce() -> R) -> (R, bool) {
     (result, LOAN.replace(Loan::None) == Loan::Out)
 }
 
+/// Whether a branch is running. It has no root value, since a merge could not keep one.
+pub fn is_branch<A: Actor>() -> bool {
+    A::SPLITS && escrow::branch_number().is_some()
+}
+
 fn load<A: Actor>() -> Result<A> {
+    ensure!(!is_branch::<A>(), "{} is a branch, so it has no state but its escrow", name::<A>());
     crank::with(|crank| crank.root.as_deref().map(|root| decode_stored(root, "state")))
         .or_else(A::initial)
         .ok_or_else(|| Error::new(format!("{} does not exist", name::<A>())))

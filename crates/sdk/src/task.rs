@@ -49,7 +49,7 @@ pub fn advance() -> bool {
 
 /// Hands a reply to the future that awaits it, unless that was dropped.
 pub fn deliver(call: CallId, reply: Result<&[u8], Failure>) {
-    let reply = reply.map(<[u8]>::to_vec).map_err(|failure| Error(Box::new(failure)));
+    let reply = reply.map(<[u8]>::to_vec).map_err(Error::of_call);
     let before = SLOTS.with_borrow_mut(|slots| {
         let index = find(slots, call).ok()?;
         Some(std::mem::replace(&mut slots[index].1, Slot::Arrived(reply)))

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_abi::Vats;
+use crank_abi::VatRule;
 use crank_kernel::{Answer, App, BatchIndex, Code, KernelId, Problem, Query};
 use crank_node::{Freshness, NodeId, Operation, Placement, Reply};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -44,7 +44,7 @@ pub struct Catalog {
 #[derive(Default)]
 pub struct Listing {
     pub apps: Vec<App>,
-    types: HashMap<String, Vats>,
+    types: HashMap<String, VatRule>,
 }
 
 struct Read {
@@ -68,7 +68,7 @@ impl Catalog {
     }
 
     /// How a type maps to vats, for a request that came at the given moment.
-    pub async fn vats(&self, actor_type: &str, came: Instant) -> Result<Vats, Problem> {
+    pub async fn vats(&self, actor_type: &str, came: Instant) -> Result<VatRule, Problem> {
         if let Some(vats) = self.known().vats(actor_type) {
             return Ok(vats);
         }
@@ -162,13 +162,12 @@ impl Listing {
     /// Midway through a deploy, one kernel lacks a type that another has, so types are never forgotten.
     fn new(apps: Vec<App>, earlier: &Self) -> Self {
         let mut types = earlier.types.clone();
-        let listed = apps.iter().flat_map(|app| &app.manifest.types);
-        types.extend(listed.map(|actor_type| (actor_type.name.clone(), actor_type.vats)));
+        types.extend(apps.iter().flat_map(|app| app.manifest.vat_rules()));
         Self { apps, types }
     }
 
     /// How a type maps to vats.
-    pub fn vats(&self, actor_type: &str) -> Option<Vats> {
+    pub fn vats(&self, actor_type: &str) -> Option<VatRule> {
         self.types.get(actor_type).copied()
     }
 }

@@ -92,8 +92,8 @@ impl App {
         let Some(actor_type) = self.manifest.actor_type(&actor.actor_type) else {
             panic!("{} has no actor like {actor}", self.manifest.name);
         };
-        let (vats, address) = (actor_type.vats, actor.address());
-        Vat { id: vats.vat_of(address), name: vats.vat_name(address) }
+        let (vats, address) = (self.manifest.vat_rule(actor_type), actor.address());
+        Vat { id: vats.vat_of(address.id), name: vats.vat_name(address) }
     }
 }
 

@@ -40,3 +40,9 @@ impl From<Amount> for i64 {
         amount.0.cast_signed()
     }
 }
+
+impl From<Amount> for u64 {
+    fn from(amount: Amount) -> Self {
+        amount.0
+    }
+}

@@ -1,8 +1,9 @@
 //! An agreement between two firms to trade one symbol.
 
-use crankworks::{Call, Context, FailureKind, Result, join, join_all};
+use crankworks::{Answer, Call, Caller, Context, Location, Result, ensure};
 
-use crate::firm::{FirmRef, Hold, Leg, Ticket};
+use crate::firm::{Exchange, Objection};
+use crate::leg::Leg;
 use crate::party::{is_firm, require_exchange, require_firm};
 use crate::{Amount, Firm};
 
@@ -12,6 +13,8 @@ pub struct Contract {
     terms: Terms,
     count: u64,
     qty: Amount,
+    /// The shares of the trades that are under way. Invariant: `qty` has room for them.
+    pending: Amount,
 }
 
 /// Who trades what.
@@ -69,50 +72,40 @@ pub struct Summary {
 }
 
 /// Settles trades between two firms.
-#[crankworks::actor(vats = 4096)]
+#[crankworks::actor(vats = 4096, beside = Firm)]
 impl Contract {
-    /// Opens the contract. Fails if it is already open.
+    /// Opens the contract. Fails if it is already open, or if its id is `FIRM:NAME` and there is no such firm.
     #[public]
-    fn open(ctx: Context<Self>, terms: Terms) -> Self {
+    fn open(ctx: Context<Self>, terms: Terms) -> Result<Self> {
         require_exchange(ctx.caller());
-        Self { terms, count: 0, qty: Amount::ZERO }
+        if let Some((firm, _)) = ctx.id().split_once(':')
+            // Its own firms may open later, as for any contract.
+            && firm != terms.buyer
+            && firm != terms.seller
+        {
+            ensure!(
+                ctx.nearest::<Firm>(firm).location != Location::Absent,
+                "the id's prefix `{firm}` names no firm: use the buyer's or the seller's id, or an id without `:`"
+            );
+        }
+        Ok(Self { terms, count: 0, qty: Amount::ZERO, pending: Amount::ZERO })
     }
 
     /// Delivery versus payment: both legs move, or neither.
     #[public]
-    async fn settle(ctx: Context<Self>, trade: Trade) -> Result<Outcome> {
-        let terms = ctx.read(|contract| contract.terms.clone())?;
-        require_firm(ctx.caller(), &[&terms.buyer, &terms.seller]);
-        let (payment, delivery) = match trade.legs(&terms) {
-            Ok(legs) => legs,
-            Err(reason) => return Ok(Outcome::Rejected { reason: reason.into() }),
+    async fn settle(ctx: Context<Self>, trade: Trade) -> Result<Answer<Outcome>> {
+        let exchange = match ctx.with(|contract| contract.begin(ctx, trade))? {
+            Ok(exchange) => exchange,
+            Err(reason) => return Ok(Answer::Value(Outcome::Rejected { reason: reason.into() })),
         };
-        let ticket = ctx.random();
-        let buyer = Side { firm: ctx.actor::<Firm>(&terms.buyer), ticket };
-        let seller = Side { firm: ctx.actor::<Firm>(&terms.seller), ticket: !ticket };
-
-        let (cash, shares) = join(buyer.hold(payment), seller.hold(delivery)).await;
-        let (cash, shares) = (verdict(cash)?, verdict(shares)?);
-        let held = [cash.is_ok().then_some(&buyer), shares.is_ok().then_some(&seller)];
-        // A firm hears of its own shortfall first. Otherwise it could find the other's balance by
-        // offering trades that it knows will fail.
-        let is_sellers_own = shares.is_err() && is_firm(ctx.caller(), &terms.seller);
-        let both = if is_sellers_own { shares } else { cash.and(shares) };
-        let decision = ctx.with(|contract| both.and_then(|()| contract.record(trade)))?;
-        if let Err(reason) = decision {
-            for released in join_all(held.into_iter().flatten().map(Side::release)).await {
-                released?;
-            }
-            return Ok(Outcome::Rejected { reason });
-        }
-
-        ctx.point_of_no_return();
-        let (paid, delivered) = if terms.buyer == terms.seller {
-            join(buyer.release(), seller.release()).await
-        } else {
-            join(buyer.commit(), seller.commit()).await
+        let (is_settled, answer) = match exchange.await {
+            Ok(None) => (true, Answer::Value(Outcome::Settled)),
+            Ok(Some(reason)) => (false, Answer::Value(Outcome::Rejected { reason })),
+            Err(error) if error.left_no_effect() => (false, Answer::Undone(error)),
+            Err(error) => return Err(error),
         };
-        paid.and(delivered).map(|()| Outcome::Settled)
+        ctx.with(|contract| contract.end(trade, is_settled))?;
+        Ok(answer)
     }
 
     /// The terms, and what has been settled under them.
@@ -123,62 +116,61 @@ impl Contract {
         Summary { buyer, seller, symbol, settled_count: self.count, settled_qty: self.qty }
     }
 
-    /// Counts a trade in the crank that decides it, the last in which it can still be rejected.
-    fn record(&mut self, trade: Trade) -> Verdict {
-        self.qty = self.qty.plus(trade.qty).ok_or("the contract's settled_qty would overflow")?;
-        self.count += 1;
-        Ok(())
+    /// Reserves room in the totals, and writes the call that has the firms settle.
+    fn begin(&mut self, ctx: Context<Self>, trade: Trade) -> Result<Call<Objection>, &'static str> {
+        let caller = ctx.caller();
+        require_firm(caller.clone(), &[&self.terms.buyer, &self.terms.seller]);
+        let purchase = trade.purchase(&self.terms.symbol)?;
+        let pending = self.pending.plus(trade.qty).filter(|it| self.qty.plus(*it).is_some());
+        self.pending = pending.ok_or("the contract's settled_qty would overflow")?;
+        Ok(self.terms.exchange(ctx, caller, purchase))
+    }
+
+    fn end(&mut self, trade: Trade, is_settled: bool) {
+        self.pending = self.pending.minus(trade.qty).expect("the trade was pending");
+        if is_settled {
+            self.qty = self.qty.plus(trade.qty).expect("room was reserved");
+            self.count += 1;
+        }
+    }
+}
+
+impl Terms {
+    /// Picks the firm that goes first.
+    ///
+    /// One on this kernel is best, since the call to it takes no commit. A branch is best second: it is near
+    /// wherever the first firm is, and it then holds nothing while a message travels.
+    fn exchange(&self, ctx: Context<Contract>, caller: Caller, purchase: Leg) -> Call<Objection> {
+        let buyer = ctx.nearest::<Firm>(&self.buyer);
+        if self.buyer == self.seller {
+            // The firm must have the cash and the shares like any other, but it ends with what it began with.
+            return buyer.check(Leg { shares: -purchase.shares, ..purchase });
+        }
+        let seller = ctx.nearest::<Firm>(&self.seller);
+        let rank = |location| match location {
+            Location::Here | Location::Absent => 0,
+            Location::Elsewhere => 1,
+            Location::Branch(_) => 2,
+        };
+        let (first, second, leg) = match rank(buyer.location) <= rank(seller.location) {
+            true => (buyer, &self.seller, purchase),
+            false => (seller, &self.buyer, purchase.opposite()),
+        };
+        first.exchange(Exchange {
+            leg,
+            second: second.clone(),
+            second_asks: is_firm(caller, second),
+        })
     }
 }
 
 impl Trade {
-    /// The buyer's leg and the seller's.
-    ///
-    /// A firm that trades with itself must have the cash and the shares like any other, but it
-    /// ends with what it began with. So its legs ask for no room, and are released, not committed.
-    fn legs(self, terms: &Terms) -> Result<(Leg, Leg), &'static str> {
+    /// The buyer's leg.
+    fn purchase(self, symbol: &str) -> Result<Leg, &'static str> {
         if self.qty == Amount::ZERO {
             return Err("qty is 0");
         }
         let cost = self.qty.times(self.price).ok_or("qty x price would overflow")?;
-        let (cost, qty) = (i64::from(cost), i64::from(self.qty));
-        let leg = |cash, shares| Leg { symbol: terms.symbol.clone(), cash, shares };
-        if terms.buyer == terms.seller {
-            Ok((leg(-cost, 0), leg(0, -qty)))
-        } else {
-            Ok((leg(-cost, qty), leg(cost, -qty)))
-        }
-    }
-}
-
-/// Go ahead, or the reason to reject the trade.
-type Verdict = Result<(), String>;
-
-/// Only a firm's deliberate no is a rejection. Anything else, such as a trap, fails the settlement,
-/// and the kernel then releases whichever hold was taken.
-fn verdict(hold: Result<()>) -> Result<Verdict> {
-    match hold {
-        Err(refusal) if refusal.kind() == FailureKind::Error => Ok(Err(refusal.to_string())),
-        other => other.map(Ok),
-    }
-}
-
-/// One firm's part in one settlement.
-struct Side<'a> {
-    firm: FirmRef<'a>,
-    ticket: Ticket,
-}
-
-impl Side<'_> {
-    fn hold(&self, leg: Leg) -> Call<()> {
-        self.firm.hold(Hold { ticket: self.ticket, leg }).undo_with(self.release())
-    }
-
-    fn commit(&self) -> Call<()> {
-        self.firm.commit(self.ticket)
-    }
-
-    fn release(&self) -> Call<()> {
-        self.firm.release(self.ticket)
+        Ok(Leg { symbol: symbol.into(), cash: -i64::from(cost), shares: self.qty.into() })
     }
 }

@@ -3,21 +3,16 @@
 use std::collections::BTreeMap;
 use std::hint::black_box;
 
-use crankworks::{Context, Error, Map, Result, ensure};
+use crankworks::{Answer, Context, Map, Refusal, Result};
 
-use crate::account::{Account, Refusal};
+use crate::leg::{CASH, Leg, SHARES, shares_of};
 use crate::party::{require_exchange, require_firm};
 use crate::{Amount, Contract, Drill};
 
-/// A firm's books. All that grows is in maps, so a large firm's deliveries cost what a small one's do.
+/// A firm's count of notices. Its cash and shares are in its escrow, which its branches share.
 #[crankworks::state]
 #[derive(Default)]
 pub struct Firm {
-    cash: Account,
-    shares: Map<String, Account>,
-    /// By contract and ticket, so that no contract can touch another's hold.
-    holds: Map<(String, Ticket), Leg>,
-    open_holds: u64,
     /// The number that each drill's next notice should have.
     next_notice: Map<String, u64>,
     notices: u64,
@@ -51,24 +46,19 @@ pub struct Balance {
     pub notices_out_of_order: u64,
 }
 
-/// Names a hold among those of one contract. The contract picks it, so that it can write the
-/// hold's undo before it has heard back.
-pub type Ticket = u64;
-
-/// One firm's side of a trade: how its cash and its shares of one symbol are to change.
+/// A whole trade, as its first firm sees it.
 #[crankworks::data]
-pub struct Leg {
-    pub symbol: String,
-    pub cash: i64,
-    pub shares: i64,
-}
-
-/// A request to set a leg aside.
-#[crankworks::data]
-pub struct Hold {
-    pub ticket: Ticket,
+pub struct Exchange {
     pub leg: Leg,
+    pub second: String,
+    /// The second firm asked for the trade, so it must hear of its own shortfall before the first's.
+    /// Otherwise it could find the first's balance by offering trades that it knows will fail.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub second_asks: bool,
 }
+
+/// A firm's deliberate no, which rejects the trade, or nothing for a yes.
+pub type Objection = Option<String>;
 
 /// One message of a flood.
 #[crankworks::data]
@@ -77,65 +67,116 @@ pub struct Notice {
     pub spin: u64,
 }
 
-/// Owns cash and shares, and sets them aside for contracts.
-#[crankworks::actor]
+/// Owns cash and shares, and exchanges them with other firms.
+#[crankworks::actor(split)]
 impl Firm {
     /// Opens the firm. Fails if it is already open.
     #[public]
-    fn open(ctx: Context<Self>, opening: Opening) -> Self {
+    fn open(ctx: Context<Self>, opening: Opening) -> Result<Self> {
         require_exchange(ctx.caller());
-        let mut firm = Self { cash: Account::new(opening.cash), ..Self::default() };
-        for (symbol, shares) in &opening.holdings {
-            firm.set_shares(symbol, Account::new(*shares));
-        }
-        firm
+        let shares =
+            opening.holdings.iter().map(|(symbol, qty)| (shares_of(symbol), (*qty).into()));
+        ctx.escrow().deposit(shares.chain([(CASH.into(), opening.cash.into())]))?;
+        Ok(Self::default())
     }
 
     /// What the firm owns.
     #[view]
-    fn balance(&self, ctx: Context<Self>) -> Balance {
+    fn balance(&self, ctx: Context<Self>) -> Result<Balance> {
         require_firm(ctx.caller(), &[&ctx.id()]);
-        let holdings = self.shares.iter().map(|(symbol, account)| (symbol, account.owned()));
-        Balance {
-            cash: self.cash.owned(),
-            holdings: holdings.filter(|(_, owned)| *owned != Amount::ZERO).collect(),
-            open_holds: self.open_holds,
+        let totals = ctx.escrow().totals();
+        let (mut cash, mut holdings) = (Amount::ZERO, Vec::new());
+        for (asset, amount) in totals.amounts {
+            let amount = Amount::try_from(amount).map_err(crankworks::Error::new)?;
+            match asset.strip_prefix(SHARES) {
+                Some(symbol) => holdings.push((symbol.to_owned(), amount)),
+                None => cash = amount,
+            }
+        }
+        Ok(Balance {
+            cash,
+            holdings: holdings.into_iter().collect(),
+            open_holds: totals.holds,
             notices: self.notices,
             notices_out_of_order: self.notices_out_of_order,
-        }
+        })
     }
 
-    /// Sets aside all that a leg needs: what goes out, and room for what comes in.
+    /// The firm's cash, with what is held included.
+    #[view]
+    fn cash(&self, ctx: Context<Self>) -> Result<Amount> {
+        require_firm(ctx.caller(), &[&ctx.id()]);
+        ctx.escrow().total(CASH).try_into().map_err(crankworks::Error::new)
+    }
+
+    /// Gives the firm a branch on every kernel, until `merge`. A busy firm does this by itself.
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        require_exchange(ctx.caller());
+        ctx.escrow().split()
+    }
+
+    /// Merges the firm's branches, and answers when they are gone.
+    #[public]
+    async fn merge(ctx: Context<Self>) -> Result<()> {
+        require_exchange(ctx.caller());
+        ctx.read(|_| ())?;
+        ctx.escrow().merge().await
+    }
+
+    /// Holds this firm's leg, has the second firm decide, and then commits or releases.
+    ///
+    /// Once the second firm has been asked, only its answer may end the hold. So there is no timeout and no
+    /// undo, and if that answer is lost to a trap the trade stalls with the hold in place.
     #[internal(Contract)]
-    fn hold(&mut self, ctx: Context<Self>, Hold { ticket, leg }: Hold) -> Result<()> {
-        let refuse = |refusal, asset: &str| match refusal {
-            Refusal::Short => Error::new(format!("firm/{} is short of {asset}", ctx.id())),
-            Refusal::Overflow => Error::new(format!("firm/{}'s {asset} would overflow", ctx.id())),
+    async fn exchange(ctx: Context<Self>, trade: Exchange) -> Result<Answer<Objection>> {
+        let Exchange { leg, second, second_asks } = trade;
+        let held = match Self::require_open(ctx) {
+            Ok(()) => ctx.escrow().hold(leg.changes()).await.map_err(|it| Self::explain(ctx, it)),
+            Err(reason) => Err(reason),
         };
-        let mut shares = self.shares.get(&leg.symbol).unwrap_or_default();
-        self.cash.hold(leg.cash).map_err(|refusal| refuse(refusal, "cash"))?;
-        shares.hold(leg.shares).map_err(|refusal| refuse(refusal, &leg.symbol))?;
-        self.set_shares(&leg.symbol, shares);
-
-        self.holds.insert(&(ctx.caller().id_of::<Contract>()?, ticket), &leg);
-        self.open_holds += 1;
-        Ok(())
+        let hold = match held {
+            Ok(hold) => hold,
+            Err(reason) if second_asks => {
+                let own = ctx.nearest::<Self>(&second).check(leg.opposite()).await?;
+                return Ok(Answer::Value(own.or(Some(reason))));
+            }
+            Err(reason) => return Ok(Answer::Value(Some(reason))),
+        };
+        let decide = ctx.nearest::<Self>(&second).decide(leg.opposite());
+        let (commits, answer) = match decide.await {
+            Ok(objection) => (objection.is_none(), Answer::Value(objection)),
+            Err(error) if error.left_no_effect() => (false, Answer::Undone(error)),
+            Err(error) => return Err(error),
+        };
+        if commits {
+            hold.commit().await
+        } else {
+            hold.release().await
+        }
+        Ok(answer)
     }
 
-    /// Makes the changes that a hold set aside.
-    #[internal(Contract)]
-    fn commit(&mut self, ctx: Context<Self>, ticket: Ticket) -> Result<()> {
-        let key = (ctx.caller().id_of::<Contract>()?, ticket);
-        ensure!(self.close_hold(&key, Account::commit), "there is no hold {ticket} to commit");
-        Ok(())
+    /// Makes the second leg or objects to it, which decides the trade.
+    #[internal(Firm)]
+    async fn decide(ctx: Context<Self>, leg: Leg) -> Objection {
+        if let Err(reason) = Self::require_open(ctx) {
+            return Some(reason);
+        }
+        ctx.escrow().apply(leg.changes()).await.err().map(|refusal| Self::explain(ctx, refusal))
     }
 
-    /// Frees what a hold set aside. It is the hold's undo, and may follow a release that has already
-    /// succeeded, so it does nothing if there is no hold.
-    #[internal(Contract)]
-    fn release(&mut self, ctx: Context<Self>, ticket: Ticket) -> Result<()> {
-        self.close_hold(&(ctx.caller().id_of::<Contract>()?, ticket), Account::release);
-        Ok(())
+    /// Says whether the firm could make a leg, and does not make it.
+    #[internal(Contract, Firm)]
+    async fn check(ctx: Context<Self>, leg: Leg) -> Objection {
+        if let Err(reason) = Self::require_open(ctx) {
+            return Some(reason);
+        }
+        match ctx.escrow().hold(leg.changes()).await {
+            Ok(hold) => hold.release().await,
+            Err(refusal) => return Some(Self::explain(ctx, refusal)),
+        }
+        None
     }
 
     /// Counts a notice, after working for as long as it asks.
@@ -153,23 +194,17 @@ impl Firm {
         Ok(())
     }
 
-    /// Commits or releases a hold in both of its accounts, and says whether there was one.
-    fn close_hold(&mut self, key: &(String, Ticket), close: fn(&mut Account, i64)) -> bool {
-        let Some(leg) = self.holds.take(key) else { return false };
-        let mut shares = self.shares.get(&leg.symbol).unwrap_or_default();
-        close(&mut self.cash, leg.cash);
-        close(&mut shares, leg.shares);
-        self.set_shares(&leg.symbol, shares);
-        self.open_holds -= 1;
-        true
+    fn require_open(ctx: Context<Self>) -> Result<(), String> {
+        if ctx.exists() { Ok(()) } else { Err(format!("firm/{} does not exist", ctx.id())) }
     }
 
-    /// An empty account takes no row.
-    fn set_shares(&mut self, symbol: &str, account: Account) {
-        if account == Account::default() {
-            self.shares.remove(symbol);
-        } else {
-            self.shares.insert(symbol, &account);
+    fn explain(ctx: Context<Self>, refusal: Refusal) -> String {
+        let name = |asset: &str| asset.strip_prefix(SHARES).unwrap_or(asset).to_owned();
+        match refusal {
+            Refusal::Short(asset) => format!("firm/{} is short of {}", ctx.id(), name(&asset)),
+            Refusal::Overflow(asset) => {
+                format!("firm/{}'s {} would overflow", ctx.id(), name(&asset))
+            }
         }
     }
 }

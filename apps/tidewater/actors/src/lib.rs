@@ -1,22 +1,23 @@
 //! Tidewater Exchange: firms that own cash and shares, and contracts that move both between them.
 //!
-//! A [`Contract`] settles a trade in nine deliveries, with no lock on anything:
+//! A [`Contract`] settles a trade in five deliveries, and the second firm decides:
 //!
 //! ```text
-//! client -- settle --> contract -- hold ---> buyer, seller     1, 2, 3
-//!                      contract <- held ---- buyer, seller     4, 5      the point of no return
-//!                      contract -- commit -> buyer, seller     6, 7
-//! client <- settled -- contract <- done ---- buyer, seller     8, 9
+//! client -- settle --> contract -- exchange --> first firm -- decide --> second firm     1, 2, 3
+//! client <- settled -- contract <- settled ---- first firm <- yes ------ second firm     5, 4
 //! ```
 //!
-//! A [`Firm`] that grants a hold has set aside all that its commit needs, so a commit cannot fail.
+//! The first [`Firm`] holds its leg before it asks, and the contract reserves room in its totals, so
+//! nothing can be refused after the second firm has made its leg. A contract `FIRM:NAME` lives beside that
+//! firm, and a busy firm has a branch on every kernel, so most trades stay on one kernel and take one commit.
+//!
 //! A [`Drill`] makes traffic of known shapes, to test the kernels with.
 
-mod account;
 mod amount;
 mod contract;
 mod drill;
 mod firm;
+mod leg;
 mod party;
 
 pub use amount::Amount;

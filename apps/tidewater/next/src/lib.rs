@@ -1,70 +1,54 @@
 //! A later Tidewater, for the simulator and the chaos run to upgrade to, and roll back from.
 //!
-//! It trades as the first does, so every check of the books holds across an upgrade. But all that a
-//! settlement touches has another shape: the contract, the firm's root value and the rows of its shares.
-//! Code that met a value in the wrong shape would panic.
+//! It trades as the first does, so every check of the books holds across an upgrade. But all of the app's
+//! own state has another shape: the contract, the firm's root value and the rows of its notices. Code that met
+//! a value in the wrong shape would panic, or count a notice as out of order.
 
 use crankworks::{Migration, Result};
 
 include!(concat!(env!("OUT_DIR"), "/lib.rs"));
 
 #[crankworks::data]
-struct OldAccount {
-    owned: i64,
-    outgoing: i64,
-    incoming: i64,
-}
-
-#[crankworks::data]
-struct NewAccount {
-    balance: i64,
-    outgoing: i64,
-    incoming: i64,
-}
-
-struct ShareBalances;
-
-impl Migration for ShareBalances {
-    const MAP: Option<&str> = Some("shares");
-    type Before = OldAccount;
-    type After = NewAccount;
-
-    fn up(old: OldAccount, _: Option<NewAccount>) -> Result<NewAccount> {
-        Ok(NewAccount { balance: old.owned, outgoing: old.outgoing, incoming: old.incoming })
-    }
-
-    fn down(new: NewAccount) -> Result<OldAccount> {
-        Ok(OldAccount { owned: new.balance, outgoing: new.outgoing, incoming: new.incoming })
-    }
-}
-
-#[crankworks::data]
-struct Books<Account> {
-    cash: Account,
-    open_holds: u64,
+struct OldFirm {
     notices: u64,
     notices_out_of_order: u64,
 }
 
-impl<A> Books<A> {
-    fn with_cash<B>(self, change: impl FnOnce(A) -> Result<B>) -> Result<Books<B>> {
-        let Self { cash, open_holds, notices, notices_out_of_order } = self;
-        Ok(Books { cash: change(cash)?, open_holds, notices, notices_out_of_order })
+#[crankworks::data]
+struct NewFirm {
+    received: u64,
+    notices_out_of_order: u64,
+}
+
+struct CountReceived;
+
+impl Migration for CountReceived {
+    type Before = OldFirm;
+    type After = NewFirm;
+
+    fn up(old: OldFirm, _: Option<NewFirm>) -> Result<NewFirm> {
+        Ok(NewFirm { received: old.notices, notices_out_of_order: old.notices_out_of_order })
+    }
+
+    fn down(new: NewFirm) -> Result<OldFirm> {
+        Ok(OldFirm { notices: new.received, notices_out_of_order: new.notices_out_of_order })
     }
 }
 
-struct CashBalance;
+/// The number of a drill's next notice is stored with its bits inverted.
+struct NextNotice;
 
-impl Migration for CashBalance {
-    type Before = Books<OldAccount>;
-    type After = Books<NewAccount>;
+impl Migration for NextNotice {
+    const MAP: Option<&str> = Some("next_notice");
+    type Before = u64;
+    type After = u64;
 
-    fn up(old: Self::Before, _: Option<Self::After>) -> Result<Self::After> {
-        old.with_cash(|cash| ShareBalances::up(cash, None))
+    fn up(old: u64, _: Option<u64>) -> Result<u64> {
+        Ok(!old)
     }
 
-    fn down(new: Self::After) -> Result<Self::Before> {
-        new.with_cash(ShareBalances::down)
+    fn down(new: u64) -> Result<u64> {
+        Ok(!new)
     }
 }
 
@@ -73,6 +57,7 @@ struct OldContract {
     terms: Terms,
     count: u64,
     qty: Amount,
+    pending: Amount,
 }
 
 #[crankworks::data]
@@ -80,6 +65,7 @@ struct NewContract {
     terms: Terms,
     trades: u64,
     qty: Amount,
+    pending: Amount,
 }
 
 struct CountTrades;
@@ -89,10 +75,10 @@ impl Migration for CountTrades {
     type After = NewContract;
 
     fn up(old: OldContract, _: Option<NewContract>) -> Result<NewContract> {
-        Ok(NewContract { terms: old.terms, trades: old.count, qty: old.qty })
+        Ok(NewContract { terms: old.terms, trades: old.count, qty: old.qty, pending: old.pending })
     }
 
     fn down(new: NewContract) -> Result<OldContract> {
-        Ok(OldContract { terms: new.terms, count: new.trades, qty: new.qty })
+        Ok(OldContract { terms: new.terms, count: new.trades, qty: new.qty, pending: new.pending })
     }
 }

@@ -54,7 +54,7 @@ impl Apps {
     /// A type's app and vats are fixed by the first module that declares it, because its actors'
     /// state and the messages on their way to them are placed by those.
     fn check_types(&self, manifest: &Manifest) -> Result<(), String> {
-        for ActorType { name, vats, .. } in &manifest.types {
+        for actor_type @ ActorType { name, .. } in &manifest.types {
             match self.types.get(name) {
                 Some(entry) if entry.app != manifest.name => {
                     let owner = &entry.app;
@@ -62,11 +62,10 @@ impl Apps {
                         "the type `{name}` belongs to the app `{owner}`; rename it"
                     ));
                 }
-                Some(entry) if entry.vats != *vats => {
+                Some(entry) if entry.vats != manifest.vat_rule(actor_type) => {
                     return Err(format!(
-                        "the type `{name}` was deployed with vats {:?}, and now asks for {vats:?}; \
-                         that would strand its actors, so keep the mapping or use a new type",
-                        entry.vats
+                        "the type `{name}` was deployed with other `vats` or another `beside`; \
+                         that would strand its actors, so keep the mapping or use a new type"
                     ));
                 }
                 _ => {}

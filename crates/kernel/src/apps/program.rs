@@ -75,6 +75,14 @@ fn check_names(manifest: Manifest) -> Result<Manifest, String> {
         check_distinct("method", actor_type.methods.iter().map(|method| &method.name))?;
         check_distinct("map", actor_type.maps.iter().map(|map| &map.name))?;
         check_migrations(actor_type)?;
+        let is_plain = |other| manifest.actor_type(other).is_some_and(|it| it.beside.is_none());
+        if let Some(other) = actor_type.beside.as_deref().filter(|other| !is_plain(other)) {
+            return Err(format!(
+                "`{}` is placed beside `{other}`, which must be a type of this app that is not \
+                 itself placed beside another",
+                actor_type.name
+            ));
+        }
     }
     Ok(manifest)
 }

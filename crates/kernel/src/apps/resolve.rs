@@ -8,7 +8,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use crank_abi::{
-    Access, ActorType, Address, Caller, Failure, FailureKind, Method, MethodKind, VatId, Vats,
+    Access, ActorType, Address, Caller, Failure, FailureKind, Method, MethodKind, VatId, VatRule,
 };
 
 use super::program::places;
@@ -19,7 +19,7 @@ use crate::{NAME_BYTES_MAX, Vat};
 /// What never changes about an actor type, and the modules that know it.
 pub(super) struct TypeEntry {
     pub app: String,
-    pub vats: Vats,
+    pub vats: VatRule,
     active: Option<Arc<Program>>,
     /// For methods that the active module lacks, which messages in flight and timers may still name.
     /// The latest release comes first.
@@ -36,7 +36,7 @@ pub(crate) struct Target<'a> {
 }
 
 impl TypeEntry {
-    pub fn new(app: &str, vats: Vats) -> Self {
+    pub fn new(app: &str, vats: VatRule) -> Self {
         Self { app: app.into(), vats, active: None, others: Vec::new(), shapes: BTreeMap::new() }
     }
 
@@ -72,7 +72,12 @@ impl TypeEntry {
 impl Apps {
     /// An actor's vat, if any installed module has its type.
     pub fn vat_of(&self, actor: Address<'_>) -> Option<VatId> {
-        self.types.get(actor.actor_type).map(|entry| entry.vats.vat_of(actor))
+        self.types.get(actor.actor_type).map(|entry| entry.vats.vat_of(actor.id))
+    }
+
+    /// How a type is placed, if any installed module has it.
+    pub fn vat_rule(&self, actor_type: &str) -> Option<VatRule> {
+        self.types.get(actor_type).map(|entry| entry.vats)
     }
 
     /// A vat's name, if it is in a pool or `actor` is its own.
@@ -81,7 +86,7 @@ impl Apps {
         let own = own.map(|actor| self.types[actor.actor_type].vats.vat_name(actor));
         let pooled = || {
             let place = |(name, entry): (&String, &TypeEntry)| {
-                Some(format!("{name}#{}", entry.vats.place_in_pool(name, id)?))
+                Some(format!("{name}#{}", entry.vats.place_in_pool(id)?))
             };
             self.types.iter().find_map(place)
         };
@@ -130,7 +135,7 @@ impl Apps {
             Some(why) => {
                 Err(Failure::new(FailureKind::Forbidden, format!("`{actor_type}.{name}` {why}")))
             }
-            None => Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor) }),
+            None => Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor.id) }),
         }
     }
 

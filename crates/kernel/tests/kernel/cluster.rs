@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use crank_abi::{VatId, Vats};
+use crank_abi::{VatId, VatRule, Vats};
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
     Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox, Settings,
@@ -81,7 +81,7 @@ pub struct Cluster {
     pub random: StdRng,
     settings: Settings,
     steps: u64,
-    placement: BTreeMap<String, Vats>,
+    placement: BTreeMap<String, VatRule>,
     fates: Vec<Fate>,
     attempts: BTreeMap<(KernelId, Attempt), Ticket>,
     waiting: BTreeMap<RequestId, Vec<Ticket>>,
@@ -144,8 +144,7 @@ impl Cluster {
         self.command(&Command::Install { module: Bytes::copy_from_slice(wasm) })?;
         self.command(&Command::Activate { module: Hash::of(wasm) })?;
         let Answer::Apps(apps) = self.query(0, &Query::Apps) else { panic!("not the apps") };
-        let types = apps.into_iter().flat_map(|app| app.manifest.types);
-        self.placement = types.map(|actor_type| (actor_type.name, actor_type.vats)).collect();
+        self.placement = apps.iter().flat_map(|app| app.manifest.vat_rules()).collect();
         Ok(())
     }
 
@@ -165,7 +164,8 @@ impl Cluster {
     }
 
     pub fn vat(&self, actor: &ActorId) -> VatId {
-        self.placement.get(&actor.actor_type).unwrap_or(&Vats::OneEach).vat_of(actor.address())
+        let unknown = VatRule::new(&actor.actor_type, Vats::OneEach);
+        self.placement.get(&actor.actor_type).unwrap_or(&unknown).vat_of(&actor.id)
     }
 
     pub fn home(&self, actor: &ActorId) -> usize {

@@ -18,6 +18,7 @@ pub fn manifest(name: &str) -> Manifest {
         name: name.into(),
         docs: String::new(),
         vats: Vats::OneEach,
+        beside: None,
         state_schema: "true".into(),
         methods: vec![method("act", MethodKind::Update), method("look", MethodKind::View)],
         maps: Vec::new(),

@@ -201,10 +201,10 @@ async fn find_vat(door: &Door, name: &str) -> Result<(KernelId, Vat), ApiError> 
     let vat = if let Some((actor_type, id)) = name.split_once('/') {
         let (vats, actor) =
             (door.catalog.vats(actor_type, Instant::now()).await?, Address { actor_type, id });
-        Vat { id: vats.vat_of(actor), name: vats.vat_name(actor) }
+        Vat { id: vats.vat_of(id), name: vats.vat_name(actor) }
     } else if let Some((actor_type, place)) = name.rsplit_once('#') {
         let vats = door.catalog.vats(actor_type, Instant::now()).await?;
-        let id = place.parse().ok().and_then(|place| vats.in_pool(actor_type, place));
+        let id = place.parse().ok().and_then(|place| vats.in_pool(place));
         Vat { id: id.ok_or_else(misnamed)?, name: name.into() }
     } else {
         let id = u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);

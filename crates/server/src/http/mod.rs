@@ -34,7 +34,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
-use crank_abi::Vats;
+use crank_abi::VatRule;
 use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
 use tokio::sync::watch;
@@ -142,8 +142,8 @@ async fn wrong_method(method: Method, uri: Uri) -> ApiError {
 }
 
 impl Door {
-    fn kernel_of(&self, actor: &ActorId, vats: Vats) -> KernelId {
-        KernelId(vats.vat_of(actor.address()).slot().home(self.settings.kernel.kernels))
+    fn kernel_of(&self, actor: &ActorId, vats: VatRule) -> KernelId {
+        KernelId(vats.kernel_of(&actor.id, self.settings.kernel.kernels))
     }
 
     /// Returns once no more requests are to be read.

@@ -135,7 +135,17 @@ mod tests {
         ];
         let (name, docs, state_schema) = ("firm".to_owned(), String::new(), String::new());
         let (vats, (maps, migrations, retired)) = (Vats::OneEach, Default::default());
-        let firm = ActorType { name, docs, vats, state_schema, methods, maps, migrations, retired };
+        let firm = ActorType {
+            name,
+            docs,
+            vats,
+            beside: None,
+            state_schema,
+            methods,
+            maps,
+            migrations,
+            retired,
+        };
         let app = Manifest { name: "bank".into(), version: "1".into(), types: vec![firm] };
         let document = document([&app].into_iter());
 

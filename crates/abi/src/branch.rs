@@ -1,0 +1,62 @@
+//! The names of branches.
+//!
+//! A split actor has a branch on every kernel. A branch is an ordinary actor of the same type, in a vat
+//! of its own, whose id names its kernel: `firm/ada@branch-3` is the branch of `firm/ada` on kernel 3.
+//! Such ids are reserved in every type, so that an upgrade can make a type split without moving any actor.
+
+use serde::{Deserialize, Serialize};
+
+const MARK: &str = "@branch-";
+
+/// The id of an actor's branch on a kernel.
+pub fn branch_id(id: &str, kernel: u32) -> String {
+    let digits = kernel.checked_ilog10().unwrap_or(0);
+    let mut branch = String::with_capacity(id.len() + BRANCH_SUFFIX_BYTES_MAX);
+    branch.push_str(id);
+    branch.push_str(MARK);
+    let digit = |place| char::from(b'0' + (kernel / 10_u32.pow(place) % 10) as u8);
+    branch.extend((0..=digits).rev().map(digit));
+    branch
+}
+
+/// How much longer a branch's id can be than its actor's.
+pub const BRANCH_SUFFIX_BYTES_MAX: usize = MARK.len() + 5;
+
+/// If this is a branch's id, the id of its actor and the number of its kernel.
+#[inline]
+pub fn parse_branch_id(id: &str) -> Option<(&str, u32)> {
+    let digits = id.bytes().rev().take_while(u8::is_ascii_digit).count();
+    let (rest, number) = id.split_at(id.len() - digits);
+    let home = rest.strip_suffix(MARK)?;
+    let kernel: u16 = number.parse().ok()?;
+    (digits == 1 || !number.starts_with('0')).then_some((home, kernel.into()))
+}
+
+/// The id of the actor that an id belongs to: the id itself, unless it is a branch's.
+#[inline]
+pub fn home_id(id: &str) -> &str {
+    parse_branch_id(id).map_or(id, |(home, _)| home)
+}
+
+/// Where the nearest part of an actor is, seen from the kernel that asks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Location {
+    /// It lives on this kernel.
+    Here,
+    /// It would live on this kernel, but has nothing stored.
+    Absent,
+    /// It lives on another kernel, and has no branch on this one.
+    Elsewhere,
+    /// It has a branch on this kernel, whose number this is.
+    Branch(u32),
+}
+
+#[test]
+fn a_branch_has_exactly_one_id() {
+    for kernel in [0, 7, 10, 999, 65_535] {
+        assert_eq!(parse_branch_id(&branch_id("a1", kernel)), Some(("a1", kernel)));
+    }
+    for id in ["", "7", "a@7", "a@branch-", "a@branch-07", "a@branch-65536", "a@branch-+1"] {
+        assert_eq!(parse_branch_id(id), None, "{id}");
+    }
+}

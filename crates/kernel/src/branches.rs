@@ -1,0 +1,136 @@
+//! What the kernel does for split actors: it finds the nearest part, and runs the steps of a combined read.
+//!
+//! All else is ordinary messages between ordinary actors, which the SDK's escrow library sends.
+//!
+//! A combined read takes three steps, which the node that took the read drives:
+//!
+//! 1. The actor's view asks for its branches. Its answer is [`Answer::NeedsBranches`].
+//! 2. Each of those kernels answers a [`Query::Branch`](crate::Query::Branch).
+//! 3. The view runs anew with their results, in a [`Query::Combine`](crate::Query::Combine). It may ask again.
+//!
+//! Every step must be a linearizable read, and the third must begin after the second has ended. The view
+//! relies on that to tell whether a branch has meanwhile been merged.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use crank_abi::{Address, Caller, Envelope, Location, MethodKind, VatId, branch_id, home_id};
+use serde::{Deserialize, Serialize};
+
+use crate::actors::ActorName;
+use crate::reader::{Halt, check_size};
+use crate::state::State;
+use crate::{Answer, Code, Fault, NAME_BYTES_MAX, Problem};
+
+/// The largest argument for the view of a branch. It is sent to every kernel.
+const ARGUMENT_BYTES_MAX: usize = 4 << 10;
+
+/// What a view wants to read from its actor's branches.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BranchRead {
+    /// The branches are those of the kernels below this number.
+    pub branches: u32,
+    /// The view to run on each.
+    pub view: String,
+    /// Its argument, as CBOR.
+    pub argument: Bytes,
+}
+
+/// What the branches answered to a [`BranchRead`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BranchResults {
+    /// What they were asked.
+    pub read: BranchRead,
+    /// Each one's result as CBOR, in the order of the kernels.
+    pub results: Vec<Bytes>,
+}
+
+/// The branches, as one run of a client's view sees them.
+pub(crate) struct Branches<'a> {
+    given: Option<&'a BranchResults>,
+    wanted: Cell<Option<BranchRead>>,
+    kernels: u32,
+}
+
+impl<'a> Branches<'a> {
+    pub fn new(given: Option<&'a BranchResults>, kernels: u32) -> Self {
+        Self { given, wanted: Cell::new(None), kernels }
+    }
+
+    /// Ends the run, unless the results that it asks for were given.
+    pub fn read(
+        &self,
+        branches: u32,
+        view: &str,
+        argument: &[u8],
+        again: bool,
+    ) -> Result<(), Halt> {
+        check_size("a view's name", view, NAME_BYTES_MAX)?;
+        check_size("the argument for a branch's view", argument, ARGUMENT_BYTES_MAX)?;
+        if branches > self.kernels {
+            return Err(Halt::violation("an actor has at most one branch on each kernel"));
+        }
+        let suffices = |BranchResults { read, results }: &BranchResults| {
+            read.view == view && read.argument == argument && results.len() >= branches as usize
+        };
+        if branches == 0 || (!again && self.given.is_some_and(suffices)) {
+            return Ok(());
+        }
+        let (view, argument) = (view.into(), Bytes::copy_from_slice(argument));
+        self.wanted.set(Some(BranchRead { branches, view, argument }));
+        Err(Halt::violation("the branches must be read first"))
+    }
+
+    pub fn result(&self, branch: u32) -> Result<&[u8], Halt> {
+        let result = self.given.and_then(|given| given.results.get(branch as usize));
+        Ok(result.ok_or_else(|| Halt::violation("that branch was not read"))?)
+    }
+
+    /// What the run was ended for, if it was.
+    pub fn into_wanted(self) -> Option<BranchRead> {
+        self.wanted.into_inner()
+    }
+}
+
+impl State {
+    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has anything stored.
+    pub fn nearest(&self, actor: Address<'_>) -> (Location, Option<VatId>) {
+        let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
+            return (Location::Absent, None);
+        };
+        let is_stored = |vat, id| self.actors.exists(&ActorName::new(vat, Address { id, ..actor }));
+        let branch = branch_id(actor.id, self.id.0);
+        let vat = rule.vat_of(&branch);
+        if is_stored(vat, &branch) {
+            return (Location::Branch(self.id.0), Some(vat));
+        }
+        let vat = rule.vat_of(actor.id);
+        let location = match self.mail.slots.owner(vat) == self.id {
+            false => Location::Elsewhere,
+            true if is_stored(vat, actor.id) => Location::Here,
+            true => Location::Absent,
+        };
+        (location, Some(vat))
+    }
+
+    /// Runs a view of an actor's branch on this kernel, with that actor as the caller.
+    pub fn view_branch(&self, home: Envelope<'_>) -> Result<Answer, Fault> {
+        let (id, caller) = (branch_id(home.to.id, self.id.0), Caller::Actor(home.to));
+        let to = Address { id: &id, ..home.to };
+        match self.apps.resolve(Some(caller), to, home.method) {
+            Ok(target) if target.kind == MethodKind::View => {
+                self.run_view(&target, caller, Envelope { to, ..home }, None)
+            }
+            Ok(_) => Ok(Answer::Refused(Problem::new(Code::UnknownMethod, "that is not a view"))),
+            Err(failure) => Ok(Answer::Refused(Problem::unresolved(failure))),
+        }
+    }
+}
+
+/// Why an id that comes from outside the runtime may not be used, if it is a branch's.
+pub(crate) fn refuse_branch(Address { actor_type, id }: Address<'_>) -> Option<String> {
+    let home = home_id(id);
+    (home.len() != id.len()).then(|| {
+        format!("{actor_type}/{id} is the name of a branch; address {actor_type}/{home} instead")
+    })
+}

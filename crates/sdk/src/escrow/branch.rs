@@ -1,0 +1,149 @@
+//! A branch: it makes the changes that it has the rights to, and never says no.
+
+use super::account::{Account, Recall, Rights};
+use super::message::{Action, Changes, Message};
+use super::status::{Stage, Status, branch_net_max};
+use super::store::Store;
+
+/// One branch, for the length of a crank. It need not be open: messages may come after it has closed.
+pub struct Branch<'a, S> {
+    store: &'a mut S,
+    number: u32,
+    status: Option<Status>,
+}
+
+/// A branch leaves some changes to the home.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AskHome {
+    /// The place of a change that it had no right to, if that is why.
+    pub lacking: Option<usize>,
+}
+
+impl<'a, S: Store> Branch<'a, S> {
+    /// The branch on this kernel.
+    pub fn load(store: &'a mut S, number: u32) -> Self {
+        Self { status: store.status(), store, number }
+    }
+
+    /// Applies or holds all of the changes, or writes nothing.
+    pub fn attempt(self, action: Action, changes: &Changes) -> Result<(), AskHome> {
+        let mut status = self.open_status().ok_or(AskHome { lacking: None })?;
+        let mut accounts = Vec::with_capacity(changes.len());
+        for (place, (asset, change)) in changes.iter().enumerate() {
+            let mut account = self.store.account(asset);
+            if !account.rights(status.branch_room).allow(*change) {
+                return Err(AskHome { lacking: Some(place) });
+            }
+            account.hold(*change);
+            if action == Action::Apply {
+                account.end_hold(*change, true);
+            }
+            accounts.push(account);
+        }
+        status.changes += 1;
+        status.holds += i64::from(action == Action::Hold);
+        self.save(&status, changes, &accounts)
+    }
+
+    /// Ends a hold, wherever it was taken, or writes nothing.
+    ///
+    /// That frees rights, which a branch may not gain to an asset that was recalled: the home would not
+    /// know of them, and could refuse a change that the actor can afford.
+    pub fn end_hold(self, changes: &Changes, commits: bool) -> Result<(), AskHome> {
+        let mut status = self.open_status().ok_or(AskHome { lacking: None })?;
+        let mut accounts = Vec::with_capacity(changes.len());
+        for (asset, change) in changes {
+            let mut account = self.store.account(asset);
+            if account.recall.is_some() {
+                return Err(AskHome { lacking: None });
+            }
+            account.end_hold(*change, commits);
+            accounts.push(account);
+        }
+        status.holds -= 1;
+        self.save(&status, changes, &accounts)
+    }
+
+    /// Acts on a one-way message from the home.
+    pub fn receive(mut self, message: Message) {
+        match message {
+            Message::Open { generation, room, spend, recalled } => {
+                let status = Status { generation, branch_room: room, ..Status::default() };
+                self.store.set_status(Some(&status));
+                for (asset, spend) in spend {
+                    let account = Account { outgoing: -spend, ..Account::default() };
+                    self.store.set_account(&asset, &account);
+                }
+                let recall = Some(Recall::default());
+                for asset in recalled {
+                    let account = Account { incoming: room, recall, ..Account::default() };
+                    self.store.set_account(&asset, &account);
+                }
+            }
+            Message::Grant { asset, rights } => {
+                let mut account = Account { recall: None, ..self.store.account(&asset) };
+                account.receive(rights);
+                self.store.set_account(&asset, &account);
+            }
+            Message::Recall { generation, asset } => {
+                let rights = self.give_up(&asset).unwrap_or_default();
+                self.store.send_home(&Message::Return { generation, asset, rights });
+            }
+            Message::Count { generation } => {
+                let Some(status) = self.status else { return };
+                self.store.set_status(Some(&Status { changes: 0, ..status }));
+                self.store.send_home(&Message::Counted { generation, changes: status.changes });
+            }
+            Message::Close => self.close(),
+            other => panic!("a branch was sent {other:?}"),
+        }
+    }
+
+    fn open_status(&self) -> Option<Status> {
+        self.status.filter(|status| status.stage == Stage::Steady)
+    }
+
+    fn save(self, status: &Status, changes: &Changes, accounts: &[Account]) -> Result<(), AskHome> {
+        // Nearly every sum is within the limit of the largest cluster, which saves asking for this one's.
+        let is_within = |kernels: u32| {
+            let limit = branch_net_max(kernels);
+            accounts.iter().all(|account| (-limit..=limit).contains(&account.owned))
+        };
+        if !is_within(crank_abi::SLOTS) && !is_within(self.store.kernels()) {
+            return Err(AskHome { lacking: None });
+        }
+        for ((asset, _), account) in changes.iter().zip(accounts) {
+            self.store.set_account(asset, account);
+        }
+        self.store.set_status(Some(status));
+        Ok(())
+    }
+
+    /// Takes all free rights to an asset out of this branch. One that is gone has none.
+    fn give_up(&mut self, asset: &str) -> Option<Rights> {
+        let room = self.status?.branch_room;
+        let mut account = Account { recall: Some(Recall::default()), ..self.store.account(asset) };
+        let rights = account.rights(room);
+        account.give(rights);
+        self.store.set_account(asset, &account);
+        Some(rights)
+    }
+
+    /// Holds that are still open go to the home with the accounts, so this waits for nothing.
+    fn close(self) {
+        let status = self.status.expect("the home closes a branch once, after it has opened it");
+        let (mut accounts, is_last) = self.store.first_page();
+        for (asset, account) in &mut accounts {
+            self.store.set_account(asset, &Account::default());
+            account.recall = None;
+        }
+        let holds = is_last.then_some(status.holds);
+        self.store.send_home(&Message::Absorb { accounts, holds });
+        if is_last {
+            self.store.set_status(None);
+        } else {
+            self.store.set_status(Some(&Status { stage: Stage::Moving, ..status }));
+            self.store.send_branches(self.number..self.number + 1, &Message::Close);
+        }
+    }
+}

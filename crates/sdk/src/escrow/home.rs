@@ -1,0 +1,233 @@
+//! The home: it keeps a reserve, hands rights out, recalls them, and alone may say no.
+
+use super::account::{Account, Recall, Rights};
+use super::lifecycle::Lifecycle;
+use super::message::{Action, Changes, Message, Refusal};
+use super::status::{Stage, Status, branch_net_max};
+use super::store::Store;
+
+/// The least time for which a recalled asset stays at the home after it was last lacking. A recall and the
+/// grants that follow it cost three messages for each kernel, so they must not alternate quickly.
+const STAY_HOME_MS: u64 = 100;
+
+/// The home, for the length of a crank.
+pub struct Home<'a, S> {
+    store: &'a mut S,
+    status: Status,
+    /// The actor splits when it is asked for more changes a second than this.
+    split_above: u64,
+}
+
+/// Some changes that the home is to decide.
+#[derive(Debug, Clone, Copy)]
+pub struct Request<'a> {
+    /// What to do with them.
+    pub action: Action,
+    /// The changes.
+    pub changes: &'a Changes,
+    /// The branch that asks, and the place of the change that it had no right to.
+    pub lacking: Option<(u32, usize)>,
+    /// How long it will be until they are tried again, should they have to wait.
+    pub pause_ms: u64,
+}
+
+/// What the home makes of a [`Request`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Decision {
+    /// The changes are made, or held.
+    Done,
+    /// The actor as a whole cannot afford them.
+    Refused(Refusal),
+    /// Rights are on their way back from the branches, so try again.
+    Wait,
+}
+
+impl<'a, S: Store> Home<'a, S> {
+    /// The home of an actor.
+    pub fn load(store: &'a mut S, split_above: u64) -> Self {
+        Self { status: store.status().unwrap_or_default(), store, split_above }
+    }
+
+    /// Applies or holds all of the changes, or none.
+    pub fn attempt(mut self, request: Request<'_>) -> Decision {
+        let Request { action, changes, lacking, .. } = request;
+        let mut accounts: Vec<_> = changes.iter().map(|(asset, _)| self.account(asset)).collect();
+        let mut pairs = changes.iter().zip(&accounts);
+        if !pairs.all(|((_, change), account)| self.rights(account).allow(*change)) {
+            self.store.set_bookkeeping(true);
+            let decision = self.refuse_or_recall(request, &mut accounts);
+            self.store.set_bookkeeping(false);
+            return decision;
+        }
+        for (place, ((asset, change), account)) in changes.iter().zip(&mut accounts).enumerate() {
+            account.hold(*change);
+            if action == Action::Apply {
+                account.end_hold(*change, true);
+            }
+            match lacking {
+                _ if account.recall.is_some() => {
+                    self.hand_out_if_plentiful(asset, account, *change)
+                }
+                Some((branch, at)) if at == place => self.top_up(branch, asset, account, *change),
+                _ => {}
+            }
+            self.store.set_account(asset, account);
+        }
+        self.status.holds += i64::from(action == Action::Hold);
+        self.lifecycle().count_change();
+        Decision::Done
+    }
+
+    /// Ends a hold, wherever it was taken.
+    pub fn end_hold(mut self, changes: &Changes, commits: bool) {
+        for (asset, change) in changes {
+            let mut account = self.account(asset);
+            account.end_hold(*change, commits);
+            self.store.set_account(asset, &account);
+        }
+        self.status.holds -= 1;
+        self.store.set_status(Some(&self.status));
+    }
+
+    /// Adds to an asset out of the home's own room, and says whether that sufficed. It never waits.
+    pub fn deposit(&mut self, asset: &str, amount: i64) -> bool {
+        let mut account = self.account(asset);
+        let has_room = self.rights(&account).allow(amount);
+        if has_room {
+            account.owned = account.owned.wrapping_add(amount);
+            self.store.set_account(asset, &account);
+        }
+        has_room
+    }
+
+    /// Acts on a one-way message from a branch or a timer.
+    pub fn receive(self, message: Message) {
+        match message {
+            Message::Return { generation, asset, rights } => {
+                let mut account = self.account(&asset);
+                account.receive(rights);
+                if let Some(recall) =
+                    account.recall.as_mut().filter(|it| it.generation == generation)
+                {
+                    recall.awaited -= 1;
+                }
+                self.store.set_account(&asset, &account);
+            }
+            Message::Absorb { accounts, holds } => {
+                for (asset, theirs) in accounts {
+                    let mut account = self.account(&asset);
+                    account.absorb(&theirs);
+                    self.store.set_account(&asset, &account);
+                }
+                self.lifecycle().absorbed(holds);
+            }
+            Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
+            Message::Counted { generation, changes } => {
+                self.lifecycle().counted(generation, changes)
+            }
+            other => panic!("the home was sent {other:?}"),
+        }
+    }
+
+    /// Its splitting and merging.
+    pub fn lifecycle(self) -> Lifecycle<'a, S> {
+        Lifecycle::new(self.store, self.status, self.split_above)
+    }
+
+    /// An account, without a recall of an earlier split.
+    fn account(&self, asset: &str) -> Account {
+        let (account, Status { generation, branches, .. }) =
+            (self.store.account(asset), self.status);
+        let recall = account.recall.filter(|it| branches > 0 && it.generation == generation);
+        Account { recall, ..account }
+    }
+
+    fn rights(&self, account: &Account) -> Rights {
+        account.rights(self.status.home_room())
+    }
+
+    /// Whether all free rights to an asset are here, so that what the home lacks the actor lacks.
+    ///
+    /// This waits for no hold to end. Two actors could otherwise wait for each other's for ever.
+    fn has_all_rights(&self, account: &Account) -> bool {
+        let is_recalled = account.recall.is_some_and(|recall| recall.awaited == 0);
+        self.status.branches == 0 || (is_recalled && self.status.stage != Stage::Moving)
+    }
+
+    fn refuse_or_recall(&mut self, request: Request<'_>, accounts: &mut [Account]) -> Decision {
+        let pairs = request.changes.iter().zip(accounts);
+        let is_lacking = |change: i64, account: &Account| !self.rights(account).allow(change);
+        let mut lacking: Vec<_> =
+            pairs.filter(|((_, change), it)| is_lacking(*change, it)).collect();
+        let Some(certain) = lacking.iter().position(|(_, account)| self.has_all_rights(account))
+        else {
+            for ((asset, change), account) in lacking {
+                self.keep_at_home(asset, account, *change, request.pause_ms);
+            }
+            return Decision::Wait;
+        };
+        let ((asset, change), account) = lacking.swap_remove(certain);
+        if account.recall.is_some() {
+            self.keep_at_home(asset, account, *change, 0);
+        }
+        Lifecycle::new(self.store, self.status, self.split_above).count_refusal();
+        let refusal = if *change < 0 { Refusal::Short } else { Refusal::Overflow };
+        Decision::Refused(refusal(asset.clone()))
+    }
+
+    /// Recalls an asset unless that is done, and keeps it here for the next try.
+    fn keep_at_home(&mut self, asset: &str, account: &mut Account, change: i64, pause_ms: u64) {
+        let Status { generation, branches, .. } = self.status;
+        let recall = account.recall.get_or_insert_with(|| {
+            let message = Message::Recall { generation, asset: asset.into() };
+            self.store.send_branches(0..branches, &message);
+            Recall { generation, awaited: branches, ..Recall::default() }
+        });
+        recall.until_ms = recall.until_ms.max(self.store.now_ms() + pause_ms + STAY_HOME_MS);
+        recall.note(change);
+        self.store.set_account(asset, account);
+    }
+
+    /// One branch's part of the half of the reserve that the home would hand out.
+    fn share(&self, account: &Account) -> Option<Rights> {
+        let Status { branches, stage, .. } = self.status;
+        (branches > 0 && stage == Stage::Steady).then(|| {
+            let (Rights { spend, room }, parts) = (self.rights(account), 2 * i64::from(branches));
+            Rights { spend: spend / parts, room: (room / parts).min(branch_net_max(branches)) }
+        })
+    }
+
+    /// Gives a branch more of what it lacked, unless that would not pay for one such change.
+    fn top_up(&mut self, branch: u32, asset: &str, account: &mut Account, change: i64) {
+        let Some(share) = self.share(account).filter(|share| share.allow(change)) else { return };
+        let rights = match change < 0 {
+            true => Rights { room: 0, ..share },
+            false => Rights { spend: 0, ..share },
+        };
+        account.give(rights);
+        self.store
+            .send_branches(branch..branch + 1, &Message::Grant { asset: asset.into(), rights });
+    }
+
+    /// Ends a recall once every branch can have enough for a large change in either direction.
+    fn hand_out_if_plentiful(&mut self, asset: &str, account: &mut Account, change: i64) {
+        let (share, now_ms) = (self.share(account), self.store.now_ms());
+        let (Some(recall), Some(rights)) = (&mut account.recall, share) else { return };
+        recall.note(change);
+        let is_plentiful = rights.spend.min(rights.room) >= recall.large_change;
+        if is_plentiful && recall.awaited == 0 && now_ms >= recall.until_ms {
+            account.recall = None;
+            (0..self.status.branches).for_each(|_| account.give(rights));
+            let message = Message::Grant { asset: asset.into(), rights };
+            self.store.send_branches(0..self.status.branches, &message);
+        }
+    }
+}
+
+impl Recall {
+    /// An unusually large change is forgotten over the next few dozen.
+    fn note(&mut self, change: i64) {
+        let faded = self.large_change - self.large_change / 16;
+        self.large_change = faded.max(change.saturating_abs());
+    }
+}

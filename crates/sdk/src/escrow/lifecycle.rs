@@ -1,0 +1,171 @@
+//! When and how an actor splits and merges.
+//!
+//! The rule uses only counts of changes and batch time, so it is the same on every replica and in a replay.
+//! An actor splits within half a second of passing its rate. It merges after ten seconds at an eighth of that
+//! rate, so one whose load hovers near either limit stays as it is.
+
+use super::account::{Recall, Rights};
+use super::message::Message;
+use super::status::{Stage, Status, branch_net_max};
+use super::store::Store;
+
+/// A whole actor's changes are counted over this long.
+const HOT_WINDOW_MS: u64 = 500;
+/// A split actor's are counted over this long.
+const COOL_WINDOW_MS: u64 = 10_000;
+/// It merges when its rate is this many times lower than the one that splits it.
+const COOL_RATIO: u64 = 8;
+
+/// The home's part in splitting and merging. Each method ends by storing the status.
+pub struct Lifecycle<'a, S> {
+    store: &'a mut S,
+    status: Status,
+    split_above: u64,
+}
+
+impl<'a, S: Store> Lifecycle<'a, S> {
+    pub(super) fn new(store: &'a mut S, status: Status, split_above: u64) -> Self {
+        Self { store, status, split_above }
+    }
+
+    /// Splits the actor until [`merge`](Self::merge) is called, or says why not.
+    pub fn split(mut self) -> Result<(), &'static str> {
+        match self.status {
+            Status { branches: 0, .. } => self.open_branches(),
+            Status { stage: Stage::Steady, .. } => return Err("is already split"),
+            _ => return Err("is in the middle of a merge; wait until that has ended"),
+        }
+        self.save();
+        Ok(())
+    }
+
+    /// Begins a merge, or says why not.
+    pub fn merge(mut self) -> Result<(), &'static str> {
+        match self.status {
+            Status { branches: 0, .. } => return Err("is not split"),
+            Status { stage: Stage::Steady, .. } => self.close_highest_branch(),
+            _ => return Err("is already in the middle of a merge"),
+        }
+        self.save();
+        Ok(())
+    }
+
+    /// Counts a change, and splits the actor if it is hot.
+    pub(super) fn count_change(mut self) {
+        self.count();
+        let is_hot = self.status.changes * (1000 / HOT_WINDOW_MS) > self.split_above;
+        if self.status.branches == 0 && is_hot && self.store.kernels() > 1 {
+            self.open_branches();
+            self.check_later();
+        }
+        self.save();
+    }
+
+    /// A refusal is work too, but alone it is no reason to split: only the home can refuse.
+    pub(super) fn count_refusal(mut self) {
+        if self.status.branches > 0 {
+            self.count();
+            self.save();
+        }
+    }
+
+    pub(super) fn check_load(mut self, generation: u64) {
+        if self.is_steady_in(generation) {
+            self.status.awaited_counts = self.status.branches;
+            self.store.send_branches(0..self.status.branches, &Message::Count { generation });
+            self.save();
+        }
+    }
+
+    /// While a kernel is down its count does not come, so no merge begins that could not end.
+    pub(super) fn counted(mut self, generation: u64, changes: u64) {
+        if !self.is_steady_in(generation) {
+            return;
+        }
+        self.status.changes += changes;
+        self.status.awaited_counts -= 1;
+        if self.status.awaited_counts == 0 {
+            let elapsed_ms = self.store.now_ms() - self.status.since_ms;
+            let cool = self.split_above.saturating_mul(elapsed_ms) / (1000 * COOL_RATIO);
+            if self.status.changes <= cool {
+                self.close_highest_branch()
+            } else {
+                self.check_later()
+            }
+        }
+        self.save();
+    }
+
+    /// The highest branch has sent some of its accounts or, if its holds come too, the last of them.
+    pub(super) fn absorbed(mut self, holds: Option<i64>) {
+        self.status.stage = Stage::Moving;
+        if let Some(holds) = holds {
+            self.status.holds += holds;
+            self.status.branches -= 1;
+            if self.status.branches > 0 {
+                self.close_highest_branch();
+            } else {
+                let Status { holds, generation, .. } = self.status;
+                self.status = Status { holds, generation, ..Status::default() };
+            }
+        }
+        self.save();
+    }
+
+    fn count(&mut self) {
+        let now_ms = self.store.now_ms();
+        if self.status.branches == 0 && now_ms - self.status.since_ms >= HOT_WINDOW_MS {
+            (self.status.since_ms, self.status.changes) = (now_ms, 0);
+        }
+        self.status.changes += 1;
+    }
+
+    fn is_steady_in(&self, generation: u64) -> bool {
+        let status = &self.status;
+        status.branches > 0 && status.stage == Stage::Steady && status.generation == generation
+    }
+
+    fn check_later(&mut self) {
+        let (now_ms, generation) = (self.store.now_ms(), self.status.generation);
+        (self.status.since_ms, self.status.changes) = (now_ms, 0);
+        self.store.set_timer(now_ms + COOL_WINDOW_MS, &Message::CheckLoad { generation });
+    }
+
+    /// Hands out half of every asset, evenly and in one message to each branch.
+    ///
+    /// Every branch also gets room for the assets that the actor does not own yet. That is safe only if all
+    /// accounts were looked at. An actor with too many gives room only when a branch asks for it.
+    fn open_branches(&mut self) {
+        let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
+        let (accounts, is_all) = self.store.first_page();
+        let (count, room) =
+            (i64::from(branches), if is_all { branch_net_max(branches) } else { 0 });
+        let (mut spend, mut recalled) = (Vec::new(), Vec::new());
+        for (asset, mut account) in accounts {
+            let rights = account.rights(i64::MAX);
+            if rights.room < count * room {
+                // It is as if the branches had been given their room, and had returned it.
+                account.receive(Rights { spend: 0, room: count * room });
+                account.recall = Some(Recall { generation, ..Recall::default() });
+                self.store.set_account(&asset, &account);
+                recalled.push(asset);
+            } else if let share @ 1.. = rights.spend / (2 * count) {
+                account.give(Rights { spend: count * share, room: 0 });
+                self.store.set_account(&asset, &account);
+                spend.push((asset, share));
+            }
+        }
+        self.store.send_branches(0..branches, &Message::Open { generation, room, spend, recalled });
+        self.status = Status { generation, branches, branch_room: room, ..self.status };
+    }
+
+    /// One at a time, so that the home's kernel has time for other work in between.
+    fn close_highest_branch(&mut self) {
+        self.status.stage = Stage::Merging;
+        self.store.send_branches(self.status.branches - 1..self.status.branches, &Message::Close);
+    }
+
+    fn save(self) {
+        self.store.set_status(Some(&self.status));
+    }
+}

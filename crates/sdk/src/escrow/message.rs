@@ -1,0 +1,75 @@
+//! What the home and the branches of one actor say to each other.
+//!
+//! The protocol relies on the order of messages between two vats. A grant reaches a branch before a later
+//! recall, and whatever a branch has sent reaches the home before its answer to that recall.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::account::{Account, Rights};
+
+/// How much each of some assets is to change. None is named twice, and no amount is zero.
+pub type Changes = Vec<(String, i64)>;
+
+/// What is to be done with some changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Make them.
+    Apply,
+    /// Set aside what they need.
+    Hold,
+}
+
+/// Why changes cannot be made. It is exact: the actor as a whole lacks it, counting what holds have set aside.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// There is too little of this asset.
+    Short(String),
+    /// This asset would pass 2^63 - 1.
+    Overflow(String),
+}
+
+/// The argument of a split type's method `escrow`. Only `Change` and `EndHold` are answered.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Message {
+    /// To the home: decide what a branch could not. `lacking` is the place of a change that it had no right to.
+    Change { action: Action, changes: Changes, lacking: Option<usize> },
+    /// To the home: end a hold that a branch may not.
+    EndHold { changes: Changes, commits: bool },
+
+    /// To a branch: begin with these rights to spend, and with no rights at all to the `recalled` assets.
+    Open { generation: u64, room: i64, spend: Vec<(String, i64)>, recalled: Vec<String> },
+    /// To a branch: take these rights, and use the asset again if it was recalled.
+    Grant { asset: String, rights: Rights },
+    /// To a branch: return all rights to this asset, and gain none until the next grant.
+    Recall { generation: u64, asset: String },
+    /// To the home: the answer to that.
+    Return { generation: u64, asset: String, rights: Rights },
+
+    /// To the home, from its timer: find out whether the actor has cooled.
+    CheckLoad { generation: u64 },
+    /// To a branch: say how many changes it has made since it was last asked.
+    Count { generation: u64 },
+    /// To the home: the answer to that.
+    Counted { generation: u64, changes: u64 },
+
+    /// To a branch: send the next of its accounts to the home.
+    Close,
+    /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
+    Absorb { accounts: Vec<(String, Account)>, holds: Option<i64> },
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Short(asset) => write!(formatter, "there is too little {asset}"),
+            Self::Overflow(asset) => write!(formatter, "{asset} would overflow"),
+        }
+    }
+}
+
+impl std::error::Error for Refusal {}

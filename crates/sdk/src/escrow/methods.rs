@@ -1,0 +1,71 @@
+//! The method and the view that `#[actor(split)]` adds to a type, for the parts of one actor to use.
+
+use crank_abi::{Access, ActorType, Method, MethodKind, home_id, parse_branch_id};
+
+use super::branch::Branch;
+use super::message::{Message, Refusal};
+use super::rows::{METHOD, Rows, maps};
+use super::store::Store;
+use super::totals::Part;
+use super::{Escrow, Splits, branch_number};
+use crate::actor::{answer, argument, schema, unknown_method};
+use crate::{Answer, crank, forbid, task};
+
+/// The view that gives what a branch owns of one asset, or of all.
+pub const VIEW: &str = "escrow_part";
+
+/// Runs one of the two.
+pub fn start<A: Splits>(method: &str, bytes: &[u8]) {
+    if method != METHOD && method != VIEW {
+        unknown_method(A::NAME, method);
+    }
+    let (asker, escrow, mut rows) = (calling_branch(), Escrow::<A>::new(), Rows(A::NAME));
+    if method == VIEW {
+        let (only, status) = (argument::<Option<String>>(bytes), rows.status());
+        let part = Part::read(&rows, &status.unwrap_or_default(), only.as_deref());
+        return answer(Ok(Answer::Value(part)));
+    }
+    match (argument(bytes), branch_number()) {
+        (message, Some(number)) => Branch::load(&mut rows, number).receive(message),
+        (Message::Change { action, changes, lacking }, None) => {
+            return task::spawn(async move {
+                let decided = escrow.decide_at_home(action, &changes, asker.zip(lacking)).await;
+                answer(Ok(Answer::Value(decided.err())));
+            });
+        }
+        (Message::EndHold { changes, commits }, None) => {
+            escrow.home(&mut rows).end_hold(&changes, commits);
+        }
+        (message, None) => escrow.home(&mut rows).receive(message),
+    }
+    answer(Ok(Answer::Value(None::<Refusal>)));
+}
+
+/// Adds them and the escrow's maps to a type's part of the manifest.
+pub fn describe(actor_type: &mut ActorType) {
+    let method = |name: &str, kind, argument_schema, result_schema| Method {
+        name: name.into(),
+        docs: "Used by the escrow library, between the parts of one actor.".into(),
+        kind,
+        access: Access::Only(vec![actor_type.name.clone()]),
+        grants: Vec::new(),
+        argument_schema,
+        result_schema,
+    };
+    let methods = [
+        method(METHOD, MethodKind::Update, schema::<Message>(), schema::<Option<Refusal>>()),
+        method(VIEW, MethodKind::View, schema::<Option<String>>(), schema::<Part>()),
+    ];
+    actor_type.methods.extend(methods);
+    actor_type.maps.extend(maps());
+}
+
+/// The number of the branch that calls, unless the home does. Refuses every other actor.
+fn calling_branch() -> Option<u32> {
+    match crank::with(|crank| (crank.stamped_caller(), crank.id)) {
+        (Some(crank_abi::Caller::Actor(caller)), id) if home_id(caller.id) == home_id(id) => {
+            parse_branch_id(caller.id).map(|(_, number)| number)
+        }
+        _ => forbid("only the parts of one actor may use its escrow"),
+    }
+}

@@ -1,0 +1,289 @@
+//! Amounts that an actor owns, kept so that the actor can split into branches when it is hot.
+//!
+//! Each asset is a whole number from 0 to 2^63 - 1. The *home* is the actor itself. While it is split it has
+//! a *branch* on every kernel, and has given each the right to spend some of every asset. A branch that has
+//! the rights to a change makes it at once. Any other change goes to the home, which recalls the branches'
+//! rights if it must, and refuses only what the actor as a whole cannot afford.
+//!
+//! This file is what an app uses. The protocol is in `home`, `branch`, `lifecycle` and `totals`, which
+//! reach the kernel only through a `Store`. `docs/splitting.md` is the guide.
+
+mod account;
+mod branch;
+mod home;
+mod lifecycle;
+mod message;
+pub mod methods;
+mod rows;
+mod status;
+mod store;
+mod totals;
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use crank_abi::{Ask, BRANCH_SUFFIX_BYTES_MAX, FailureKind, parse_branch_id};
+
+use self::branch::{AskHome, Branch};
+use self::home::{Decision, Home, Request};
+pub use self::message::Refusal;
+use self::message::{Action, Changes, Message};
+use self::rows::{METHOD, Rows};
+use self::store::Store;
+use self::totals::Part;
+use crate::context::context;
+use crate::encoding::{decode_stored, encode};
+use crate::{Actor, Error, Result, crank, ensure, host};
+
+/// The longest id that the kernel allows.
+const ID_BYTES_MAX: usize = 255;
+/// The shortest and the longest pause between two looks at whether a wait is over.
+const PAUSE_MS: (u64, u64) = (2, 1000);
+
+/// A type of actor that has an [`Escrow`]. `#[actor(split)]` implements it.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no escrow",
+    note = "write `#[crankworks::actor(split)]` on its `impl` block"
+)]
+pub trait Splits: Actor {
+    /// One of these actors splits when it makes more changes a second than this.
+    const SPLIT_ABOVE: u64;
+}
+
+/// The assets of the running actor, wherever they are kept. [`Context::escrow`](crate::Context::escrow) gives it.
+pub struct Escrow<A>(PhantomData<fn() -> A>);
+
+/// What some changes need, set aside so that they cannot fail.
+///
+/// End it in the same handler. If the handler fails first, the hold stays and the task stalls.
+#[must_use = "a hold stays until it is committed or released"]
+pub struct Hold<A> {
+    escrow: Escrow<A>,
+    changes: Changes,
+}
+
+/// All that an actor owns, with what is held included.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Totals {
+    /// By asset. Amounts of zero are left out.
+    pub amounts: BTreeMap<String, u64>,
+    /// How many holds are open.
+    pub holds: u64,
+}
+
+/// # Changing amounts
+///
+/// Each change names an asset, and how much to add to it or, if negative, to take. All of them are made or none.
+/// These wait only if this part of the actor lacks the rights. A refusal has no effect that would need an undo.
+impl<A: Splits> Escrow<A> {
+    /// Makes the changes: `ctx.escrow().apply([("stock", -1), ("sold", 1)]).await?`.
+    pub async fn apply<N: Into<String>>(
+        self,
+        changes: impl IntoIterator<Item = (N, i64)>,
+    ) -> Result<(), Refusal> {
+        self.decide(Action::Apply, &checked(changes)).await
+    }
+
+    /// Sets aside all that the changes need, so that they can be made later whatever happens meanwhile.
+    pub async fn hold<N: Into<String>>(
+        self,
+        changes: impl IntoIterator<Item = (N, i64)>,
+    ) -> Result<Hold<A>, Refusal> {
+        let changes = checked(changes);
+        self.decide(Action::Hold, &changes).await?;
+        Ok(Hold { escrow: self, changes })
+    }
+
+    /// Adds to assets without ever waiting, which is how a constructor gives an actor its first.
+    ///
+    /// It works only at the home. While the actor is split, it may fail above 3 x 2^61.
+    pub fn deposit<N: AsRef<str>>(self, amounts: impl IntoIterator<Item = (N, u64)>) -> Result<()> {
+        require_home("deposit")?;
+        let mut rows = Rows(A::NAME);
+        let mut home = self.home(&mut rows);
+        for (asset, amount) in amounts {
+            let fits = i64::try_from(amount).is_ok_and(|it| home.deposit(asset.as_ref(), it));
+            ensure!(fits, "{}", Refusal::Overflow(asset.as_ref().into()));
+        }
+        Ok(())
+    }
+}
+
+/// # Reading amounts
+///
+/// These work only in a view that a client reads, since they may need every kernel. They show each change whole,
+/// and every change that was confirmed before the read was sent.
+impl<A: Splits> Escrow<A> {
+    /// How much the actor owns of one asset.
+    pub fn total(self, asset: &str) -> u64 {
+        self.combine(Some(asset)).owned.first().map_or(0, |(_, amount)| amount.cast_unsigned())
+    }
+
+    /// How much it owns of each. This reads every account of every branch.
+    pub fn totals(self) -> Totals {
+        let Part { holds, owned, .. } = self.combine(None);
+        let amounts = owned.into_iter().filter(|(_, amount)| *amount != 0);
+        Totals {
+            amounts: amounts.map(|(asset, amount)| (asset, amount.cast_unsigned())).collect(),
+            // A hold may be seen to end at the home, but not to begin at its branch.
+            holds: holds.max(0).cast_unsigned(),
+        }
+    }
+}
+
+/// # Splitting and merging by hand
+impl<A: Splits> Escrow<A> {
+    /// Whether the actor has branches.
+    pub fn is_split(self) -> bool {
+        branch_number().is_some() || is_split(A::NAME)
+    }
+
+    /// Splits the actor, which then stays split until [`merge`](Self::merge), however quiet it is.
+    pub fn split(self) -> Result<()> {
+        require_home("split")?;
+        ensure!(can_name_branches(), "this actor's id is too long for it to split");
+        self.home(&mut Rows(A::NAME)).lifecycle().split().map_err(Self::objection)
+    }
+
+    /// Merges the branches into the home, and waits until they are gone. If it is still hot it splits again.
+    pub async fn merge(self) -> Result<()> {
+        require_home("merge")?;
+        self.home(&mut Rows(A::NAME)).lifecycle().merge().map_err(Self::objection)?;
+        let status = || Rows(A::NAME).status().unwrap_or_default();
+        let (generation, began_ms) = (status().generation, context::<A>().now_ms());
+        while status().generation == generation && status().branches > 0 {
+            context::<A>().sleep(Duration::from_millis(pause_ms(began_ms))).await;
+        }
+        Ok(())
+    }
+}
+
+impl<A: Splits> Escrow<A> {
+    pub(crate) fn new() -> Self {
+        Self(PhantomData)
+    }
+
+    fn home(self, rows: &mut Rows) -> Home<'_, Rows> {
+        Home::load(rows, if can_name_branches() { A::SPLIT_ABOVE } else { u64::MAX })
+    }
+
+    async fn decide(self, action: Action, changes: &Changes) -> Result<(), Refusal> {
+        let Some(number) = branch_number() else {
+            return self.decide_at_home(action, changes, None).await;
+        };
+        let attempt = Branch::load(&mut Rows(A::NAME), number).attempt(action, changes);
+        let Err(AskHome { lacking }) = attempt else { return Ok(()) };
+        let message = Message::Change { action, changes: changes.clone(), lacking };
+        // Boxed, so that the rare path takes no room in a task that waits for something else.
+        Box::pin(self.call_home(message)).await.map_or(Ok(()), Err)
+    }
+
+    async fn decide_at_home(
+        self,
+        action: Action,
+        changes: &Changes,
+        lacking: Option<(u32, usize)>,
+    ) -> Result<(), Refusal> {
+        let began_ms = context::<A>().now_ms();
+        loop {
+            let pause_ms = pause_ms(began_ms);
+            let request = Request { action, changes, lacking, pause_ms };
+            match self.home(&mut Rows(A::NAME)).attempt(request) {
+                Decision::Done => return Ok(()),
+                Decision::Refused(refusal) => return Err(refusal),
+                Decision::Wait => {}
+            }
+            context::<A>().sleep(Duration::from_millis(pause_ms)).await;
+        }
+    }
+
+    async fn call_home(self, message: Message) -> Option<Refusal> {
+        let ctx = context::<A>();
+        let call = ctx.call(A::NAME, &ctx.id(), METHOD, &message);
+        call.await.unwrap_or_else(|error| host::fail(FailureKind::Error, error.message()))
+    }
+
+    fn combine(self, only: Option<&str>) -> Part {
+        let rows = Rows(A::NAME);
+        let (status, argument) = (rows.status().unwrap_or_default(), &encode(&only));
+        let read = |again| {
+            let (branches, view) = (status.branches, methods::VIEW);
+            host::tell(&Ask::ReadBranches { branches, view, argument, again });
+        };
+        read(false);
+        let branch = |number| decode_stored(&host::ask(&Ask::BranchResult(number)), methods::VIEW);
+        Part::read(&rows, &status, only).combine(&status, branch).unwrap_or_else(|| {
+            read(true);
+            unreachable!("the host does not return when it is to read again")
+        })
+    }
+
+    fn objection(why: &str) -> Error {
+        Error::new(format!("{}/{} {why}", A::NAME, context::<A>().id()))
+    }
+}
+
+impl<A: Splits> Hold<A> {
+    /// Makes the changes.
+    pub async fn commit(self) {
+        self.end(true).await;
+    }
+
+    /// Frees what was set aside.
+    pub async fn release(self) {
+        self.end(false).await;
+    }
+
+    async fn end(self, commits: bool) {
+        let (Self { escrow, changes }, mut rows) = (self, Rows(A::NAME));
+        let Some(number) = branch_number() else {
+            return escrow.home(&mut rows).end_hold(&changes, commits);
+        };
+        if Branch::load(&mut rows, number).end_hold(&changes, commits).is_err() {
+            Box::pin(escrow.call_home(Message::EndHold { changes, commits })).await;
+        }
+    }
+}
+
+impl<A> Clone for Escrow<A> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<A> Copy for Escrow<A> {}
+
+/// The number of the branch that is running, unless this is the home.
+pub(crate) fn branch_number() -> Option<u32> {
+    parse_branch_id(crank::with(|crank| crank.id)).map(|(_, number)| number)
+}
+
+/// Whether the running actor is a home with branches.
+pub(crate) fn is_split(actor_type: &'static str) -> bool {
+    Rows(actor_type).status().is_some_and(|status| status.branches > 0)
+}
+
+fn can_name_branches() -> bool {
+    crank::with(|crank| crank.id.len()) + BRANCH_SUFFIX_BYTES_MAX <= ID_BYTES_MAX
+}
+
+fn require_home(what: &str) -> Result<()> {
+    ensure!(branch_number().is_none(), "a branch cannot {what}: call the actor itself");
+    Ok(())
+}
+
+/// A quarter of the time waited so far, so that a long wait for a kernel that is down costs few cranks.
+fn pause_ms(began_ms: u64) -> u64 {
+    ((crank::with(|crank| crank.now_ms) - began_ms) / 4).clamp(PAUSE_MS.0, PAUSE_MS.1)
+}
+
+fn checked<N: Into<String>>(changes: impl IntoIterator<Item = (N, i64)>) -> Changes {
+    let mut checked = Changes::with_capacity(2);
+    for (asset, change) in changes.into_iter().filter(|(_, change)| *change != 0) {
+        let asset = asset.into();
+        assert!(checked.iter().all(|(other, _)| *other != asset), "`{asset}` is changed twice");
+        checked.push((asset, change));
+    }
+    checked
+}

@@ -1,0 +1,65 @@
+//! What one part of an actor records apart from its assets.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::account::is_default;
+
+/// What all branches together may own or owe of one asset. It is also the room that they begin with.
+///
+/// It keeps the sum of a combined read far enough from wrapping round that a wrong one is always negative.
+const BRANCHES_NET_MAX: i64 = 1 << 61;
+
+/// The status of the home or of a branch. A branch has one for as long as it is open.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct Status {
+    /// Holds that were taken here, less those that were ended here.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub holds: i64,
+    /// How many changes were asked for here since `since_ms`, or at a branch since it was last asked.
+    pub changes: u64,
+    /// When the home began to count.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub since_ms: u64,
+    /// How many times the actor has split. At a branch, the split that it belongs to.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generation: u64,
+    /// The room that a branch has for an asset of which it has no account.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub branch_room: i64,
+    /// At the home: the branches on the kernels below this number are not merged.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub branches: u32,
+    /// How far a merge has got.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stage: Stage,
+    /// At the home: how many branches have yet to say how busy they are.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub awaited_counts: u32,
+}
+
+/// How far a merge has got. Branches are merged one at a time, the highest first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// None is under way.
+    #[default]
+    Steady,
+    /// The home has told its highest branch to close.
+    Merging,
+    /// That branch has sent some of its accounts, and not all. A branch that closes is in this stage too.
+    Moving,
+}
+
+impl Status {
+    /// The room that the home began with, less that of its branches.
+    pub fn home_room(&self) -> i64 {
+        i64::MAX - i64::from(self.branches) * self.branch_room
+    }
+}
+
+/// What one branch may own or owe of one asset, in a cluster of so many kernels.
+pub fn branch_net_max(kernels: u32) -> i64 {
+    // Division by a power of two, since a branch computes this for every change.
+    BRANCHES_NET_MAX >> kernels.next_power_of_two().ilog2()
+}

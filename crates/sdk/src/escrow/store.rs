@@ -1,0 +1,52 @@
+//! All that the protocol uses of the world, so that a model check can run the same code.
+
+use super::account::Account;
+use super::message::Message;
+use super::status::Status;
+
+/// The stored rows, the clock and the messages of one part of an actor.
+pub trait Store {
+    /// How many bytes of accounts one message may carry. Each counts as its name and [`ACCOUNT_BYTES`].
+    const PAGE_BYTES: usize = 512 << 10;
+
+    /// Its status, if it has one.
+    fn status(&self) -> Option<Status>;
+    /// Writes or removes that.
+    fn set_status(&mut self, status: Option<&Status>);
+    /// Its account of an asset, which is empty if it has none.
+    fn account(&self, asset: &str) -> Account;
+    /// Writes that. An empty account takes no row.
+    fn set_account(&mut self, asset: &str, account: &Account);
+    /// All that are not empty, in the order of their names.
+    fn accounts(&self) -> impl Iterator<Item = (String, Account)>;
+
+    /// Sends a one-way message to the home.
+    fn send_home(&mut self, message: &Message);
+    /// Sends one to each of these branches.
+    fn send_branches(&mut self, branches: std::ops::Range<u32>, message: &Message);
+    /// Sends one to this part at a later time.
+    fn set_timer(&mut self, at_ms: u64, message: &Message);
+    /// Says whether what follows is only bookkeeping, which a handler that fails need not undo.
+    fn set_bookkeeping(&mut self, is_on: bool);
+
+    /// The batch's time.
+    fn now_ms(&self) -> u64;
+    /// How many kernels there are.
+    fn kernels(&self) -> u32;
+
+    /// As many of its first accounts as fit in one message, and whether those are all.
+    fn first_page(&self) -> (Vec<(String, Account)>, bool) {
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for (asset, account) in self.accounts() {
+            if bytes >= Self::PAGE_BYTES {
+                return (page, false);
+            }
+            bytes += asset.len() + ACCOUNT_BYTES;
+            page.push((asset, account));
+        }
+        (page, true)
+    }
+}
+
+/// The most that an account takes in a message, apart from its name.
+pub const ACCOUNT_BYTES: usize = 64;

@@ -1,0 +1,76 @@
+//! Adding up what the parts of an actor own, for a combined read.
+//!
+//! The branches are read first, each at its own moment, and the home last. Every part shows whole changes,
+//! and no change is at two parts. Two things can still go wrong, and either has all parts read again:
+//!
+//! - A branch was closing, so its accounts may be counted twice or not at all.
+//! - A sum is negative, because a spend was seen without the credit that paid for it. That credit reached a
+//!   branch after it was read, and its rights then came by way of the home. A sum that has passed 2^63 - 1
+//!   in the same way wraps round, and is negative too.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::status::{Stage, Status};
+use super::store::Store;
+
+/// What one part owns.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct Part {
+    /// The split that it belongs to, or 0 for a branch that is not open.
+    pub generation: u64,
+    /// Whether some of its accounts are on their way to the home.
+    pub is_moving: bool,
+    /// Holds that were taken there, less those that were ended there.
+    pub holds: i64,
+    /// In the order of the names.
+    pub owned: Vec<(String, i64)>,
+}
+
+impl Part {
+    /// Reads one asset of a part, or all.
+    pub fn read(store: &impl Store, status: &Status, only: Option<&str>) -> Self {
+        let mut owned: Vec<_> = match only {
+            Some(asset) => vec![(asset.to_owned(), store.account(asset).owned)],
+            None => store.accounts().map(|(asset, account)| (asset, account.owned)).collect(),
+        };
+        owned.retain(|(_, amount)| *amount != 0);
+        let Status { generation, holds, stage, .. } = *status;
+        Self { generation, is_moving: stage == Stage::Moving, holds, owned }
+    }
+
+    /// Adds the branches to the home's own part. Gives nothing if they must be read again.
+    pub fn combine(mut self, home: &Status, mut branch: impl FnMut(u32) -> Self) -> Option<Self> {
+        for number in 0..home.branches {
+            let part = branch(number);
+            let is_closing = home.stage != Stage::Steady && number + 1 == home.branches;
+            if part.generation != home.generation && !is_closing {
+                // It had yet to open. Whatever an earlier branch there owned has reached the home.
+                continue;
+            }
+            if part.generation != home.generation || part.is_moving || self.is_moving {
+                return None;
+            }
+            self.holds += part.holds;
+            self.add(part.owned);
+        }
+        self.owned.iter().all(|(_, amount)| *amount >= 0).then_some(self)
+    }
+
+    /// Walks both lists once, since a large actor has thousands of assets at each of its branches.
+    fn add(&mut self, other: Vec<(String, i64)>) {
+        let (known, mut place) = (self.owned.len(), 0);
+        for (asset, amount) in other {
+            while place < known && self.owned[place].0 < asset {
+                place += 1;
+            }
+            match self.owned[..known].get_mut(place) {
+                Some((name, sum)) if *name == asset => *sum = sum.wrapping_add(amount),
+                _ => self.owned.push((asset, amount)),
+            }
+        }
+        if self.owned.len() > known {
+            self.owned.sort_by(|left, right| left.0.cmp(&right.0));
+        }
+    }
+}
