@@ -1,8 +1,12 @@
 //! What clients ask of a node, and what they get back.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_abi::Failure;
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, Command, Directive, Finished, Hash, Key, NAME_BYTES_MAX,
-    Problem, Query, Request, RequestId, VALUE_BYTES_MAX,
+    ActorId, Answer, BatchIndex, Code, Command, Directive, Finished, Hash, KernelId, Key,
+    NAME_BYTES_MAX, Problem, Query, Request, RequestId, VALUE_BYTES_MAX,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,4 +102,26 @@ pub enum Reply {
     Refused(Problem),
     /// It may have been saved: send it again, with the same key.
     Unknown(Problem),
+    /// The answer to a [`Query::View`] that needed the branches of a split actor.
+    Combined(Combined),
+}
+
+/// The end of a combined read. Identical reads that shared a pass get the same.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Combined {
+    /// The view's result as CBOR, or how it or the view of a branch failed.
+    pub result: Result<Bytes, Failure>,
+    /// The batch of the home's kernel that it reflects.
+    pub batch: BatchIndex,
+    /// The batch at which each branch was read, by kernel. Empty if the view of one failed.
+    pub branches: Arc<[BatchIndex]>,
+}
+
+impl Combined {
+    /// The latest batch that it reflects of each kernel that was read, in the order of the kernels.
+    pub fn batches(&self, home: KernelId) -> impl Iterator<Item = (KernelId, BatchIndex)> {
+        let branches = (0..).map(KernelId).zip(self.branches.iter().copied());
+        let before = branches.clone().take(home.0 as usize);
+        before.chain([(home, self.batch)]).chain(branches.skip(home.0 as usize + 1))
+    }
 }

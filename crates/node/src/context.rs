@@ -6,10 +6,11 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use rand_pcg::Pcg64Mcg;
 
+use crate::combined::StepId;
 use crate::lag::LagMeter;
 use crate::message::Body;
 use crate::routes::Routes;
-use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Tally, Write, WriteId};
+use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally, Write, WriteId};
 
 pub struct Context {
     pub config: Config,
@@ -21,6 +22,8 @@ pub struct Context {
     pub effects: Vec<Effect>,
     /// Messages from this node to itself, which take the same path as any other but for the wire.
     pub loopback: VecDeque<Message>,
+    /// The replies to steps of combined reads, until the door is polled.
+    pub step_replies: VecDeque<(StepId, Reply)>,
     /// Writes that are not yet durable, oldest first, with whose they are and when they were made.
     pub unsynced: VecDeque<(WriteId, KernelId, Instant)>,
     pub lag: LagMeter,
@@ -39,6 +42,7 @@ impl Context {
             draining: false,
             effects: Vec::new(),
             loopback: VecDeque::new(),
+            step_replies: VecDeque::new(),
             unsynced: VecDeque::new(),
             lag: LagMeter::default(),
             tally: Tally::default(),

@@ -7,16 +7,19 @@
 //! A key protects only while it is kept. So every try of a call says when the first was sent, and a leader
 //! logs none that is half a key window old, wherever it was held up. The door tells that time by its own
 //! wall clock until a leader corrects it, so a wrong clock costs only one more try.
+//!
+//! A view that needs the branches of a split actor goes on as one of the door's [`CombinedReads`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Code, KernelId, Problem, Time};
+use crank_kernel::{Answer, Code, KernelId, Problem, Time};
 
+use crate::combined::{CombinedReads, Reader, StepId, StepRead, ViewRead};
 use crate::context::Context;
 use crate::message::{Body, Forward, Response, Slip};
-use crate::{Effect, Instant, NodeId, Operation, Remark, Reply, Ticket};
+use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket};
 
 /// The longest pause between tries, in election timeouts. Leaders forget a try some time after this.
 pub const LONGEST_RETRY: u32 = 4;
@@ -29,10 +32,18 @@ pub struct Door {
     last_number: u64,
     /// The time that a kernel's leader last told it, and when.
     corrections: BTreeMap<KernelId, (Time, Instant)>,
+    combined: CombinedReads,
+}
+
+/// Who gets an operation's reply.
+#[derive(Clone, Copy)]
+enum Waiter {
+    Client(Ticket),
+    Step(StepId),
 }
 
 struct Pending {
-    ticket: Ticket,
+    waiter: Waiter,
     operation: Arc<Operation>,
     deadline: Instant,
     /// For a call: the kernel's time before any try that may take effect.
@@ -63,7 +74,7 @@ impl Door {
     ) {
         let refusal = if cx.config.placement.wanted(kernel).is_none() {
             Some(Problem::new(Code::WrongKernel, format!("there is no kernel {kernel}")))
-        } else if self.count >= cx.config.limits.operations {
+        } else if self.count + self.combined.readers() >= cx.config.limits.operations {
             cx.remark(kernel, Remark::DoorFull);
             Some(Problem::new(Code::Overloaded, "this node is full; retry after a pause"))
         } else {
@@ -73,16 +84,50 @@ impl Door {
             return cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
         }
 
+        let deadline = cx.now.steady + patience;
+        if let Operation::Read(query, Freshness::Linearizable) = &operation
+            && let Some(read) = ViewRead::new(kernel, query)
+            && self.combined.try_join(&read, Reader { ticket, deadline })
+        {
+            return;
+        }
+        self.begin(cx, (Waiter::Client(ticket), deadline), kernel, operation, here);
+    }
+
+    /// Moves combined reads on.
+    pub fn poll(&mut self, cx: &mut Context) {
+        while let Some((id, reply)) = cx.step_replies.pop_front() {
+            self.combined.hear(cx, id, reply);
+        }
+        for StepRead { id, kernel, query, deadline } in self.combined.poll(cx) {
+            let read = Operation::Read(query, Freshness::Linearizable);
+            self.begin(cx, (Waiter::Step(id), deadline), kernel, read, false);
+        }
+    }
+
+    /// When to poll if nothing happens before.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.combined.deadline()
+    }
+
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        (waiter, deadline): (Waiter, Instant),
+        kernel: KernelId,
+        operation: Operation,
+        here: bool,
+    ) {
         self.last_number += 1;
         let id = self.last_number;
         let time = self.corrections.get(&kernel).map_or(cx.now.wall, |&(time, at)| {
             Time(time.0.saturating_add(cx.since(at).as_millis() as u64))
         });
         let mut pending = Pending {
-            ticket,
+            waiter,
             first_sent: matches!(operation, Operation::Call(..)).then_some(time),
             operation: Arc::new(operation),
-            deadline: cx.now.steady + patience,
+            deadline,
             sent: None,
             maybe_saved: false,
             tries: 0,
@@ -124,6 +169,18 @@ impl Door {
                     Code::Overloaded | Code::Unavailable | Code::Paused | Code::MigrationFailed
                 ) || pending.give_up(cx, kernel, problem)
             }
+            Response::Reply(Reply::Read(Answer::NeedsBranches(wanted), _))
+                if wanted.branches as usize > cx.config.placement.kernels().len() =>
+            {
+                let detail = "the view asks for more branches than there are kernels";
+                pending.give_up(cx, kernel, Problem::new(Code::WrongKernel, detail))
+            }
+            Response::Reply(Reply::Read(Answer::NeedsBranches(wanted), _))
+                if let Some((read, reader)) = pending.client_view(kernel) =>
+            {
+                self.combined.join(read, wanted, reader);
+                false
+            }
             Response::Reply(reply) => pending.end(cx, reply),
             Response::NotTaken | Response::LostTrack => {
                 if let Some(term) = pending.sent.as_ref().and_then(|sent| sent.term) {
@@ -161,6 +218,7 @@ impl Door {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.combined.tick(cx);
         self.pending.retain(|_, queue| !queue.is_empty());
         for kernel in self.pending.keys().copied().collect::<Vec<_>>() {
             self.review(cx, kernel);
@@ -212,9 +270,23 @@ impl Pending {
         self.tries += 1;
         let retry_at = cx.now.steady + cx.config.timing.election * self.tries.min(LONGEST_RETRY);
         self.sent = Some(Sent { number: *numbers, to, term, retry_at });
-        let slip = Slip { boot: cx.config.boot, operation: id, number: *numbers };
+        let slip = Slip {
+            boot: cx.config.boot,
+            shard: cx.config.shard.index,
+            operation: id,
+            number: *numbers,
+        };
         let (first_sent, operation) = (self.first_sent, Arc::clone(&self.operation));
         cx.send(to, kernel, Body::Forward(Forward { slip, term, first_sent, operation }));
+    }
+
+    fn client_view(&self, kernel: KernelId) -> Option<(ViewRead, Reader)> {
+        let (Waiter::Client(ticket), Operation::Read(query, _)) = (self.waiter, &*self.operation)
+        else {
+            return None;
+        };
+        let read = ViewRead::new(kernel, query)?;
+        Some((read, Reader { ticket, deadline: self.deadline }))
     }
 
     fn may_take_effect(&self) -> bool {
@@ -237,7 +309,10 @@ impl Pending {
     }
 
     fn end(&self, cx: &mut Context, reply: Reply) -> bool {
-        cx.effects.push(Effect::Reply(self.ticket, reply));
+        match self.waiter {
+            Waiter::Client(ticket) => cx.effects.push(Effect::Reply(ticket, reply)),
+            Waiter::Step(id) => cx.step_replies.push_back((id, reply)),
+        }
         false
     }
 }

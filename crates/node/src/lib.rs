@@ -6,6 +6,7 @@
 
 pub mod archive;
 mod client;
+mod combined;
 mod config;
 mod consensus;
 mod context;
@@ -30,7 +31,7 @@ pub mod sizes;
 mod status;
 mod tally;
 
-pub use client::{Freshness, Operation, Reply, Ticket, Until};
+pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};
 pub use config::{Config, Limits, Timing};
 pub use crank_kernel::{Members, NodeId};
 pub use effect::Effect;

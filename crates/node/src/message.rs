@@ -194,6 +194,8 @@ pub(crate) struct Forward {
 pub(crate) struct Slip {
     #[serde(with = "postcard::fixint::le")]
     pub boot: u64,
+    /// The shard whose door sent it.
+    pub shard: usize,
     /// The same for every try at the operation.
     pub operation: u64,
     /// Higher for every forward that the door sends.

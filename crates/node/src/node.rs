@@ -127,13 +127,15 @@ impl Node {
             while let Some(message) = self.cx.loopback.pop_front() {
                 self.receive(self.cx.config.me, message);
             }
+            self.door.poll(&mut self.cx);
             while let Some(kernel) = self.stirred.pop_first() {
                 let replica = self.replicas.get_mut(&kernel).expect("only replicas are stirred");
                 replica.poll(&mut self.cx);
                 self.next_wake = self.next_wake.min(replica.deadline());
             }
             self.follow_routes();
-            if self.cx.loopback.is_empty() && self.stirred.is_empty() {
+            let is_done = self.cx.loopback.is_empty() && self.cx.step_replies.is_empty();
+            if is_done && self.stirred.is_empty() {
                 break;
             }
         }
@@ -143,7 +145,7 @@ impl Node {
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
-        let others = [self.cx.routes.deadline(), self.satchel.deadline()];
+        let others = [self.cx.routes.deadline(), self.satchel.deadline(), self.door.deadline()];
         others.into_iter().flatten().fold(self.next_tick.min(self.next_wake), Ord::min)
     }
 

@@ -1,5 +1,6 @@
 //! Work for a kernel, done away from the node's own thread.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub(crate) struct Produce {
     pub kernel: Box<Kernel>,
     pub batches: Vec<RanBatch>,
     pub answers: Vec<Answer>,
+    /// How many of them are copies of another.
+    pub shared: u64,
 }
 
 pub(crate) struct RanBatch {
@@ -80,11 +83,30 @@ impl Run {
             let (bytes, changed_bytes) = (bytes.len() as u64, kernel.changed_bytes());
             batches.push(RanBatch { outputs, bytes, changed_bytes, delta });
         }
-        let answers = self.queries.iter().map(|query| kernel.query(query));
-        let answers = answers.collect::<Result<_, _>>()?;
+        let (answers, shared) = answer(&kernel, &self.queries)?;
         kernel.scrub(self.scrub)?;
-        Ok(Produce { kernel, batches, answers })
+        Ok(Produce { kernel, batches, answers, shared })
     }
+}
+
+/// Answers the queries, and counts the views that it did not run. All see the same state, so identical views
+/// have the same answer.
+fn answer(kernel: &Kernel, queries: &[Query]) -> Result<(Vec<Answer>, u64), Fault> {
+    let mut answers: Vec<Answer> = Vec::with_capacity(queries.len());
+    let (mut firsts, mut shared) = (BTreeMap::new(), 0);
+    for (place, query) in queries.iter().enumerate() {
+        let view = match query {
+            Query::View { principal, actor, view, argument } => {
+                Some((actor, view, argument, Some(principal)))
+            }
+            Query::Branch { actor, view, argument } => Some((actor, view, argument, None)),
+            _ => None,
+        };
+        let first = view.map_or(place, |view| *firsts.entry(view).or_insert(place));
+        shared += u64::from(first < place);
+        answers.push(if first < place { answers[first].clone() } else { kernel.query(query)? });
+    }
+    Ok((answers, shared))
 }
 
 impl fmt::Debug for Run {

@@ -2,7 +2,8 @@
 //!
 //! One thread can carry only so many packets. But replicas share nothing that matters, so a process may
 //! run several [`Node`](crate::Node)s under one id, each with some of the kernels: their replicas, and
-//! the door for them. To each other they are like any other nodes, which talk through the driver.
+//! the door for them. To each other they are like any other nodes, which talk through the driver. For a
+//! combined read, the door of the home's kernel reads every other kernel too.
 
 use std::sync::Arc;
 
@@ -53,11 +54,14 @@ impl Shards {
 
     /// The shard that a message is for, or nothing if it is news of a leader, which any may need.
     pub fn of_message(&self, message: &Message) -> Option<usize> {
-        let is_news = matches!(
-            message.body,
-            Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral(_)
-        );
-        (!is_news || self.count == 1).then(|| self.of_kernel(message.kernel))
+        match message.body {
+            Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral(_) => {
+                (self.count == 1).then_some(0)
+            }
+            // It may be for an earlier run of the node, which had more shards.
+            Body::Return { slip, .. } => Some(slip.shard % self.count),
+            _ => Some(self.of_kernel(message.kernel)),
+        }
     }
 }
 

@@ -24,6 +24,7 @@
 //! | An append | 512 KiB of entries, or one entry | Raft |
 //! | One write to the log | [`LOG_WRITE_BYTES_MAX`], or one replica's share | The server |
 //! | A result | [`VALUE_BYTES_MAX`] | The kernel |
+//! | The results of all branches, in a combined read | [`BRANCH_RESULTS_BYTES_MAX`] | The door |
 //! | An answer for another node | [`ANSWER_BYTES_MAX`] | The replica refuses it, and names the node to ask |
 //! | A chunk of a file | 512 KiB | The archive |
 //! | A frame | [`FRAME_BYTES_MAX`] | The driver drops a larger one |
@@ -47,6 +48,9 @@ pub const BATCH_BYTES_MAX: usize = 16 << 20;
 
 /// The largest encoded answer that a replica sends to another node.
 pub const ANSWER_BYTES_MAX: usize = FRAME_BYTES_MAX - HEADROOM_BYTES;
+
+/// The most that the results of an actor's branches may have together. They go to its home in one operation.
+pub const BRANCH_RESULTS_BYTES_MAX: usize = 8 << 20;
 
 /// A driver takes no further [`Write`](crate::Write) into one sync once it has this much.
 pub const LOG_WRITE_BYTES_MAX: usize = 256 << 20;
@@ -74,6 +78,7 @@ const _: () = {
     assert!(APPEND_BYTES as usize <= ENTRY_BYTES_MAX);
     assert!(ENTRY_BYTES_MAX + HEADROOM_BYTES <= FRAME_BYTES_MAX);
     assert!(LOG_WRITE_BYTES_MAX + APPENDS_IN_FLIGHT * ENTRY_BYTES_MAX <= ENGINE_WRITE_BYTES_MAX);
+    assert!(BRANCH_RESULTS_BYTES_MAX + CALL_BYTES_MAX + HEADROOM_BYTES <= FRAME_BYTES_MAX);
     assert!(VALUE_BYTES_MAX + HEADROOM_BYTES <= ANSWER_BYTES_MAX);
 };
 

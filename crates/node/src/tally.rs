@@ -20,6 +20,12 @@ pub struct Tally {
     pub batches: u64,
     /// The deliveries in them.
     pub deliveries: u64,
+    /// Views that a replica here did not run, since an identical one had just been run.
+    pub shared_views: u64,
+    /// Reads of split actors that came in here and were answered with their branches.
+    pub combined_reads: u64,
+    /// The passes over the branches that were begun for them.
+    pub passes: u64,
 }
 
 impl Tally {
@@ -31,5 +37,8 @@ impl Tally {
         self.gate.add(&other.gate);
         self.batches += other.batches;
         self.deliveries += other.deliveries;
+        self.shared_views += other.shared_views;
+        self.combined_reads += other.combined_reads;
+        self.passes += other.passes;
     }
 }

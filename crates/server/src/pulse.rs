@@ -64,7 +64,7 @@ impl Pulse {
     pub fn count(&self, reply: &Reply, waited: Duration) {
         let counter = match reply {
             Reply::Finished(_) => &self.waits[usize::from(bucket_of(waited))],
-            Reply::Read(..) => &self.reads,
+            Reply::Read(..) | Reply::Combined(_) => &self.reads,
             Reply::Refused(_) => &self.refused,
             Reply::Unknown(_) => &self.unknown,
             // A call that is only saved has yet to end, so its wait would flatter.

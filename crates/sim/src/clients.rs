@@ -243,7 +243,7 @@ impl Clients {
                 self.send(world, Job::once(Purpose::Work, job.kernel, operation));
             }
             Some(Reply::Done(_)) if job.purpose == Purpose::Rollout => self.direct(world),
-            Some(Reply::Finished(_) | Reply::Read(..) | Reply::Done(_)) => {}
+            Some(Reply::Finished(_) | Reply::Read(..) | Reply::Combined(_) | Reply::Done(_)) => {}
         }
     }
 

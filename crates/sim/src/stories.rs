@@ -232,6 +232,10 @@ fn spell(reply: Reply, member: Option<&str>) -> String {
         },
         Reply::Read(Answer::View(Ok(result)), _) => show(&result),
         Reply::Read(Answer::View(Err(failure)), _) => format!("failed: {failure}"),
+        Reply::Combined(combined) => match combined.result {
+            Ok(result) => show(&result),
+            Err(failure) => format!("failed: {failure}"),
+        },
         Reply::Refused(problem) => format!("refused ({:?})", problem.code),
         Reply::Unknown(_) => "unknown".to_owned(),
         other => format!("{other:?}"),

@@ -49,6 +49,8 @@ pub struct Results {
     pub batches: Vec<RanBatch>,
     /// They reflect the last batch that was run.
     pub answers: Vec<(Asker, Answer)>,
+    /// How many of them are copies of another.
+    pub shared: u64,
 }
 
 impl Executor {
@@ -148,11 +150,11 @@ impl Executor {
         let Seat::Lent(askers) = std::mem::replace(&mut self.seat, Seat::Empty) else {
             return Ok(None);
         };
-        let Produce { kernel, batches, answers } = match ran.result {
+        let Produce { kernel, batches, answers, shared } = match ran.result {
             Ok(produce) => produce,
             Err(fault) => return Err((fault, askers)),
         };
         self.seat(kernel);
-        Ok(Some(Results { batches, answers: askers.into_iter().zip(answers).collect() }))
+        Ok(Some(Results { batches, answers: askers.into_iter().zip(answers).collect(), shared }))
     }
 }

@@ -227,6 +227,7 @@ impl Replica {
             Ok(None) => {}
             Ok(Some(results)) => {
                 self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
+                cx.tally.shared_views += results.shared;
                 for batch in results.batches {
                     self.keeper.ran(&batch);
                     if let Some(lead) = &mut self.lead {

@@ -26,7 +26,7 @@ const LONG_QUEUE: usize = 256;
 pub struct Register {
     term: u64,
     /// The highest number from each boot of each door. One that is overtaken is treated as lost.
-    highest: BTreeMap<(NodeId, u64), u64>,
+    highest: BTreeMap<(NodeId, u64, usize), u64>,
 }
 
 impl Register {
@@ -35,7 +35,7 @@ impl Register {
     }
 
     fn is_new(&mut self, Origin { node, slip }: Origin) -> bool {
-        let highest = self.highest.entry((node, slip.boot)).or_default();
+        let highest = self.highest.entry((node, slip.boot, slip.shard)).or_default();
         let is_new = slip.number > *highest;
         *highest = slip.number.max(*highest);
         is_new

@@ -8,7 +8,7 @@ use std::io::Write;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use crank_abi::FailureKind;
+use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
     Answer, BatchIndex, Code, Finished, Hash, KernelId, Outcome, Problem, RequestId, RequestState,
 };
@@ -31,20 +31,31 @@ pub fn interpret(kernel: KernelId, reply: Reply) -> Result<Success, ApiError> {
     match reply {
         Reply::Saved(request, batch, hash) => Ok(Success::running(request, batch, Some(hash))),
         Reply::Finished(finished) => ended(finished),
-        Reply::Read(Answer::View(result), batch) => {
-            let receipt = Receipt { request: None, kernel, batch, hash: None };
-            match result {
-                Ok(result) => Ok(Success { result: Some(result), receipt }),
-                Err(failure) if failure.kind == FailureKind::BadArgument => {
-                    Err(Problem::new(Code::BadArgument, failure.message).into())
-                }
-                Err(failure) if failure.kind == FailureKind::Forbidden => {
-                    Err(Problem::new(Code::Forbidden, failure.message).into())
-                }
-                Err(failure) => Err(ApiError::failed(failure, receipt)),
-            }
+        Reply::Read(Answer::View(result), batch) => viewed(result, kernel, batch, Vec::new()),
+        Reply::Combined(combined) => {
+            let batches = combined.batches(kernel).collect();
+            viewed(combined.result, kernel, combined.batch, batches)
         }
         other => Err(turned_away(other)),
+    }
+}
+
+fn viewed(
+    result: Result<Bytes, Failure>,
+    kernel: KernelId,
+    batch: BatchIndex,
+    batches: Vec<(KernelId, BatchIndex)>,
+) -> Result<Success, ApiError> {
+    let receipt = Receipt { request: None, kernel, batch, hash: None, batches };
+    match result {
+        Ok(result) => Ok(Success { result: Some(result), receipt }),
+        Err(failure) if failure.kind == FailureKind::BadArgument => {
+            Err(Problem::new(Code::BadArgument, failure.message).into())
+        }
+        Err(failure) if failure.kind == FailureKind::Forbidden => {
+            Err(Problem::new(Code::Forbidden, failure.message).into())
+        }
+        Err(failure) => Err(ApiError::failed(failure, receipt)),
     }
 }
 
@@ -92,8 +103,13 @@ pub fn write_line(out: &mut Vec<u8>, index: u64, answer: &Result<Success, ApiErr
 
 fn ended(finished: Finished) -> Result<Success, ApiError> {
     let Finished { request, batch, hash, outcome } = finished;
-    let receipt =
-        Receipt { request: Some(request), kernel: request.kernel, batch, hash: Some(hash) };
+    let receipt = Receipt {
+        request: Some(request),
+        kernel: request.kernel,
+        batch,
+        hash: Some(hash),
+        batches: Vec::new(),
+    };
     match outcome {
         Outcome::Returned(result) => Ok(Success { result: Some(result), receipt }),
         Outcome::Failed(failure) => Err(ApiError::failed(failure, receipt)),
@@ -103,7 +119,13 @@ fn ended(finished: Finished) -> Result<Success, ApiError> {
 
 impl Success {
     fn running(request: RequestId, batch: BatchIndex, hash: Option<Hash>) -> Self {
-        let receipt = Receipt { request: Some(request), kernel: request.kernel, batch, hash };
+        let receipt = Receipt {
+            request: Some(request),
+            kernel: request.kernel,
+            batch,
+            hash,
+            batches: Vec::new(),
+        };
         Self { result: None, receipt }
     }
 
@@ -143,7 +165,6 @@ impl IntoResponse for Success {
 
 #[cfg(test)]
 mod tests {
-    use crank_abi::Failure;
     use crank_kernel::KeyDigest;
     use serde_json::{Value, json};
 

@@ -13,6 +13,8 @@ pub struct Receipt {
     pub kernel: KernelId,
     pub batch: BatchIndex,
     pub hash: Option<Hash>,
+    /// For a combined read: every kernel that was read, and the batch that it reflects of each.
+    pub batches: Vec<(KernelId, BatchIndex)>,
 }
 
 impl Receipt {
@@ -27,6 +29,14 @@ impl Receipt {
         write_integer(out, self.batch.0);
         if let Some(hash) = self.hash {
             let _ = write!(out, ",\"hash\":\"{hash}\"");
+        }
+        for (place, (kernel, batch)) in self.batches.iter().enumerate() {
+            out.extend_from_slice(if place == 0 { b",\"batches\":[" } else { b"," });
+            out.extend_from_slice(b"{\"kernel\":");
+            write_integer(out, kernel.0);
+            out.extend_from_slice(b",\"batch\":");
+            write_integer(out, batch.0);
+            out.extend_from_slice(if place + 1 == self.batches.len() { b"}]" } else { b"}" });
         }
     }
 }

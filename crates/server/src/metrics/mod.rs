@@ -110,8 +110,11 @@ impl Metrics {
                 Outcome::Stalled(_) => (Ending::Stalled, Some(&self.calls)),
             },
             Reply::Refused(_) | Reply::Read(Answer::Refused(_), _) => (Ending::Refused, None),
-            Reply::Read(Answer::View(Err(_)), _) => (Ending::Failed, Some(&self.reads)),
-            Reply::Read(..) => (Ending::Ok, Some(&self.reads)),
+            Reply::Read(Answer::View(Err(_)), _)
+            | Reply::Combined(crank_node::Combined { result: Err(_), .. }) => {
+                (Ending::Failed, Some(&self.reads))
+            }
+            Reply::Read(..) | Reply::Combined(_) => (Ending::Ok, Some(&self.reads)),
             // These are the longest waits of all, and leaving them out would flatter.
             Reply::Unknown(_) => (Ending::Unknown, Some(&self.calls)),
             // A call that is only saved has yet to end.

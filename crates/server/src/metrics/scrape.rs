@@ -65,6 +65,21 @@ impl Scrape<'_> {
         );
         page.single("crank_batches_total", "Batches released by leaders here.", tally.batches);
         page.single("crank_deliveries_total", "Deliveries in those batches.", tally.deliveries);
+        page.single(
+            "crank_shared_views_total",
+            "Reads that took the result of an identical view on a replica here.",
+            tally.shared_views,
+        );
+        page.single(
+            "crank_combined_reads_total",
+            "Reads of split actors that came in here and were answered.",
+            tally.combined_reads,
+        );
+        page.single(
+            "crank_combined_passes_total",
+            "Passes over the branches for those reads.",
+            tally.passes,
+        );
 
         let mut answers = metrics.answers.lock().clone();
         answers.insert(200, metrics.answers_ok.get());

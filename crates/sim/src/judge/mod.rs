@@ -312,6 +312,9 @@ impl Judge {
             (Operation::Read(query, _), Reply::Read(answer, batch)) => {
                 (batch, Statement::Read(query, answer))
             }
+            (Operation::Read(..), Reply::Combined(combined)) => {
+                return self.clients.reflected(ticket, combined.batch, probes);
+            }
             (Operation::Command(command), Reply::Done(batch)) => (batch, Statement::Done(command)),
             (Operation::Directive(directive), Reply::Done(batch)) => {
                 (batch, Statement::Done(directive.command))

@@ -16,7 +16,7 @@ use std::time::Duration;
 use crank_kernel::{
     Answer, Code, Incident, Invocation, KernelId, Key, Outcome, Problem, Query, Request, Settings,
 };
-use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
+use crank_node::{Combined, Freshness, NodeId, Operation, Reply, Ticket, Until};
 use crank_storage::Tuning;
 
 use crate::agenda::Agenda;
@@ -246,9 +246,9 @@ impl Rehearsal {
                 Ending::Refused(problem)
             }
             Some(Reply::Finished(finished)) => Ending::Ran(finished.outcome),
-            Some(Reply::Read(Answer::View(result), _)) => {
-                Ending::Ran(result.map_or_else(Outcome::Failed, Outcome::Returned))
-            }
+            Some(
+                Reply::Read(Answer::View(result), _) | Reply::Combined(Combined { result, .. }),
+            ) => Ending::Ran(result.map_or_else(Outcome::Failed, Outcome::Returned)),
             Some(Reply::Done(_)) => Ending::Over,
             Some(other) => panic!("nothing was asked to which the answer is {other:?}"),
         };
