@@ -77,6 +77,11 @@ pub fn balance(firm: impl Into<String>) -> Request {
     Request::view("firm", firm, "balance")
 }
 
+/// Reads a firm's cash, which is a number.
+pub fn cash(firm: impl Into<String>) -> Request {
+    Request::view("firm", firm, "cash")
+}
+
 /// Opens a contract.
 pub fn open_contract(contract: &str, buyer: &str, seller: &str, symbol: &str) -> Request {
     #[derive(Serialize)]

@@ -35,21 +35,14 @@ pub(crate) struct Share {
 pub(crate) struct Fingerprint(BTreeMap<u32, i128>);
 
 impl Share {
+    pub const WHOLE: Self = Self { copy: 0, copies: 1 };
+
     pub fn is_whole(self) -> bool {
         self.copies == 1
     }
 
     pub fn has(self, number: u32) -> bool {
         number % self.copies == self.copy
-    }
-
-    /// How many of the numbers below `total` are ours.
-    pub fn count(self, total: u32) -> u32 {
-        total.saturating_sub(self.copy).div_ceil(self.copies)
-    }
-
-    pub fn nth(self, nth: u32) -> u32 {
-        self.copy + nth * self.copies
     }
 
     /// Waits until every copy has come to the same `place`, and sums what they all brought.

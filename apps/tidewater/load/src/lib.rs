@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `load` | a run's options and phases |
 //! | `market`, `skew`, `names` | the firms and contracts that a seed stands for |
+//! | `funding` | what the firms open with |
 //! | `traffic` | what is sent, and when |
 //! | `trading` | one request's life: sent, answered, checked, timed |
 //! | `check` | what the answers must be |
@@ -23,6 +24,7 @@ mod check;
 mod closing;
 mod copies;
 mod crew;
+mod funding;
 mod load;
 mod market;
 mod names;
@@ -35,8 +37,11 @@ mod tally;
 mod trading;
 mod traffic;
 
+pub use funding::Funding;
 pub use load::{Load, Watch};
+pub use names::Ids;
 pub use relay::{Relay, RelayReport};
 pub use report::{Report, Second, Waits};
 pub use skew::Skew;
 pub use storm::{Storm, StormReport};
+pub use traffic::Reads;

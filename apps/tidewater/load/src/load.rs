@@ -14,13 +14,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::actors;
 use crate::copies::{Fingerprint, Share};
 use crate::crew::{BULK_IN_FLIGHT, Crew, PATIENCE};
+use crate::funding::Funding;
 use crate::market::Market;
+use crate::names::Ids;
 use crate::progress::Progress;
 use crate::report::Report;
 use crate::skew::Skew;
 use crate::tally::Tally;
 use crate::trading::{Ending, Fate, Floor};
-use crate::traffic::{Order, Traffic};
+use crate::traffic::{Order, Reads, Schedule, Traffic, pace};
 
 /// By default a set rate may leave this many in flight: about two seconds of Tidewater's peak.
 const PACED_IN_FLIGHT: usize = 300_000;
@@ -54,10 +56,19 @@ pub struct Load {
     /// How trades fall on firms.
     #[arg(long, value_enum, default_value_t = Skew::Uniform)]
     pub skew: Skew,
+    /// How contracts are named.
+    #[arg(long, value_enum, default_value_t = Ids::Beside)]
+    pub ids: Ids,
+    /// How much firms open with. Exact and thin are worked out from the schedule, so they need a --rate.
+    #[arg(long, value_enum, default_value_t = Funding::Plenty)]
+    pub funding: Funding,
+    /// What the reads ask for.
+    #[arg(long, value_enum, default_value_t = Reads::Even, conflicts_with = "settle_only")]
+    pub reads: Reads,
     /// Keep the firms to these kernels, with commas between them.
     #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
     pub firms_on: Vec<u32>,
-    /// Keep the contracts to these kernels.
+    /// Keep the contracts to these kernels. They then have plain ids.
     #[arg(long, value_delimiter = ',', value_name = "KERNELS")]
     pub contracts_on: Vec<u32>,
     /// Send at --surge-rate instead during this measured second, counting from 0.
@@ -132,8 +143,13 @@ impl Load {
         let surges = self.surge_rate.is_none_or(|rate| rate.is_normal() && rate > 0.0);
         ensure!(surges, "--surge-rate must be more than 0");
         ensure!(self.surge_at.is_none() || !self.saturates(), "a surge needs a --rate");
+        ensure!(
+            self.funding == Funding::Plenty || !self.saturates(),
+            "exact and thin funding need a --rate: at --rate 0, nobody knows what the run will spend"
+        );
         ensure!(self.copy < self.copies, "--copy must be less than --copies");
-        ensure!(self.contracts >= self.copies, "--contracts must be at least 1 for each copy");
+        let least = self.copies * self.skew.turns(self.firms, self.contracts);
+        ensure!(self.contracts >= least, "--contracts must be at least {least} for these copies");
         ensure!(self.copies == 1 || self.seed.is_some(), "copies that share a run need a --seed");
         ensure!(self.in_flight != Some(0), "--in-flight must be at least 1");
         ensure!(self.threads != Some(0), "--threads must be at least 1");
@@ -154,7 +170,10 @@ impl Load {
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let prefix = crew.alone(async |client| self.claim_prefix(client, seed).await)?;
         let mut market = Market::new(prefix, seed, self.firms, self.contracts, self.skew);
-        crew.alone(async |client| market.confine(client, &self.firms_on, &self.contracts_on))?;
+        market.fund(self.funding, self.traffic(&market, Share::WHOLE, 0), self.schedule());
+        crew.alone(async |client| {
+            market.name(client, self.ids, &self.firms_on, &self.contracts_on)
+        })?;
         let floor = Floor::new(&market, self.share().is_whole());
 
         let opening = Instant::now();
@@ -171,9 +190,11 @@ impl Load {
     /// Finds names that no earlier run on this cluster has used. A lone copy can move on to the
     /// next ones if its seed has been here before; several would have to agree on that.
     async fn claim_prefix(&self, client: &Client, seed: u64) -> Result<String> {
-        let Self { firms, contracts, skew, copy, copies, .. } = self;
+        let Self { firms, contracts, skew, ids, funding, reads, copy, copies, .. } = self;
         for round in 0..if *copies == 1 { 10_000 } else { 1 } {
-            let run = format!("{seed} {firms} {contracts} {skew:?} {copies} {round}");
+            let run = format!(
+                "{seed} {firms} {contracts} {skew:?} {ids:?} {funding:?} {reads:?} {copies} {round}"
+            );
             let prefix = format!("{:08x}", xxh3_64(run.as_bytes()) as u32);
             let claim = actors::open_firm(&format!("{prefix}-claim{copy}"), 0, &BTreeMap::new());
             match client.with_timeout(PATIENCE).send(&claim).await {
@@ -211,7 +232,7 @@ impl Load {
         let measured = start + Duration::from_secs(self.warmup.into());
         let end = measured + Duration::from_secs(self.seconds.into());
         let tally = Tally::new(measured, self.seconds, crew.size());
-        let traffic = |number| Traffic::new(floor.market, self.share(), !self.settle_only, number);
+        let traffic = |number| self.traffic(floor.market, self.share(), number);
         let in_flight = self.in_flight().div_ceil(crew.size());
 
         let place = async |client: &Client, worker: usize, (due, order): (Instant, Order)| {
@@ -226,18 +247,22 @@ impl Load {
         let saturate = || {
             crew.together(0.., async |client, worker: usize| {
                 let mut traffic = traffic(worker as u32);
-                let orders = std::iter::repeat_with(|| (Instant::now(), traffic.next()));
-                stream::iter(orders.take_while(|&(now, _)| now < end && !watch.is_stopped()))
-                    .for_each_concurrent(in_flight, |order| place(client, worker, order))
-                    .await
+                let times = std::iter::repeat_with(Instant::now);
+                let orders = times.take_while(|&now| now < end && !watch.is_stopped());
+                stream::iter(orders.filter_map(|now| {
+                    let time_s = (now - start).as_secs_f64() - f64::from(self.warmup);
+                    Some((now, traffic.next(floor.market, time_s)?))
+                }))
+                .for_each_concurrent(in_flight, |order| place(client, worker, order))
+                .await
             })
         };
         let keep_pace = || {
             let channels = (0..crew.size()).map(|_| mpsc::channel(BULK_IN_FLIGHT));
             let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
-            let (traffic, rate) = (traffic(0), |elapsed_s| self.rate_at(elapsed_s));
+            let orders = traffic(0).scheduled(floor.market, self.schedule());
             std::thread::scope(|scope| {
-                scope.spawn(move || traffic.pace(rate, (start, end), &senders));
+                scope.spawn(move || pace(orders, (start, end), &senders));
                 crew.together(
                     receivers.into_iter().enumerate(),
                     async |client, (worker, mut due)| {
@@ -255,10 +280,13 @@ impl Load {
         tally
     }
 
-    /// This copy's rate, that long after the warm-up began.
-    fn rate_at(&self, elapsed_s: f64) -> f64 {
-        let surging = self.surge_at.is_some_and(|second| elapsed_s as u32 == self.warmup + second);
-        self.surge_rate.filter(|_| surging).unwrap_or(self.rate) / f64::from(self.copies)
+    fn traffic(&self, market: &Market, share: Share, sequence: u32) -> Traffic {
+        Traffic::new(market, share, (!self.settle_only).then_some(self.reads), sequence)
+    }
+
+    fn schedule(&self) -> Schedule {
+        let Self { warmup, seconds, rate, .. } = *self;
+        Schedule { warmup, seconds, rate, surge: self.surge_at.zip(self.surge_rate) }
     }
 
     fn saturates(&self) -> bool {

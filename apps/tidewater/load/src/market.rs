@@ -1,10 +1,11 @@
 //! The firms and contracts that a seed stands for.
 //!
 //! Skew lives in the contracts' terms: each side is drawn from it, and traffic then picks contracts
-//! evenly. Most firms own more than any run can spend, so a rejection between two of them is a
-//! wrong answer. A few are short of cash or of shares, so that rejections do occur.
+//! evenly. Where the busy firms change, each set of them has a range of contracts of its own, and traffic
+//! moves from range to range.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::Result;
 use crank_client::{Client, Request};
@@ -13,8 +14,10 @@ use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::actors::{self, Trade};
-use crate::names::Names;
+use crate::funding::{self, Amounts, Funding};
+use crate::names::{Ids, Names};
 use crate::skew::{LARGE_FIRMS, Skew};
+use crate::traffic::{Order, Schedule, Traffic};
 
 /// The largest trade.
 pub(crate) const TRADE_MAX: Trade = Trade { qty: 100, price: 1_000 };
@@ -46,6 +49,12 @@ pub(crate) struct Market {
     seed: u64,
     firms: u32,
     symbols: u32,
+    skew: Skew,
+    turns: u32,
+    ids: Ids,
+    funding: Funding,
+    /// The opening amounts that `funding` has worked out from the run's trades.
+    amounts: Amounts,
     terms: Vec<Terms>,
     firm_names: Names,
     contract_names: Names,
@@ -55,11 +64,26 @@ impl Market {
     pub fn new(prefix: String, seed: u64, firms: u32, contracts: u32, skew: Skew) -> Self {
         // Tidewater's own proportion: 2,000 symbols for 30,000 firms.
         let symbols = (firms / 15).clamp(SYMBOLS_SOLD, 2_000);
-        let (terms, firm_names, contract_names) = Default::default();
-        let mut market = Self { prefix, seed, firms, symbols, terms, firm_names, contract_names };
+        let turns = skew.turns(firms, contracts);
+        let mut market = Self {
+            prefix,
+            seed,
+            firms,
+            symbols,
+            skew,
+            turns,
+            ids: Ids::Plain,
+            funding: Funding::Plenty,
+            amounts: Amounts::new(),
+            terms: Vec::new(),
+            firm_names: Names::default(),
+            contract_names: Names::default(),
+        };
         let (sides, mut random) = (skew.over(firms), Xoshiro256PlusPlus::seed_from_u64(seed));
-        let terms = (0..contracts).map(|_| {
-            let (buyer, seller) = (sides.draw(&mut random), sides.draw(&mut random));
+        let terms = (0..contracts).map(|contract| {
+            let turn = (u64::from(contract) * u64::from(turns) / u64::from(contracts)) as u32;
+            let mut side = || (sides.draw(&mut random) + turn * LARGE_FIRMS) % firms;
+            let (buyer, seller) = (side(), side());
             let nth = random.random_range(0..market.symbols_sold(seller));
             Terms { buyer, seller, symbol: market.symbol_sold(seller, nth) }
         });
@@ -67,14 +91,38 @@ impl Market {
         market
     }
 
-    /// Renames the actors so that they live on the given kernels. An empty list means any.
-    pub fn confine(&mut self, client: &Client, firms: &[u32], contracts: &[u32]) -> Result<()> {
+    /// Sets what the firms open with, given every trade that the run will send, in order.
+    pub fn fund(&mut self, funding: Funding, traffic: Traffic, schedule: Schedule) {
+        let trades = |market| {
+            traffic.scheduled(market, schedule).filter_map(|(_, order)| match order {
+                Order::Settle { contract, trade } => Some((contract, trade)),
+                _ => None,
+            })
+        };
+        self.amounts = match funding {
+            Funding::Plenty => Amounts::new(),
+            Funding::Exact => funding::exact(self, trades(self)),
+            Funding::Thin => funding::thin(self, trades(self)),
+        };
+        self.funding = funding;
+    }
+
+    /// Names the actors, so that they live on the given kernels. An empty list means any.
+    pub fn name(
+        &mut self,
+        client: &Client,
+        ids: Ids,
+        firms: &[u32],
+        contracts: &[u32],
+    ) -> Result<()> {
         let firm_id = |number| self.firm_id(number);
         let firm_names = Names::on(client, firms, "firm", firm_id, self.firms)?;
         let contract_id = |number| self.contract_id(number);
         let contract_names =
             Names::on(client, contracts, "contract", contract_id, self.contracts())?;
         (self.firm_names, self.contract_names) = (firm_names, contract_names);
+        // A contract beside a firm could not choose its kernel.
+        self.ids = if contracts.is_empty() { ids } else { Ids::Plain };
         Ok(())
     }
 
@@ -86,6 +134,27 @@ impl Market {
         self.terms.len() as u32
     }
 
+    pub fn symbols(&self) -> u32 {
+        self.symbols
+    }
+
+    pub fn funding(&self) -> Funding {
+        self.funding
+    }
+
+    /// The firms below this number sell every symbol. They are the ones that are ever busy.
+    pub fn large_firms(&self) -> u32 {
+        (self.turns * LARGE_FIRMS).min(self.firms)
+    }
+
+    /// The contracts that trade in this turn of the busy firms. The turns go round.
+    pub fn contracts_in(&self, turn: i64) -> Range<u32> {
+        let (contracts, turns) = (u64::from(self.contracts()), u64::from(self.turns));
+        let first = |turn: u64| (turn * contracts).div_ceil(turns) as u32;
+        let turn = turn.rem_euclid(self.turns.into()).cast_unsigned();
+        first(turn)..first(turn + 1)
+    }
+
     pub fn terms(&self, contract: u32) -> Terms {
         self.terms[contract as usize]
     }
@@ -95,21 +164,41 @@ impl Market {
     }
 
     pub fn contract_id(&self, contract: u32) -> String {
-        format!("{}-c{}", self.prefix, self.contract_names.of(contract))
+        let (prefix, number) = (&self.prefix, self.contract_names.of(contract));
+        let beside = || {
+            let Terms { buyer, seller, .. } = self.terms(contract);
+            self.skew.smaller(buyer, seller)
+        };
+        match (self.ids == Ids::Beside).then(beside).flatten() {
+            Some(firm) => format!("{prefix}-f{}:c{number}", self.firm_names.of(firm)),
+            None => format!("{prefix}-c{number}"),
+        }
     }
 
-    /// What a firm owns when it opens: cash first, then shares. No amount is zero.
+    /// What a firm owns when it opens. No amount is zero.
     pub fn endowment(&self, firm: u32) -> impl Iterator<Item = (Asset, u64)> {
+        let sold = (0..self.symbols_sold(firm)).map(move |nth| self.symbol_sold(firm, nth));
+        let assets = std::iter::once(Asset::Cash).chain(sold.map(Asset::Shares));
+        assets
+            .map(move |asset| (asset, self.opening(firm, asset)))
+            .filter(|&(_, amount)| amount > 0)
+    }
+
+    fn opening(&self, firm: u32, asset: Asset) -> u64 {
         let luck = self.draw(firm, 1);
-        let amount = |short_at: u32, little: u64| {
-            let short = (self.firms - 1 - firm) % SHORT_ONE_IN == short_at;
-            if short { 1 + luck % little } else { PLENTY + luck % 1_000_000 }
+        let (planned, plenty) =
+            (self.amounts.get(&(firm, asset)).copied(), PLENTY + luck % 1_000_000);
+        let (short_at, little) = match asset {
+            Asset::Cash => (0, TRADE_MAX.qty * TRADE_MAX.price / 2),
+            Asset::Shares(_) => (1, TRADE_MAX.qty * 2),
         };
-        let cash = amount(0, TRADE_MAX.qty * TRADE_MAX.price / 2);
-        let shares = amount(1, TRADE_MAX.qty * 2);
-        let holdings = (0..self.symbols_sold(firm))
-            .map(move |nth| (Asset::Shares(self.symbol_sold(firm, nth)), shares));
-        std::iter::once((Asset::Cash, cash)).chain(holdings)
+        let takes_a_turn = self.skew == Skew::Moving && firm < self.large_firms();
+        let is_short = (self.firms - 1 - firm) % SHORT_ONE_IN == short_at && !takes_a_turn;
+        match self.funding {
+            Funding::Plenty if is_short => 1 + luck % little,
+            Funding::Plenty | Funding::Thin => planned.unwrap_or(plenty),
+            Funding::Exact => planned.unwrap_or(0),
+        }
     }
 
     pub fn open_firm(&self, firm: u32) -> Request {
@@ -136,7 +225,7 @@ impl Market {
     }
 
     fn symbols_sold(&self, firm: u32) -> u32 {
-        if firm < LARGE_FIRMS { self.symbols } else { SYMBOLS_SOLD }
+        if firm < self.large_firms() { self.symbols } else { SYMBOLS_SOLD }
     }
 
     fn symbol_sold(&self, firm: u32, nth: u32) -> u32 {

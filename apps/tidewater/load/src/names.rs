@@ -7,6 +7,15 @@ use crank_client::{Address, Client};
 /// With a thousand kernels, this many ids in a row all miss one of them once in 10^43 tries.
 const MISSES_MAX: u32 = 100_000;
 
+/// How contracts are named.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Ids {
+    /// `FIRM:NAME`, which lives beside the smaller firm. A contract between two large firms has a plain id.
+    Beside,
+    /// Ids that say nothing of the firms.
+    Plain,
+}
+
 /// The number in each actor's id. Without a list, it is the actor's own.
 #[derive(Default)]
 pub(crate) struct Names(Vec<u32>);

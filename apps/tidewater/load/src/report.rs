@@ -33,10 +33,16 @@ pub struct Report {
     pub settled: u64,
     /// Trades that were rejected because a side was short.
     pub rejected: u64,
+    /// Their share of the trades that were answered, from 0 to 1.
+    pub rejected_share: f64,
     /// Requests of all kinds that were due, over the run's length.
     pub offered_per_s: f64,
     /// The waits of reads.
     pub reads: Waits,
+    /// Their median.
+    pub read_p50_ms: f64,
+    /// Their 99th percentile.
+    pub read_p99_ms: f64,
     /// Single attempts that were refused, most of them followed by another.
     pub attempts_refused: u64,
     /// Single attempts that went unanswered, most of them followed by another.
@@ -81,12 +87,19 @@ pub struct Second {
     /// The waits of the settlements that were due in it.
     #[serde(flatten)]
     pub waits: Waits,
+    /// The p99 of the reads that were due in it.
+    pub read_p99_ms: f64,
+    /// How many of the trades that were due in it were rejected.
+    pub rejected: u64,
     /// Attempts in vain by the requests that were due in it.
     pub retries: u64,
     /// Where copies share a run, whose percentiles cannot be added up: how many of the waits were
     /// at most so many microseconds, and longer than the step before. Each step is 2% longer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub histogram: Vec<(u64, u64)>,
+    /// The same for reads.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub read_histogram: Vec<(u64, u64)>,
 }
 
 impl Report {
@@ -108,8 +121,9 @@ impl Report {
         let (wrong, findings) = findings.so_far();
         let started_at = SystemTime::now() - (Instant::now() - tally.start());
         let since_epoch = started_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let (reads, answered) = (Waits::of(&total.read_waits), total.settled + total.rejected);
         Self {
-            ok: wrong == 0 && total.settled + total.rejected > 0,
+            ok: wrong == 0 && answered > 0,
             settled_per_s: per_s(total.settled_in_span),
             waits: Waits::of(&total.settle_waits),
             worst_second_p99_ms: seconds.iter().map(|one| one.waits.p99_ms).fold(0.0, f64::max),
@@ -119,8 +133,11 @@ impl Report {
             unknown: total.unknown,
             settled: total.settled,
             rejected: total.rejected,
+            rejected_share: total.rejected as f64 / answered.max(1) as f64,
             offered_per_s: per_s(total.settle_waits.len() + total.read_waits.len()),
-            reads: Waits::of(&total.read_waits),
+            reads,
+            read_p50_ms: reads.p50_ms,
+            read_p99_ms: reads.p99_ms,
             attempts_refused: total.attempts_refused,
             attempts_unknown: total.attempts_unknown,
             wrong,
@@ -147,15 +164,21 @@ impl Second {
         Self {
             settled: counts.settled_in_span,
             waits: Waits::of(&counts.settle_waits),
+            read_p99_ms: Waits::of(&counts.read_waits).p99_ms,
+            rejected: counts.rejected,
             retries: counts.attempts_refused + counts.attempts_unknown,
             histogram: Vec::new(),
+            read_histogram: Vec::new(),
         }
     }
 
     fn with_histogram(self, counts: &Counts) -> Self {
-        let steps = counts.settle_waits.iter_log(1_000, 1.02);
-        let steps = steps.map(|step| (step.value_iterated_to(), step.count_since_last_iteration()));
-        Self { histogram: steps.filter(|&(_, count)| count > 0).collect(), ..self }
+        let [histogram, read_histogram] = [&counts.settle_waits, &counts.read_waits].map(|waits| {
+            let steps = waits.iter_log(1_000, 1.02);
+            let steps = steps.map(|it| (it.value_iterated_to(), it.count_since_last_iteration()));
+            steps.filter(|&(_, count)| count > 0).collect()
+        });
+        Self { histogram, read_histogram, ..self }
     }
 }
 
@@ -173,7 +196,8 @@ impl fmt::Display for Report {
         let retries = self.attempts_refused + self.attempts_unknown;
         writeln!(
             formatter,
-            "settled    {settled} ({settled_per_s:.0} a second), {rejected} rejected"
+            "settled    {settled} ({settled_per_s:.0} a second), {rejected} rejected ({:.1}%)",
+            self.rejected_share * 100.0
         )?;
         writeln!(formatter, "waits      {waits}")?;
         writeln!(

@@ -1,9 +1,14 @@
-//! How unevenly trades fall on firms. Firm 0 is always the largest.
+//! How unevenly trades fall on firms. Firm 0 is the largest, unless the busy firms change.
 
 use rand::{Rng, RngExt};
 
 /// The firms that clearing traffic favours.
 pub(crate) const LARGE_FIRMS: u32 = 5;
+/// Under `zipf`, how many firms a user would think too large to put a contract beside.
+const ZIPF_BUSIEST: u32 = 10;
+/// Under `moving`, how many sets of firms take turns at being busy, and how long a turn lasts.
+const TURNS: u32 = 16;
+pub(crate) const TURN_S: f64 = 5.0;
 
 /// How trade sides are spread over firms.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -15,6 +20,8 @@ pub enum Skew {
     Zipf,
     /// Five firms are on half of all sides, and the largest on a sixth.
     Clearing,
+    /// As clearing, but the five change every 5 s, and the contracts are named as under uniform.
+    Moving,
 }
 
 /// Draws firms according to a [`Skew`].
@@ -24,13 +31,30 @@ pub(crate) struct Sides {
 }
 
 impl Skew {
+    /// How many sets of busy firms there are. Each set has its own contracts.
+    pub(crate) fn turns(self, firms: u32, contracts: u32) -> u32 {
+        match self {
+            Self::Moving => (firms / LARGE_FIRMS).min(contracts).clamp(1, TURNS),
+            _ => 1,
+        }
+    }
+
+    /// The firm that a user would put their contract beside: the smaller, or the buyer among equals.
+    pub(crate) fn smaller(self, buyer: u32, seller: u32) -> Option<u32> {
+        match self {
+            Self::Uniform | Self::Moving => Some(buyer),
+            Self::Zipf => Some(buyer.max(seller)).filter(|&firm| firm >= ZIPF_BUSIEST),
+            Self::Clearing => [buyer, seller].into_iter().find(|&firm| firm >= LARGE_FIRMS),
+        }
+    }
+
     pub(crate) fn over(self, firms: u32) -> Sides {
         let weight = |firm: u32| match self {
             Self::Uniform => 1.0,
             Self::Zipf => 1.0 / f64::from(firm + 1),
-            Self::Clearing if firm == 0 => 1.0 / 6.0,
-            Self::Clearing if firm < LARGE_FIRMS => 1.0 / 3.0 / f64::from(LARGE_FIRMS - 1),
-            Self::Clearing => 1.0 / 2.0 / f64::from(firms - LARGE_FIRMS),
+            _ if firm == 0 => 1.0 / 6.0,
+            _ if firm < LARGE_FIRMS => 1.0 / 3.0 / f64::from(LARGE_FIRMS - 1),
+            Self::Clearing | Self::Moving => 1.0 / 2.0 / f64::from(firms - LARGE_FIRMS),
         };
         let running_total = (0..firms).scan(0.0, |total, firm| {
             *total += weight(firm);

@@ -91,6 +91,11 @@ impl<'a> Floor<'a> {
                 self.read(client, request, |read| self.books.check_balance(firm, &before, read))
                     .await
             }
+            Order::Cash { firm } => {
+                let before = self.books.cash(firm);
+                let request = actors::cash(self.market.firm_id(firm));
+                self.read(client, request, |&read| self.books.check_cash(firm, &before, read)).await
+            }
         }
     }
 

@@ -3,6 +3,8 @@
 //! The schedule is drawn from the seed and never looks at an answer. If the cluster or this process
 //! falls behind, orders go out late but keep the time at which they were due, so the delay shows in
 //! their waits instead of vanishing from the record.
+//!
+//! Copies that share a run all draw its whole schedule, and each sends the orders on its own contracts.
 
 use std::time::{Duration, Instant};
 
@@ -12,11 +14,21 @@ use tokio::sync::mpsc::Sender;
 
 use crate::actors::Trade;
 use crate::copies::Share;
-use crate::market::{Market, TRADE_MAX};
+use crate::market::{Market, TRADE_MAX, Terms};
+use crate::skew::TURN_S;
 
 /// The shortest sleep between bursts. It adds up to this much to a wait, and at 150,000 orders a
 /// second it lets each write carry ten or more.
 const BURST_GAP: Duration = Duration::from_micros(150);
+
+/// What the reads ask for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Reads {
+    /// Half are contracts' summaries, and half the balances of firms picked evenly.
+    Even,
+    /// All are the `cash` of a firm, picked as often as it trades.
+    Skewed,
+}
 
 /// One thing to ask of the cluster.
 #[derive(Debug, Clone, Copy)]
@@ -24,72 +36,115 @@ pub(crate) enum Order {
     Settle { contract: u32, trade: Trade },
     Summary { contract: u32 },
     Balance { firm: u32 },
+    Cash { firm: u32 },
 }
 
-/// An endless sequence of orders on one copy's share of the contracts.
+/// When a run's orders are due, as a Poisson process. Time counts from the end of the warm-up.
+#[derive(Clone, Copy)]
+pub(crate) struct Schedule {
+    pub warmup: u32,
+    pub seconds: u32,
+    /// Orders a second, from all copies together.
+    pub rate: f64,
+    /// One second that has another rate.
+    pub surge: Option<(u32, f64)>,
+}
+
+/// An endless sequence of orders, of which one copy sends its share.
 pub(crate) struct Traffic {
     random: Xoshiro256PlusPlus,
-    firms: u32,
-    contracts: u32,
     share: Share,
-    reads: bool,
+    reads: Option<Reads>,
     last_settled: Option<u32>,
 }
 
+impl Schedule {
+    fn rate_at(&self, time_s: f64) -> f64 {
+        let surge = self.surge.filter(|&(second, _)| time_s.floor() == f64::from(second));
+        surge.map_or(self.rate, |(_, rate)| rate)
+    }
+}
+
 impl Traffic {
-    /// Each `sequence` of each copy has orders of its own.
-    pub fn new(market: &Market, share: Share, reads: bool, sequence: u32) -> Self {
-        let random = Xoshiro256PlusPlus::seed_from_u64(market.draw(share.copy, !sequence));
-        let (firms, contracts) = (market.firms(), market.contracts());
-        Self { random, firms, contracts, share, reads, last_settled: None }
+    /// Each `sequence` has orders of its own, which are the same for every copy.
+    pub fn new(market: &Market, share: Share, reads: Option<Reads>, sequence: u32) -> Self {
+        let random = Xoshiro256PlusPlus::seed_from_u64(market.draw(0, !sequence));
+        Self { random, share, reads, last_settled: None }
     }
 
-    /// Nine orders in ten settle. The reads are half balances and half summaries.
-    pub fn next(&mut self) -> Order {
+    /// The run's next order, unless it is another copy's. Nine orders in ten settle.
+    pub fn next(&mut self, market: &Market, time_s: f64) -> Option<Order> {
         let random = &mut self.random;
-        let contract = self.share.nth(random.random_range(0..self.share.count(self.contracts)));
-        match if self.reads { random.random_range(0..40) } else { 39 } {
-            0 | 1 => Order::Balance { firm: random.random_range(0..self.firms) },
-            2 => Order::Summary { contract },
+        let turn = (time_s / TURN_S).floor() as i64;
+        let mut contract = random.random_range(market.contracts_in(turn));
+        let order = match (self.reads, random.random_range(0..40)) {
+            (Some(Reads::Skewed), side @ 0..4) => {
+                let Terms { buyer, seller, .. } = market.terms(contract);
+                Order::Cash { firm: if side < 2 { buyer } else { seller } }
+            }
+            (Some(Reads::Even), 0 | 1) => {
+                Order::Balance { firm: random.random_range(0..market.firms()) }
+            }
+            (Some(Reads::Even), 2) => Order::Summary { contract },
             // Among millions of contracts, a read would otherwise hardly ever race a settlement.
-            3 => Order::Summary { contract: self.last_settled.unwrap_or(contract) },
+            (Some(Reads::Even), 3) => {
+                contract = self.last_settled.unwrap_or(contract);
+                Order::Summary { contract }
+            }
             _ => {
                 self.last_settled = Some(contract);
                 let qty = random.random_range(1..=TRADE_MAX.qty);
                 let price = random.random_range(1..=TRADE_MAX.price);
                 Order::Settle { contract, trade: Trade { qty, price } }
             }
-        }
+        };
+        self.share.has(contract).then_some(order)
     }
 
-    /// Hands each order to a worker when it is due, as a Poisson process whose `rate` a second may
-    /// depend on the seconds gone by.
-    ///
-    /// This blocks, and has a thread to itself: Tokio's timers round up to a millisecond, which is
-    /// about as long as a settlement takes.
-    pub fn pace(
+    /// This copy's orders, each with how long after the warm-up began it is due.
+    pub fn scheduled(
         mut self,
-        rate: impl Fn(f64) -> f64,
-        (start, end): (Instant, Instant),
-        workers: &[Sender<(Instant, Order)>],
-    ) {
-        let (mut elapsed_s, mut now, mut bursts) = (0.0, start, 0);
-        loop {
-            elapsed_s -= (1.0 - self.random.random::<f64>()).ln() / rate(elapsed_s);
-            if elapsed_s >= (end - start).as_secs_f64() {
-                return std::thread::sleep(end.saturating_duration_since(Instant::now()));
-            }
-            let due = start + Duration::from_secs_f64(elapsed_s);
-            if due > now {
-                if let Some(early) = due.checked_duration_since(Instant::now()) {
-                    std::thread::sleep(early.max(BURST_GAP));
+        market: &Market,
+        schedule: Schedule,
+    ) -> impl Iterator<Item = (Duration, Order)> {
+        let warmup_s = f64::from(schedule.warmup);
+        let mut time_s = -warmup_s;
+        std::iter::from_fn(move || {
+            loop {
+                time_s -= (1.0 - self.random.random::<f64>()).ln() / schedule.rate_at(time_s);
+                if time_s >= f64::from(schedule.seconds) {
+                    return None;
                 }
-                now = Instant::now();
-                bursts += 1;
+                if let Some(order) = self.next(market, time_s) {
+                    return Some((Duration::from_secs_f64(time_s + warmup_s), order));
+                }
             }
-            if workers[bursts % workers.len()].blocking_send((due, self.next())).is_err() {
-                return;
+        })
+    }
+}
+
+/// Hands each order to a worker when it is due.
+///
+/// This blocks, and has a thread to itself: Tokio's timers round up to a millisecond, which is
+/// about as long as a settlement takes.
+pub(crate) fn pace(
+    orders: impl Iterator<Item = (Duration, Order)>,
+    (start, end): (Instant, Instant),
+    workers: &[Sender<(Instant, Order)>],
+) {
+    let (mut now, mut bursts) = (start, 0);
+    for (elapsed, order) in orders {
+        let due = start + elapsed;
+        if due > now {
+            if let Some(early) = due.checked_duration_since(Instant::now()) {
+                std::thread::sleep(early.max(BURST_GAP));
             }
+            now = Instant::now();
+            bursts += 1;
+        }
+        if workers[bursts % workers.len()].blocking_send((due, order)).is_err() {
+            return;
         }
     }
+    std::thread::sleep(end.saturating_duration_since(Instant::now()));
 }

@@ -17,6 +17,7 @@ fn two_million_contracts_on_64_kernels_start_serve_and_restart() {
         firms: FIRMS,
         contracts: CONTRACTS,
         skew: Skew::Clearing,
+        ids: tidewater::Ids::Plain,
         rate: 0.0,
         in_flight: Some(500),
         seconds: 3,

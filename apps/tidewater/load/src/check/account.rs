@@ -16,10 +16,13 @@ pub(super) struct Flow {
 }
 
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Account {
-    pub opening: u64,
-    pub incoming: Flow,
-    pub outgoing: Flow,
+pub(crate) struct Account {
+    pub(super) opening: u64,
+    pub(super) incoming: Flow,
+    pub(super) outgoing: Flow,
+    /// What the firm gave in exchange for `incoming`, and got for `outgoing`. For shares, that is cash.
+    pub(super) paid: Flow,
+    pub(super) received: Flow,
 }
 
 impl Flow {
@@ -50,6 +53,25 @@ impl Account {
             (self.opening + before.incoming.settled).saturating_sub(self.outgoing.at_most());
         let most = (self.opening + self.incoming.at_most()).saturating_sub(before.outgoing.settled);
         least..=most
+    }
+
+    /// By how much the trades in these shares can have changed the firm's cash, if it has `amount` of them.
+    ///
+    /// At either end of what is possible, the amount tells which trades a read shows. So the cash must
+    /// show just those.
+    pub fn cash_change(&self, before: &Self, amount: u64) -> (i128, i128) {
+        let difference = |plus: u64, minus: u64| i128::from(plus) - i128::from(minus);
+        let all_bought = difference(before.received.settled, self.paid.at_most());
+        let all_sold = difference(self.received.at_most(), before.paid.settled);
+        match difference(amount, self.opening) {
+            net if net == difference(self.incoming.at_most(), before.outgoing.settled) => {
+                (all_bought, all_bought)
+            }
+            net if net == difference(before.incoming.settled, self.outgoing.at_most()) => {
+                (all_sold, all_sold)
+            }
+            _ => (all_bought, all_sold),
+        }
     }
 
     /// Whether a hold can have failed since `before`. Trades that were rejected meanwhile count

@@ -9,7 +9,11 @@ use super::account::{Account, Flow};
 use super::contract::ContractBook;
 use super::{Verdict, require};
 use crate::actors::{Balance, Summary, Trade};
+use crate::funding::Funding;
 use crate::market::{Asset, Market, PLENTY, Terms, symbol_name, symbol_named};
+
+/// A larger amount is a negative one that has wrapped round.
+const AMOUNT_MAX: u64 = i64::MAX.cast_unsigned();
 
 /// How a trade ended, once that is certain. One whose end is unknown simply stays in flight.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,6 +53,8 @@ struct Leg {
     to: u32,
     asset: Asset,
     amount: u64,
+    /// The amount of the other half.
+    in_exchange: u64,
 }
 
 impl<'a> Books<'a> {
@@ -81,6 +87,8 @@ impl<'a> Books<'a> {
                 require!(!shares.is_overdrawn(), "settled, but the seller lacked the shares");
             }
             End::Rejected => {
+                let is_funded = self.market.funding() == Funding::Exact;
+                require!(!is_funded, "rejected, but both sides are funded for the whole run");
                 let short =
                     can_be_short(&cash, cash_before) || can_be_short(&shares, shares_before);
                 require!(short, "rejected, but neither side can have been short");
@@ -116,15 +124,39 @@ impl<'a> Books<'a> {
             return Ok(());
         }
         let now = self.firms[firm as usize].lock();
+        let opening_cash = now.accounts.get(&Asset::Cash).map_or(0, |cash| cash.opening);
+        let (mut least, mut most) = (i128::from(opening_cash), i128::from(opening_cash));
         for (asset, account) in &now.accounts {
             let amount = owned.remove(asset).unwrap_or(0);
-            let possible =
-                account.possible(&before.accounts.get(asset).copied().unwrap_or_default());
+            let before = before.accounts.get(asset).copied().unwrap_or_default();
+            let possible = account.possible(&before);
             require!(possible.contains(&amount), "{asset:?} is {amount}, not in {possible:?}");
+            if *asset != Asset::Cash {
+                let change = account.cash_change(&before, amount);
+                (least, most) = (least + change.0, most + change.1);
+            }
         }
+        owned.retain(|_, amount| *amount > 0);
         require!(owned.is_empty(), "it owns {owned:?}, which it never bought");
+        let (cash, whole) = (i128::from(read.cash), least..=most);
+        require!(
+            whole.contains(&cash),
+            "half a leg shows: its shares need cash in {whole:?}, not {cash}"
+        );
         let (holds, legs) = (read.open_holds, now.legs.overlapping(&before.legs));
         require!(holds <= legs, "{holds} holds are open, with {legs} legs in flight");
+        Ok(())
+    }
+
+    /// The snapshot to take before asking for a firm's cash.
+    pub fn cash(&self, firm: u32) -> Account {
+        self.firms[firm as usize].lock().accounts.get(&Asset::Cash).copied().unwrap_or_default()
+    }
+
+    pub fn check_cash(&self, firm: u32, before: &Account, read: u64) -> Verdict {
+        let possible =
+            if self.complete { self.cash(firm).possible(before) } else { 0..=AMOUNT_MAX };
+        require!(possible.contains(&read), "its cash is {read}, not in {possible:?}");
         Ok(())
     }
 
@@ -142,18 +174,22 @@ impl<'a> Books<'a> {
     fn record(&self, contract: u32, trade: Trade, end: Option<End>) -> [Account; 2] {
         self.contracts[contract as usize].lock().record(trade.qty, end);
         let Terms { buyer, seller, symbol } = self.market.terms(contract);
+        let (cost, qty, shares) = (trade.qty * trade.price, trade.qty, Asset::Shares(symbol));
         let legs = [
-            Leg { from: buyer, to: seller, asset: Asset::Cash, amount: trade.qty * trade.price },
-            Leg { from: seller, to: buyer, asset: Asset::Shares(symbol), amount: trade.qty },
+            Leg { from: buyer, to: seller, asset: Asset::Cash, amount: cost, in_exchange: qty },
+            Leg { from: seller, to: buyer, asset: shares, amount: qty, in_exchange: cost },
         ];
-        legs.map(|Leg { from, to, asset, amount }| {
+        legs.map(|Leg { from, to, asset, amount, in_exchange }| {
             let mut taker = self.firms[to as usize].lock();
-            taker.accounts.entry(asset).or_default().incoming.record(amount, end);
+            let account = taker.accounts.entry(asset).or_default();
+            account.incoming.record(amount, end);
+            account.paid.record(in_exchange, end);
             drop(taker);
             let mut giver = self.firms[from as usize].lock();
             giver.legs.record(1, end);
             let account = giver.accounts.entry(asset).or_default();
             account.outgoing.record(amount, end);
+            account.received.record(in_exchange, end);
             *account
         })
     }
@@ -161,6 +197,8 @@ impl<'a> Books<'a> {
 
 /// What a balance says that its firm owns, if it is well formed.
 pub(crate) fn owned(balance: &Balance) -> Verdict<BTreeMap<Asset, u64>> {
+    let largest = balance.holdings.values().fold(balance.cash, |most, &amount| most.max(amount));
+    require!(largest <= AMOUNT_MAX, "{largest} is not an amount");
     let holdings = balance.holdings.iter().map(|(name, &amount)| {
         require!(amount > 0, "a holding of zero {name} is listed");
         let symbol = symbol_named(name).ok_or_else(|| format!("no symbol is named {name}"))?;

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use stand_in::Lie;
-use tidewater::{Load, Report, Skew, Watch};
+use tidewater::{Funding, Load, Reads, Report, Skew, Watch};
 use tokio::runtime::{Builder, Runtime};
 
 /// Each copy stops after this many, however slow the machine.
@@ -29,6 +29,11 @@ fn stage(lie: Option<Lie>, troubled: bool) -> (Runtime, Load) {
         ..Load::against(&url)
     };
     (runtime, load)
+}
+
+/// A run whose schedule is known, and is sent in its order however slow the machine.
+fn paced(load: Load) -> Load {
+    Load { rate: 3_000.0, seconds: 1, in_flight: Some(1), timeout_ms: 60_000, ..load }
 }
 
 fn run(load: &Load) -> Report {
@@ -56,6 +61,19 @@ fn an_honest_exchange_passes_at_every_skew_and_rejects_some_trades() {
     for skew in [Skew::Uniform, Skew::Zipf, Skew::Clearing] {
         let report = run(&Load { skew, ..load.clone() });
         assert!(report.ok && report.rejected > 0 && report.reads.count > 0, "{report}");
+    }
+}
+
+#[test]
+fn exact_funding_has_no_rejection_and_thin_funding_a_few() {
+    let (_runtime, load) = stage(None, false);
+    for skew in [Skew::Clearing, Skew::Moving] {
+        let load = Load { skew, reads: Reads::Skewed, contracts: 1_000, ..paced(load.clone()) };
+        for report in run_copies(&Load { funding: Funding::Exact, ..load.clone() }) {
+            assert!(report.ok && report.rejected == 0 && report.reads.count > 0, "{report}");
+        }
+        let report = Load { funding: Funding::Thin, ..load }.run().unwrap();
+        assert!(report.ok && (0.02..0.05).contains(&report.rejected_share), "{report}");
     }
 }
 

@@ -138,7 +138,7 @@ impl StandIn {
     fn view(&mut self, line: &Line) -> String {
         let result = if let Some(mut balance) = self.firms.get(&line.id).cloned() {
             balance.cash += u64::from(self.tells(Lie::ShowsAnOldBalance)) * 1_000_000;
-            json!(balance)
+            if line.method == "cash" { json!(balance.cash) } else { json!(balance) }
         } else if let Some(summary) = self.contracts.get(&line.id).cloned() {
             match summary.settled_count > 2 && self.tells(Lie::ShowsAnOldSummary) {
                 true => json!(Summary { settled_count: 0, settled_qty: 0, ..summary }),
