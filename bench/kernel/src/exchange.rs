@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use crank_abi::Manifest;
 use crank_kernel::{
-    ActorId, Answer, BATCH_FUEL, Batch, Command, Hash, Input, Kernel, KernelId, Key, Notice,
-    Outcome, Query, Request, Sandbox, Settings, Time,
+    ActorId, Answer, BATCH_FUEL, Batch, BranchRead, BranchResults, Command, Hash, Input, Kernel,
+    KernelId, Key, Notice, Outcome, Query, Request, Sandbox, Settings, Time,
 };
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
@@ -160,10 +160,48 @@ impl Exchange {
         let actor = ActorId::new("firm", firm);
         let kernel = &self.kernels[self.home(&actor)];
         let (principal, view, argument) = (String::new(), "balance".into(), cbor(&Value::Null)?);
-        match kernel.query(&Query::View { principal, actor, view, argument })? {
+        let first = Query::View {
+            principal: principal.clone(),
+            actor: actor.clone(),
+            view: String::clone(&view),
+            argument: argument.clone(),
+        };
+        let mut answer = kernel.query(&first)?;
+        if let Answer::NeedsBranches(read) = answer {
+            let branches = Box::new(self.read_branches(&actor, read)?);
+            answer =
+                kernel.query(&Query::Combine { principal, actor, view, argument, branches })?;
+        }
+        match answer {
             Answer::View(Ok(balance)) => Ok(serde_cbor_2::from_slice(&balance)?),
             other => bail!("firm/{firm} has no balance: {other:?}"),
         }
+    }
+
+    fn read_branches(&self, actor: &ActorId, read: BranchRead) -> Result<BranchResults> {
+        let (view, argument) = (read.view.clone(), read.argument.clone());
+        let query = Query::Branch { actor: actor.clone(), view, argument };
+        let result = |kernel: &Kernel| match kernel.query(&query)? {
+            Answer::View(Ok(result)) => Ok(result),
+            other => bail!("a branch cannot be read: {other:?}"),
+        };
+        let results = self.kernels[..read.branches as usize].iter().map(result);
+        Ok(BranchResults { results: results.collect::<Result<_>>()?, read })
+    }
+
+    /// Checks that the deliveries that were spent are those of so many settlements.
+    pub fn check_deliveries(&self, settlements: usize) -> Result<()> {
+        let firm = self.manifest.actor_type("firm").context("Tidewater has firms")?;
+        let is_first_protocol = firm.methods.iter().any(|method| method.name == "hold");
+        let each = if is_first_protocol { 9 } else { 5 };
+        let (spent, due) = (self.spent.deliveries, each * settlements as u64);
+        // Firms that split send further messages, to hand out their rights.
+        let may_split = !is_first_protocol && self.kernels.len() > 1;
+        ensure!(
+            spent == due || (may_split && spent > due),
+            "{settlements} settlements of {each} deliveries took {spent}"
+        );
+        Ok(())
     }
 
     /// Checks every firm's cash and shares against the trades that were settled.

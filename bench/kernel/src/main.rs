@@ -44,6 +44,9 @@ struct Options {
     /// How many milliseconds of peak traffic make one batch in the `node` workload.
     #[arg(long, default_value_t = 1)]
     batch_ms: usize,
+    /// `tidewater`, or `tidewater-nine` for its first protocol.
+    #[arg(long, default_value = "tidewater")]
+    app: String,
     /// A build of Tidewater to use in place of this checkout's, so that two can be run in turn.
     #[arg(long, requires = "workload")]
     module: Option<PathBuf>,
@@ -76,19 +79,19 @@ enum Workload {
 }
 
 fn main() -> Result<()> {
-    let Options { workload, settlements, contracts, batch_ms, module } = Options::parse();
+    let Options { workload, settlements, contracts, batch_ms, app, module } = Options::parse();
     let Some(workload) = workload else {
         // Memory that one workload has freed would hide what the next one needs.
         for name in Workload::value_variants().iter().filter_map(Workload::to_possible_value) {
             let mut child = std::process::Command::new(std::env::current_exe()?);
             child.args([name.get_name(), "--settlements", &settlements.to_string()]);
-            child.args(["--contracts", &contracts.to_string()]);
+            child.args(["--contracts", &contracts.to_string(), "--app", &app]);
             ensure!(child.status()?.success(), "the workload {} failed", name.get_name());
         }
         return Ok(());
     };
     let sandbox = Sandbox::new(Optimize::Speed)?;
-    let module = std::fs::read(module.unwrap_or_else(|| crank_forge::app_path("tidewater")))?;
+    let module = std::fs::read(module.unwrap_or_else(|| crank_forge::app_path(&app)))?;
     let bench = Bench { sandbox, module: module.into(), settlements };
     match workload {
         Workload::Small => bench.market("1,000 actors", 1, 100, 900),
@@ -196,7 +199,7 @@ impl Bench {
             }
         }
         let (spent, settlements) = (exchange.spent, rounds * IN_FLIGHT);
-        ensure!(spent.deliveries == 9 * settlements as u64, "a settlement is nine deliveries");
+        exchange.check_deliveries(settlements)?;
         let each_us = spent.cpu.as_secs_f64() * 1e6 / settlements as f64;
         println!("{}; {each_us:.1} us a settlement", report(name, spent));
         exchange.check_books()

@@ -7,7 +7,7 @@
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use crank_kernel::{Delta, RootSum};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -51,7 +51,7 @@ pub fn run(
     drop(deltas);
 
     let (spent, (records, sealing)) = (exchange.spent, sealer.join().expect("sealing cannot fail"));
-    ensure!(spent.deliveries == 9 * settlements as u64, "a settlement is nine deliveries");
+    exchange.check_deliveries(settlements)?;
     println!(
         "{}; {:.1} us a settlement; {} deliveries a batch; {:.2} us to seal a record",
         report("a node's 64 kernels", spent),

@@ -37,9 +37,18 @@ fn random_traffic_conserves_cash_and_shares_and_keeps_send_order() {
 }
 
 #[test]
-fn a_settlement_is_nine_deliveries_and_is_answered_once_both_firms_have_it() {
+fn a_settlement_is_five_deliveries_and_is_answered_once_both_firms_have_it() {
+    settle_across_three_kernels("tidewater", 5);
+}
+
+#[test]
+fn the_first_protocol_is_nine_deliveries_and_is_answered_once_both_firms_have_it() {
+    settle_across_three_kernels("tidewater-nine", 9);
+}
+
+fn settle_across_three_kernels(app: &str, deliveries: u64) {
     for seed in 0..10 {
-        let mut cluster = Cluster::new(3, &["tidewater"], Weather::Stormy, seed);
+        let mut cluster = Cluster::new(3, &[app], Weather::Stormy, seed);
         let [buyer, seller] = [1, 2].map(|kernel| cluster.id_on(kernel, "firm", "f"));
         let contract = format!("contract/{}", cluster.id_on(0, "contract", "c"));
         let terms = json!({"buyer": buyer, "seller": seller, "symbol": "ACME"});
@@ -57,7 +66,7 @@ fn a_settlement_is_nine_deliveries_and_is_answered_once_both_firms_have_it() {
             assert!(right && balance["open_holds"] == 0, "{balance}");
         }
         cluster.drain();
-        assert_eq!(cluster.deliveries() - before, 9);
+        assert_eq!(cluster.deliveries() - before, deliveries);
     }
 }
 

@@ -14,6 +14,8 @@ pub type Reply = Result<Value, String>;
 pub struct Exchange {
     kernel: Kernel,
     requests: u64,
+    /// The time of the next batch.
+    pub now_ms: u64,
     /// Whose token is shown.
     pub principal: &'static str,
     /// What the latest requests cost, all together.
@@ -31,8 +33,9 @@ impl Exchange {
         static SANDBOX: LazyLock<Sandbox> =
             LazyLock::new(|| Sandbox::new(Optimize::Speed).unwrap());
         let kernel = Kernel::new(KernelId(0), Settings::new(kernels), SANDBOX.clone());
-        let mut exchange = Self { kernel, requests: 0, principal: "", deliveries: 0, fuel: 0 };
-        let wasm = crank_forge::app("tidewater");
+        let mut exchange =
+            Self { kernel, requests: 0, now_ms: 1, principal: "", deliveries: 0, fuel: 0 };
+        let wasm = crank_forge::app(crate::APP);
         let activate = Command::Activate { module: Hash::of(&wasm) };
         let commands = [Command::Install { module: wasm.into() }, activate];
         exchange.run(commands.map(Input::Command).into());
@@ -100,7 +103,8 @@ impl Exchange {
     fn run(&mut self, inputs: Vec<Input>) -> Vec<Reply> {
         (self.deliveries, self.fuel) = (0, 0);
         let mut replies = Vec::new();
-        let mut batch = Batch { time: Time(1), fuel: BATCH_FUEL, inputs, ..Batch::default() };
+        let mut batch =
+            Batch { time: Time(self.now_ms), fuel: BATCH_FUEL, inputs, ..Batch::default() };
         loop {
             let outputs = self.kernel.run(&batch).unwrap();
             self.deliveries += outputs.deliveries;

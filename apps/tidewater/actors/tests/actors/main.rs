@@ -1,6 +1,10 @@
-//! Tidewater's rules at their edges, on one real kernel.
+//! Tidewater's rules at their edges, on one real kernel. The app in `nine` runs the same tests.
 
 mod drills;
 mod exchange;
 mod parties;
 mod settlement;
+
+const APP: &str = "tidewater";
+/// How many deliveries a trade takes, and how many if its buyer is its seller.
+const DELIVERIES: [u64; 2] = [5, 3];

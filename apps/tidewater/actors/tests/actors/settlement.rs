@@ -2,6 +2,7 @@
 
 use serde_json::{Map, Value, json};
 
+use crate::DELIVERIES;
 use crate::exchange::{Exchange, Reply};
 
 const MAX: i64 = i64::MAX;
@@ -32,10 +33,10 @@ fn rejected(reason: &str) -> Reply {
 }
 
 #[test]
-fn a_trade_moves_both_legs_in_nine_deliveries() {
+fn a_trade_moves_both_legs_in_a_known_number_of_deliveries() {
     let mut exchange = pair((20, 0), (0, 2));
     assert_eq!(settle(&mut exchange, 2, 10), settled());
-    assert_eq!(exchange.deliveries, 9);
+    assert_eq!(exchange.deliveries, DELIVERIES[0]);
     assert_eq!(exchange.books("b"), (0, 2));
     let seller = json!({
         "cash": 20, "holdings": {}, "open_holds": 0, "notices": 0, "notices_out_of_order": 0,
@@ -84,11 +85,12 @@ fn a_firm_that_trades_with_itself_needs_both_assets_but_no_room() {
     exchange.open_contract("c", "f", "f");
     assert_eq!(settle(&mut exchange, MAX, 1), rejected("firm/f is short of ACME"));
     assert_eq!(settle(&mut exchange, MAX - 1, 1), settled());
-    assert_eq!(exchange.deliveries, 9);
+    assert_eq!(exchange.deliveries, DELIVERIES[1]);
 
     // The contract's own total is the last thing that can overflow.
     let overflow = rejected("the contract's settled_qty would overflow");
-    assert_eq!(exchange.call_at_once(vec![trade(1, 1); 2]), [settled(), overflow]);
+    let replies = exchange.call_at_once(vec![trade(1, 1); 2]);
+    assert!(replies.contains(&settled()) && replies.contains(&overflow), "{replies:?}");
     assert_eq!(exchange.view("contract/c/summary").unwrap()["settled_qty"], MAX);
     assert_eq!(exchange.books("f"), (MAX, MAX - 1));
 }
@@ -156,10 +158,10 @@ fn a_large_busy_firm_costs_what_an_empty_one_does() {
         if open_holds(&large) < 10_000 {
             let seller = format!("far{seller}");
             let contract = open_here(&mut large, &format!("contract/{seller}-"), &terms(&seller));
-            large.call_at_once(vec![
-                (&*format!("contract/{contract}/settle"), trade(1, 10).1);
-                1000
-            ]);
+            large
+                .call_at_once(vec![(&*format!("contract/{contract}/settle"), trade(1, 10).1); 500]);
+            // At this rate the buyer stays whole.
+            large.now_ms += 1000;
         }
     }
     assert_eq!(open_holds(&large), 10_000);
