@@ -1,6 +1,7 @@
 //! The apps in `examples/`, on a real cluster of four kernels.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use crank_client::Request;
 use crank_harness::{Cluster, Setup};
@@ -72,6 +73,30 @@ fn an_auction_closes_by_itself_and_the_seller_is_paid() {
     cluster.wait_for("the seller to be paid", |it| (funds(it) == due).then_some(())).unwrap();
     let standing = read(&cluster, ("auction", &lot), "standing");
     assert!(standing["closed"] == true && standing["best"]["bidder"] == *bob, "{standing}");
+}
+
+#[test]
+fn a_flash_sale_splits_by_itself_and_refuses_only_when_it_is_sold_out() {
+    const STOCK: usize = 1_500;
+    let (mut cluster, sale) = (start("flash-sale"), ("sale", "shoes"));
+    call(&cluster, sale, "open", json!({"item": "red shoes", "stock": STOCK}));
+    let buy = |cluster: &Cluster, orders: Range<usize>| {
+        let place = |number: usize| {
+            let purchase = json!({"sale": "shoes", "count": 1});
+            Request::call("order", &number.to_string(), "place").args(&purchase).unwrap()
+        };
+        let answers = cluster.send_all(orders.map(place)).into_iter();
+        answers.filter(|it| it.as_ref().unwrap().decode::<String>().unwrap() == "bought").count()
+    };
+    let standing = |left: usize| json!({"item": "red shoes", "left": left, "sold": STOCK - left, "is_split": true});
+
+    assert_eq!(buy(&cluster, 0..1_000), 1_000);
+    assert_eq!(read(&cluster, sale, "standing"), standing(500));
+    // These need nearly all that is left, whichever branches have it.
+    assert_eq!(buy(&cluster, 1_000..1_490), 490);
+    assert_eq!(buy(&cluster, 1_490..2_000), 10);
+    assert_eq!(read(&cluster, sale, "standing"), standing(0));
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
 #[test]

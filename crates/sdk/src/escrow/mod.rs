@@ -72,6 +72,13 @@ pub struct Totals {
     pub holds: u64,
 }
 
+impl Totals {
+    /// The amount of one asset.
+    pub fn of(&self, asset: &str) -> u64 {
+        self.amounts.get(asset).copied().unwrap_or(0)
+    }
+}
+
 /// # Changing amounts
 ///
 /// Each change names an asset, and how much to add to it or, if negative, to take. All of them are made or none.
