@@ -75,6 +75,10 @@ pub use scan::Scan;
 #[doc = include_str!("../../../docs/sdk.md")]
 struct Guide;
 
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/splitting.md")]
+struct SplittingGuide;
+
 /// What the macros' output refers to. Nothing here is for authors, or stable.
 #[doc(hidden)]
 pub mod __private {
