@@ -116,7 +116,7 @@ fn a_connection_outlasts_an_answer_that_was_given_before_the_body_came() {
 #[test]
 fn unknown_actors_and_methods_are_turned_away_by_name() {
     while_trading(|cluster| {
-        for (path, unknown) in [("bank/a/open", "bank"), ("firm/a/merge", "merge")] {
+        for (path, unknown) in [("bank/a/open", "bank"), ("firm/a/dissolve", "dissolve")] {
             let detail = problem(&post(cluster, 1, path, &[], "{}"), 404, Refused).detail;
             assert!(detail.contains(unknown), "{detail}");
             problem(&cluster.get(2, &format!("/v1/actors/{path}")).unwrap(), 404, Refused);

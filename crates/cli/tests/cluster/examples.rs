@@ -83,7 +83,7 @@ fn a_flash_sale_splits_by_itself_and_refuses_only_when_it_is_sold_out() {
     let buy = |cluster: &Cluster, orders: Range<usize>| {
         let place = |number: usize| {
             let purchase = json!({"sale": "shoes", "count": 1});
-            Request::call("order", &number.to_string(), "place").args(&purchase).unwrap()
+            Request::call("order", number.to_string(), "place").args(&purchase).unwrap()
         };
         let answers = cluster.send_all(orders.map(place)).into_iter();
         answers.filter(|it| it.as_ref().unwrap().decode::<String>().unwrap() == "bought").count()
