@@ -34,6 +34,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Raft without ticks](raft-without-ticks.md): how much of raft-rs to use.
 - [Batch time](batch-time.md): whose clock a batch follows.
 - [The door](the-door.md): when a node may say `refused`.
+- [Combined reads](combined-reads.md): adding up a split actor without a snapshot, and sharing the work.
 - [Running ahead](running-ahead.md): whether to run a batch before it is committed.
 - [Overload](overload.md): refusing before the log, and finishing before starting.
 - [A flood's neighbours](floods-and-neighbours.md): why fair turns were not enough.

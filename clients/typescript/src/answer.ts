@@ -23,6 +23,8 @@ export interface Answer<T = unknown> extends Receipt {
   result: T;
   /** The result's bytes in hex, if JSON cannot hold it. */
   result_cbor?: string;
+  /** Only for a read of a split actor: the batch that it reflects of each kernel that was read. */
+  batches?: { kernel: number; batch: number }[];
 }
 
 /** What one attempt was told. */

@@ -43,4 +43,4 @@ pub use endpoint::{Endpoint, Response, TransportError};
 pub use error::{Attempts, Error};
 pub use events::{Event, Events};
 pub use hyper::Method;
-pub use request::{Answer, Request};
+pub use request::{Answer, KernelBatch, Request};

@@ -51,9 +51,21 @@ pub struct Answer {
     /// The chain hash of a call's batch, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,
+    /// For a read of a split actor: the batch that it reflects of each kernel that was read. Otherwise empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub batches: Vec<KernelBatch>,
     /// The attempts in vain that came before this answer.
     #[serde(skip)]
     pub attempts: Attempts,
+}
+
+/// A place in one kernel's history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KernelBatch {
+    /// The kernel.
+    pub kernel: u32,
+    /// One of its batches.
+    pub batch: u64,
 }
 
 impl Request {
@@ -138,14 +150,17 @@ pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Result<Answer, 
         kernel: Option<u32>,
         batch: Option<u64>,
         hash: Option<String>,
+        #[serde(default)]
+        batches: Vec<KernelBatch>,
     }
 
-    let Line { index, status, result, request, kernel, batch, hash } =
+    let Line { index, status, result, request, kernel, batch, hash, batches } =
         serde_json::from_slice(line)?;
     if !matches!(status, 200 | 202) {
         return Ok((index, Err(Problem::from_body(status, line))));
     }
-    Ok((index, Ok(Answer { result, request, kernel, batch, hash, attempts: Attempts::default() })))
+    let attempts = Attempts::default();
+    Ok((index, Ok(Answer { result, request, kernel, batch, hash, batches, attempts })))
 }
 
 /// Keeps a result of `null` apart from no result.

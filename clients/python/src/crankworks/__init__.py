@@ -1,6 +1,6 @@
 """A client for Crankworks. Begin with `Client`."""
 
-from ._answer import Answer, Error, Outcome, Problem, Receipt
+from ._answer import Answer, Error, KernelBatch, Outcome, Problem, Receipt
 from ._client import Client
 from ._events import Event, Events
 from ._request import Call, Read, new_key
@@ -12,6 +12,7 @@ __all__ = [
     "Error",
     "Event",
     "Events",
+    "KernelBatch",
     "Outcome",
     "Problem",
     "Read",

@@ -2,7 +2,7 @@
 
 import json
 from dataclasses import dataclass, fields
-from typing import Any, Literal, TypeVar, get_args
+from typing import Any, Literal, TypedDict, TypeVar, get_args
 
 Outcome = Literal["refused", "failed", "stalled", "unknown"]
 T = TypeVar("T")
@@ -18,6 +18,13 @@ class Receipt:
     hash: str | None = None
 
 
+class KernelBatch(TypedDict):
+    """One batch of one kernel."""
+
+    kernel: int
+    batch: int
+
+
 @dataclass(frozen=True, kw_only=True)
 class Answer(Receipt):
     """A call or read that succeeded."""
@@ -25,6 +32,8 @@ class Answer(Receipt):
     result: Any
     result_cbor: str | None = None
     """The result's bytes in hex, if JSON cannot hold it."""
+    batches: list[KernelBatch] | None = None
+    """Only for a read of a split actor: the batch that it reflects of each kernel that was read."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -10,6 +10,7 @@ mod bad_input;
 mod chaos;
 mod clients;
 mod clocks;
+mod combined_reads;
 mod compile_bombs;
 mod crashes;
 mod deploys;

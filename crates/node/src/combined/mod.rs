@@ -11,6 +11,8 @@
 //! pass also runs the plain view, beside the branches. If that has an answer, nobody waits for the branches.
 
 mod pass;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,9 +28,10 @@ use crate::{Effect, Instant, Reply, Ticket};
 /// The time between the starts of two passes for one read, for each branch. However many clients send that
 /// read, it then costs 8,000 reads of branches a second. With 64 kernels, a reader waits up to 8 ms.
 const SPACING_PER_BRANCH: Duration = Duration::from_micros(125);
-const SPACING_MIN: Duration = Duration::from_millis(1);
-/// For one read. This covers a pass that takes eight times the spacing.
-const PASSES_MAX: usize = 8;
+/// The same for each pass that is running, if that is longer. So slow passes start further apart.
+const SPACING_PER_PASS: Duration = Duration::from_millis(1);
+/// For one read. Passes that take up to about 130 ms never reach it.
+const PASSES_MAX: u32 = 16;
 /// Results that all passes together may hold.
 const HELD_BYTES_MAX: usize = 128 << 20;
 /// Reads that nobody waits for are remembered for this long, up to this many, if their argument is small.
@@ -89,7 +92,7 @@ struct Queue {
     /// What the view last asked for. Nothing if it last answered without branches.
     wanted: Option<BranchRead>,
     readers: Vec<Reader>,
-    passes: usize,
+    passes: u32,
     next_start: Instant,
 }
 
@@ -227,7 +230,8 @@ impl CombinedReads {
         let none = || BranchRead { branches: 0, view: String::new(), argument: Bytes::new() };
         let wanted = queue.wanted.clone().unwrap_or_else(none);
         queue.passes += 1;
-        queue.next_start = cx.now.steady + (SPACING_PER_BRANCH * wanted.branches).max(SPACING_MIN);
+        let spacing = (SPACING_PER_BRANCH * wanted.branches).max(SPACING_PER_PASS * queue.passes);
+        queue.next_start = cx.now.steady + spacing;
         cx.tally.passes += 1;
         self.last_pass += 1;
 

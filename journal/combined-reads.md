@@ -1,0 +1,48 @@
+# Combined reads
+
+## The problem
+
+A split actor's balance is the sum of what its home and its branches own, and each of those is on another kernel. Kernels share no order,
+so there is no moment at which to read them all. The sum must still show every confirmed change, each change whole, and nothing negative.
+The target is 7,500 such reads a second, of five actors on 64 kernels, with a p99 of 60 ms where one commit takes about 10 ms.
+
+## What makes a sum right
+
+Every change is made whole at one part. Handing out rights changes what a part may spend, but not what it owns. So a linearizable read of
+each part gives a sum with every confirmed change in it, each once. Two things can still go wrong:
+
+- A branch is read, then takes a credit, whose rights go through the home to another branch, which spends them and is read. The sum has the
+  spend without the credit, and may be negative.
+- A branch that closes moves its accounts to the home, so they may be counted twice or not at all.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Stop all parts, or take a snapshot with markers | A write on every kernel for each read | Reads would hold up trades, and fill the log |
+| Compare counters of rights given and received, and read a branch again if they differ | No writes, and no spend without its credit | A hot actor always has rights on their way, so a read could go on for ever |
+| **Read the home last, and read again on a negative sum or a closing branch** | Two reads in a row | Chosen |
+
+The plan was the second. The third promises less: a spend may be seen without the credit that paid for it, so long as both were unconfirmed
+when the read was sent and the sum is not negative. The home is read last because only it knows whether a branch has closed since it was read.
+
+## Where it runs
+
+The door of the home's kernel makes the reads (`crates/node/src/combined`), so the server, the simulator and the test kit run the same code.
+A door used to serve only the kernels of its own shard, and replies found it by their kernel. They now name the shard that asked.
+
+## Sharing
+
+These figures are arithmetic, and were not measured. Alone, a read on 64 kernels is 66 reads of one kernel, so 7,500 a second would be 495,000.
+
+| Identical reads share | Reads of one kernel a second, for five actors through one node each | A reader waits for |
+|---|---|---|
+| One pass at a time, of 30 ms | 11,000 | Up to two passes, each as slow as its slowest kernel |
+| **Passes that start 8 ms apart** | 41,000 | Up to 8 ms, and one pass |
+
+A read never joins a pass that has begun, since a branch may already have answered. The time between starts is 125 µs for each branch, or
+1 ms for each pass that is running if that is more. With a fixed 1 ms, a small cluster would use up all its passes at once and then start none.
+
+A view says that it needs branches by being run, which would make three reads in a row. So a node remembers for a second which reads needed
+them, and starts with the branches. That alone would make a merged actor unreadable while another kernel is down. So each pass also runs the
+plain view, beside the branches, and an answer from it ends the pass.
+
+Plain views share too: a kernel runs identical views once if they are in the same run, where they would see the same state anyway.
