@@ -55,6 +55,13 @@ class OnACluster(unittest.TestCase):
         other = Call("puppet", "e", "perform", ["Now"], key="once")
         self.expect(self.client, other, "refused", "key_conflict")
 
+    def test_a_read_of_a_split_actor_names_every_kernel(self) -> None:
+        self.client.call("firm", "hot", "open", {"cash": 7})
+        self.assertIsNone(self.client.send(Read("firm", "hot", "cash")).batches)
+        self.client.call("firm", "hot", "split")
+        answer = self.client.send(Read("firm", "hot", "cash"))
+        self.assertEqual((answer.result, [it["kernel"] for it in answer.batches or []]), (7, [0, 1]))
+
     def test_tokens_and_certificates_are_checked(self) -> None:
         with Client(token="", timeout_s=PATIENCE_S) as stranger:
             self.expect(stranger, Read("puppet", "e", "peek", []), "refused", "no_token")

@@ -56,6 +56,15 @@ test("errors say what became of the request", async () => {
   await expect(client, { ...perform("e", "Now"), key: "once" }, "refused", "key_conflict");
 });
 
+test("a read of a split actor names every kernel", async () => {
+  const cash: Read = { type: "firm", id: "hot", view: "cash" };
+  await client.call("firm", "hot", "open", { cash: 7 });
+  assert.equal((await client.send(cash)).batches, undefined);
+  await client.call("firm", "hot", "split");
+  const answer = await client.send(cash);
+  assert.deepEqual([answer.result, answer.batches?.map((it) => it.kernel)], [7, [0, 1]]);
+});
+
 test("tokens and certificates are checked", async () => {
   await expect(new Client({ token: "", timeoutMs }), peek("e"), "refused", "no_token");
   const narrow = new Client({ token: process.env.NARROW_TOKEN, timeoutMs });

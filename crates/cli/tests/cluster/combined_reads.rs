@@ -1,6 +1,7 @@
 //! Views of a split firm, which read every kernel.
 
 use std::collections::BTreeMap;
+use std::thread;
 
 use crank_client::Method;
 use crank_client::api::Outcome;
@@ -95,6 +96,22 @@ fn identical_reads_share_their_work() {
     stream(&cluster, &firm, READS).iter().for_each(|answer| expect_batches(answer, 1, 4));
     assert_eq!(count(&cluster, "crank_combined_reads_total"), READS as u64);
     assert!(count(&cluster, "crank_combined_passes_total") < READS as u64 / 2);
+}
+
+#[test]
+fn reads_are_right_while_a_firm_merges_and_splits() {
+    let cluster = setup(3, 8).flags(CALM).start().unwrap();
+    let firm = open_split_firm(&cluster, 5, &BTreeMap::new());
+    thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            for method in ["merge", "split"].repeat(10) {
+                body(&post(&cluster, 2, &format!("firm/{firm}/{method}"), &[], ""), 200);
+            }
+        });
+        while !changes.is_finished() {
+            stream(&cluster, &firm, 10);
+        }
+    });
 }
 
 #[test]
