@@ -184,3 +184,20 @@ Checked by someone who wrote neither the tests nor the fixes. The first three we
 **`a_principal_that_fills_a_kernels_queue_is_the_only_one_refused`** failed on a crowded machine: a trade settled while both followers were meant to be paused.
 The harness had sent `SIGSTOP` and returned, but one thread takes that signal for the whole process, and the others work until it gets a core. The harness now waits
 until every thread has stopped. The test is unchanged. With 16 copies at once it failed 10 times of 96 before, and none of 96 after.
+
+*Stricter* (an independent check, by reading): the harness now makes the fault that the test had assumed, and fails if a node does not stop.
+
+## The simulator's operator and expiring keys, and three tightened tests
+
+Checked by someone who wrote none of them, by reading unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| A key of text may be admitted again if it is logged more than a window after its first request ended | *Too loose.* That also excused a timely repeat that a node had held up, which the guarantees forbid. The attempt must now also have reached its node more than a quarter of the window after that end. Half is promised, and the rest is slack for clocks |
+| A key of text may be refused as expired | *Sound*: the kernel refuses a request that has waited for a whole window, and the judge demands that wait. Its 3 s of slack, the same as for a UUID, leave it no force in seeds whose window is shorter than that |
+| A release may be refused as `BadModule` after an absence | *Too loose, and not needed* (run): it excused any such refusal after any absence, even one shorter than the hour for which a module is kept. The excuse is gone, and no seed has missed it |
+| A halt is not recorded while `LookBeyond` is pending | *Sound*: it delays only the first record of a halt, until the archive has answered. A halt that was recorded earlier still binds |
+| The operator tries a full node again | *Sound*: no check changed. The limit behind it is real, and stays: a node keeps no room for an operator |
+| `a_module_that_is_never_released…` | *As strict*: the module must outlive the old hour, and be gone an hour after the next deploy. Neither version tries the last moment before that hour |
+| The Prometheus test takes the shared store away | *Stricter*: it only adds demands, and a lag fixed at zero now fails |
+| The CBOR test converts only integer keys | *Stricter* than the version with `json!`. It is looser than the first only for integer keys, which have a test of their own |

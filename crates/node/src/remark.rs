@@ -96,6 +96,8 @@ pub enum Remark {
     ForwardRepeated,
     #[error("could not tell a client whether its call was saved")]
     OutcomeUnknown,
+    #[error("reads an actor's branches again, since they did not add up to one state")]
+    BranchesReadAgain,
 }
 
 impl Remark {
@@ -122,7 +124,7 @@ impl Remark {
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
             | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,
             PacketDropped(_) | DoorFull | Overloaded | InputRefused | ForwardedAgain
-            | ForwardRepeated | OutcomeUnknown => Level::TRACE,
+            | ForwardRepeated | OutcomeUnknown | BranchesReadAgain => Level::TRACE,
         }
     }
 }

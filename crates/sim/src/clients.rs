@@ -10,7 +10,7 @@ use crank_kernel::{
     ActorId, Answer, BatchIndex, Code, KernelId, Key, Outcome, Problem, Query, Request,
     RequestState,
 };
-use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
+use crank_node::{Combined, Freshness, NodeId, Operation, Reply, Ticket, Until};
 
 use crate::agenda::Agenda;
 use crate::judge::Replay;
@@ -20,7 +20,9 @@ use crate::probe::Probe;
 use crate::rollout::Rollout;
 use crate::shape::ms;
 use crate::workload::{decode, encode};
-use crate::{Action, Aftermath, App, Call, Chance, Fault, Faults, Workload, World};
+use crate::{
+    Action, Aftermath, Call, Chance, Ended, Fault, Faults, Reading, Times, Workload, World,
+};
 
 /// How long the operator waits for each answer.
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
@@ -44,10 +46,11 @@ pub(crate) struct Clients {
     oversized_odds: f64,
 }
 
-/// A workload, with every call that it has made.
+/// A workload, with every call that it has made and every read that was answered.
 struct Activity {
     workload: Box<dyn Workload>,
     calls: Vec<(Call, Request)>,
+    readings: Vec<Reading>,
 }
 
 enum Errand {
@@ -64,6 +67,8 @@ struct Job {
     /// Whether it is sent again until it has an answer.
     persistent: bool,
     attempts: u32,
+    /// The workload and its view, if this is a read of one.
+    view: Option<(usize, Box<Call>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,7 +85,7 @@ impl Clients {
     pub fn new(mut chance: Chance, workloads: Vec<Box<dyn Workload>>, faults: &Faults) -> Self {
         let workloads = workloads
             .into_iter()
-            .map(|workload| Activity { workload, calls: Vec::new() })
+            .map(|workload| Activity { workload, calls: Vec::new(), readings: Vec::new() })
             .collect();
         let (sent, keys, rollout) = Default::default();
         Self {
@@ -187,6 +192,23 @@ impl Clients {
     /// Takes the end of an operation.
     pub fn hear(&mut self, world: &mut World, ticket: Ticket, reply: Option<Reply>) {
         let Some(job) = self.sent.remove(&ticket) else { return };
+        if let (Some(reply @ (Reply::Read(..) | Reply::Combined(_))), Some((workload, view))) =
+            (&reply, &job.view)
+        {
+            let is_linearizable =
+                matches!(job.operation, Operation::Read(_, Freshness::Linearizable));
+            self.workloads[*workload].readings.push(Reading {
+                view: Call::clone(view),
+                result: match reply {
+                    Reply::Read(Answer::View(Ok(result)), _)
+                    | Reply::Combined(Combined { result: Ok(result), .. }) => Some(decode(result)),
+                    _ => None,
+                },
+                is_linearizable,
+                sent: world.judge.clients.sent_at(ticket),
+                answered: world.now(),
+            });
+        }
         match reply {
             None | Some(Reply::Unknown(_)) => self.retry(world, job),
             Some(Reply::Read(answer, _)) if job.purpose == Purpose::Operator => {
@@ -211,12 +233,6 @@ impl Clients {
                     self.retry(world, job);
                 }
                 Code::KeyConflict | Code::KeyExpired => {}
-                // A module that nobody has released for an hour is dropped.
-                Code::BadModule
-                    if job.purpose == Purpose::Rollout && !world.judge.skipped.is_zero() =>
-                {
-                    self.direct(world);
-                }
                 _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
             },
             Some(Reply::Saved(request, ..)) => {
@@ -248,22 +264,30 @@ impl Clients {
     }
 
     /// Has each workload check what the true log made of its calls.
-    pub fn check(&self, app: &App, replays: &[Replay]) {
-        for Activity { workload, calls } in &self.workloads {
+    pub fn check(&self, world: &World, replays: &[Replay]) {
+        for Activity { workload, calls, readings } in &self.workloads {
             let mut ended = BTreeMap::new();
             for (call, request) in calls {
-                let replay = &replays[app.home(&call.actor, replays.len() as u32).0 as usize];
+                let kernel = world.home(&call.actor);
+                let replay = &replays[kernel.0 as usize];
                 let admissions = replay.admissions_of(request).iter();
                 let own = admissions.filter(|admission| admission.request == *request);
-                for finished in own.filter_map(|admission| replay.finished(admission.id)) {
+                for admission in own {
+                    let Some(finished) = replay.finished(admission.id) else { continue };
+                    let times = Times {
+                        began: admission.cut_at,
+                        ended: replay.cut_at(finished.batch),
+                        confirmed: world.judge.clients.first_shown(kernel, finished.batch),
+                    };
                     let result = match &finished.outcome {
                         Outcome::Returned(result) => Ok(decode(result)),
                         failed => Err(failed.clone()),
                     };
-                    ended.insert(finished.request, (call.clone(), result));
+                    ended.insert(finished.request, Ended { call: call.clone(), result, times });
                 }
             }
-            workload.check(&Aftermath { app, replays, ended: ended.into_values().collect() });
+            let ended = ended.into_values().collect();
+            workload.check(&Aftermath { app: &world.app, replays, ended, readings });
         }
     }
 
@@ -273,12 +297,14 @@ impl Clients {
         if let Action::Call(call) = &action
             && self.chance.one_in(30)
         {
-            return self.send_pipeline(world, workload, &call.actor);
+            return self.send_pipeline(world, workload, call.clone());
         }
         let (Action::Read(call) | Action::Call(call)) = &action;
         self.operator.notice(world, &call.actor, 1);
         let mut job = match action {
-            Action::Read(view) => self.read(world, &view),
+            Action::Read(view) => {
+                Job { view: Some((workload, Box::new(view.clone()))), ..self.read(world, &view) }
+            }
             Action::Call(call) => {
                 let used = self.keys.get(&call.actor).filter(|_| self.chance.one_in(12)).cloned();
                 let key = used.unwrap_or_else(|| self.fresh_key(world));
@@ -306,12 +332,12 @@ impl Clients {
 
     /// Sends one node many calls of one actor, and then all of them again, as a client does whose
     /// connection has broken.
-    fn send_pipeline(&mut self, world: &mut World, workload: usize, actor: &ActorId) {
-        let (node, mut jobs) = (self.any_node(world, world.home(actor)), Vec::new());
+    fn send_pipeline(&mut self, world: &mut World, workload: usize, first: Call) {
+        let (actor, key) = (&first.actor.clone(), self.fresh_key(world));
+        let node = self.any_node(world, world.home(actor));
+        let mut jobs = vec![self.call(world, workload, first, key, Until::Finished)];
         for _ in 0..self.chance.scale(16..=255) {
-            if let Action::Call(call) = self.workloads[workload].workload.next(&mut self.chance)
-                && call.actor == *actor
-            {
+            if let Some(call) = self.workloads[workload].workload.another(&mut self.chance, actor) {
                 let key = self.fresh_key(world);
                 jobs.push(self.call(world, workload, call, key, Until::Finished));
             }
@@ -404,6 +430,6 @@ impl Job {
     }
 
     fn once(purpose: Purpose, kernel: KernelId, operation: Operation) -> Self {
-        Self { purpose, kernel, operation, persistent: false, attempts: 0 }
+        Self { purpose, kernel, operation, persistent: false, attempts: 0, view: None }
     }
 }

@@ -53,5 +53,5 @@ pub use shape::{Pace, Shape};
 pub use simulator::{Report, Simulator};
 pub use sweep::Sweep;
 pub use trace::Tracing;
-pub use workload::{Action, Aftermath, Call, Workload};
+pub use workload::{Action, Aftermath, Call, Ended, Reading, Times, Workload};
 pub use world::{Death, Disk, Server, World};

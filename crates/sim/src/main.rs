@@ -4,9 +4,7 @@ use std::process::ExitCode;
 use std::time::{Instant, SystemTime};
 
 use clap::Parser;
-use crank_sim::{
-    App, Fault, Faults, Optimize, Report, Shape, Simulator, Sweep, Tracing, tidewater,
-};
+use crank_sim::{Fault, Faults, Optimize, Report, Shape, Simulator, Sweep, Tracing, tidewater};
 
 /// Runs whole clusters from seeds, through storms of faults, and checks every promise.
 #[derive(Parser)]
@@ -84,11 +82,7 @@ impl Arguments {
     fn simulator(&self) -> Simulator {
         // For a few seeds, compiling the module takes longer than running it.
         let few = self.seed.is_some() || self.seeds < 1_000;
-        let app = App::new(
-            crank_forge::app("tidewater"),
-            if few { Optimize::None } else { Optimize::Speed },
-        );
-        let app = app.with_next(crank_forge::app("tidewater-next"));
+        let app = tidewater::app(if few { Optimize::None } else { Optimize::Speed });
         let mut simulator = Simulator::new(app, tidewater::workloads);
         let without: Faults = self.without.iter().copied().collect();
         if let Some(only) = &self.only {

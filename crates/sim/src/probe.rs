@@ -57,6 +57,16 @@ pub(crate) enum Probe {
     VatParked,
     IncidentResolved,
     ExpiredKeyAdmitted,
+    SplitByHand,
+    SplitByRule,
+    MergedByRule,
+    MergedWithOpenHolds,
+    RightsRecalled,
+    RightsHandedOutAgain,
+    BranchToppedUp,
+    HoldEndedAtHome,
+    ChangeReachedClosedBranch,
+    ReadCombined,
 }
 
 /// Where a probe is.

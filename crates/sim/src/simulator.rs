@@ -227,7 +227,7 @@ impl Run {
             self.world.assert_histories(replays);
             replays.iter().for_each(Replay::assert_finished);
             assert_one_version(replays);
-            self.clients.check(&self.world.app, replays);
+            self.clients.check(&self.world, replays);
         }
     }
 

@@ -1,7 +1,9 @@
 //! What clients do, and what must be true afterwards.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use crank_kernel::{ActorId, Answer, Outcome, Query};
+use crank_kernel::{ActorId, Answer, BranchRead, BranchResults, Outcome, Query};
 use serde_json::Value;
 
 use crate::Chance;
@@ -19,6 +21,14 @@ pub trait Workload {
 
     /// One more thing to do.
     fn next(&mut self, chance: &mut Chance) -> Action;
+
+    /// Perhaps one more call of an actor, for a client that sends it many at once.
+    fn another(&mut self, chance: &mut Chance, actor: &ActorId) -> Option<Call> {
+        match self.next(chance) {
+            Action::Call(call) if call.actor == *actor => Some(call),
+            _ => None,
+        }
+    }
 
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
@@ -48,7 +58,45 @@ pub enum Action {
 pub struct Aftermath<'a> {
     pub(crate) app: &'a App,
     pub(crate) replays: &'a [Replay],
-    pub(crate) ended: Vec<(Call, Result<Value, Outcome>)>,
+    pub(crate) ended: Vec<Ended>,
+    pub(crate) readings: &'a [Reading],
+}
+
+/// A call that was admitted.
+#[derive(Debug)]
+pub struct Ended {
+    /// The call.
+    pub call: Call,
+    /// Its result, or how it failed.
+    pub result: Result<Value, Outcome>,
+    /// When it ran.
+    pub times: Times,
+}
+
+/// When a call ran, by the simulator's own clock, which is the same for all kernels.
+#[derive(Debug, Clone, Copy)]
+pub struct Times {
+    /// When the batch that carried it was cut. It had no effect before.
+    pub began: Duration,
+    /// When the batch that ended it was cut.
+    pub ended: Duration,
+    /// When any client was first shown that batch, or a later one of its kernel.
+    pub confirmed: Option<Duration>,
+}
+
+/// A read that was answered.
+#[derive(Debug)]
+pub struct Reading {
+    /// The view.
+    pub view: Call,
+    /// Its result, unless it failed.
+    pub result: Option<Value>,
+    /// Whether it had to reflect all that was confirmed before it was sent.
+    pub is_linearizable: bool,
+    /// When it was sent.
+    pub sent: Duration,
+    /// When it was answered.
+    pub answered: Duration,
 }
 
 impl Call {
@@ -67,14 +115,19 @@ impl Call {
 impl Aftermath<'_> {
     /// Each of the workload's calls that was admitted, once, with its result or how it failed. That
     /// includes those whose clients gave up without an answer.
-    pub fn ended(&self) -> &[(Call, Result<Value, Outcome>)] {
+    pub fn ended(&self) -> &[Ended] {
         &self.ended
+    }
+
+    /// Each of its reads that was answered.
+    pub fn readings(&self) -> &[Reading] {
+        self.readings
     }
 
     /// The calls of one method, with their results. Panics if any failed.
     pub fn returned(&self, method: &str) -> impl Iterator<Item = (&Call, &Value)> {
-        let calls = self.ended.iter().filter(move |(call, _)| call.method == method);
-        calls.map(|(call, result)| match result {
+        let calls = self.ended.iter().filter(move |ended| ended.call.method == method);
+        calls.map(|Ended { call, result, .. }| match result {
             Ok(value) => (call, value),
             Err(outcome) => panic!("{call:?} ended as {outcome:?}"),
         })
@@ -83,11 +136,42 @@ impl Aftermath<'_> {
     /// Reads the final state. Panics if the view fails.
     pub fn read(&self, view: &Call) -> Value {
         let kernel = self.app.home(&view.actor, self.replays.len() as u32);
-        match self.replays[kernel.0 as usize].query(&view.view()) {
+        let home = &self.replays[kernel.0 as usize];
+        let answer = match home.query(&view.view()) {
+            Answer::NeedsBranches(read) => {
+                let branch = branch_query(&view.actor, &read);
+                let replays = self.replays.iter().take(read.branches as usize);
+                home.query(&combination(&view.view(), read, replays.map(|it| it.query(&branch))))
+            }
+            answer => answer,
+        };
+        match answer {
             Answer::View(Ok(result)) => decode(&result),
             other => panic!("{view:?} gives {other:?}"),
         }
     }
+}
+
+/// What a combined read asks each kernel.
+pub(crate) fn branch_query(actor: &ActorId, read: &BranchRead) -> Query {
+    Query::Branch { actor: actor.clone(), view: read.view.clone(), argument: read.argument.clone() }
+}
+
+/// The last step of a combined read of a view, given the answers of the branches.
+pub(crate) fn combination(
+    view: &Query,
+    read: BranchRead,
+    answers: impl Iterator<Item = Answer>,
+) -> Query {
+    let Query::View { principal, actor, view, argument } = view.clone() else {
+        panic!("{view:?} has no branches");
+    };
+    let result = |answer| match answer {
+        Answer::View(Ok(result)) => result,
+        other => panic!("a branch of {actor} answers {other:?}"),
+    };
+    let branches = Box::new(BranchResults { read, results: answers.map(result).collect() });
+    Query::Combine { principal, actor, view, argument, branches }
 }
 
 /// A value as CBOR.

@@ -3,12 +3,10 @@
 use std::process::Command;
 use std::sync::LazyLock;
 
-use crank_sim::{App, Optimize, Simulator, Tracing, tidewater};
+use crank_sim::{Optimize, Simulator, Tracing, tidewater};
 
-static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| {
-    let app = App::new(crank_forge::app("tidewater"), Optimize::None);
-    Simulator::new(app.with_next(crank_forge::app("tidewater-next")), tidewater::workloads)
-});
+static SIMULATOR: LazyLock<Simulator> =
+    LazyLock::new(|| Simulator::new(tidewater::app(Optimize::None), tidewater::workloads));
 
 fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);

@@ -23,7 +23,7 @@ use crank_kernel::{ActorId, BranchRead, BranchResults, Code, KernelId, Problem, 
 
 use self::pass::{Pass, Progress, Step};
 use crate::context::Context;
-use crate::{Effect, Instant, Reply, Ticket};
+use crate::{Effect, Instant, Remark, Reply, Ticket};
 
 /// The time between the starts of two passes for one read, for each branch. However many clients send that
 /// read, it then costs 8,000 reads of branches a second. With 64 kernels, a reader waits up to 8 ms.
@@ -149,6 +149,9 @@ impl CombinedReads {
                 self.send(StepRead { id, kernel, query, deadline });
             }
             Progress::Again(wanted) => {
+                if id.step == Step::Combine {
+                    cx.remark(running.read.home, Remark::BranchesReadAgain);
+                }
                 let Running { read, readers, .. } = self.end(id.pass);
                 self.enqueue(read, Some(wanted), readers);
             }

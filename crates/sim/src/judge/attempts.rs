@@ -6,9 +6,10 @@ use std::time::Duration;
 use crank_kernel::{BatchIndex, Code, KernelId};
 use crank_node::{Freshness, Instant, NodeId, Operation, Reply, Ticket, Until};
 
-use super::replay::Replay;
+use super::replay::{Admission, Replay};
 use crate::Probes;
 use crate::probe::Probe;
+use crate::shape::ms;
 
 /// How long past its patience an operation may go unanswered, in a node that is being polled.
 const OVERTIME_MAX: Duration = Duration::from_millis(500);
@@ -18,8 +19,8 @@ const OVERTIME_MAX: Duration = Duration::from_millis(500);
 pub(crate) struct Attempts {
     attempts: Vec<Attempt>,
     open: BTreeMap<NodeId, BTreeSet<Ticket>>,
-    /// The latest batch of each kernel that any client has been shown.
-    shown: BTreeMap<KernelId, BatchIndex>,
+    /// Each batch that was the latest of its kernel that any client had been shown, and since when.
+    shown: BTreeMap<KernelId, BTreeMap<BatchIndex, Duration>>,
 }
 
 /// One operation, sent to one node once.
@@ -30,8 +31,10 @@ pub(crate) struct Attempt {
     pub taken_at: Instant,
     due: Option<Instant>,
     pub sent_at: Duration,
-    /// The latest batch that any client had been shown by then.
-    shown: BatchIndex,
+    /// When its node took it, by the simulator's clock.
+    arrived_at: Duration,
+    /// The latest batch of each kernel that any client had been shown when it was sent.
+    shown: BTreeMap<KernelId, BatchIndex>,
     fate: Fate,
 }
 
@@ -51,20 +54,41 @@ impl Attempts {
         operation: Operation,
     ) -> Ticket {
         let ticket = Ticket(self.attempts.len() as u64);
-        let (shown, taken_at) = (self.shown(kernel), Instant::default());
+        let shown = self.shown.keys().map(|&kernel| (kernel, self.shown(kernel))).collect();
+        let (taken_at, arrived_at) = (Instant::default(), sent_at);
         let (due, fate) = (None, Fate::Unknown);
-        self.attempts.push(Attempt { kernel, operation, taken_at, due, sent_at, shown, fate });
+        self.attempts.push(Attempt {
+            kernel,
+            operation,
+            taken_at,
+            due,
+            sent_at,
+            arrived_at,
+            shown,
+            fate,
+        });
         self.open.entry(node).or_default().insert(ticket);
         ticket
     }
 
     /// The latest batch of a kernel that any client has been shown.
     pub fn shown(&self, kernel: KernelId) -> BatchIndex {
-        self.shown.get(&kernel).copied().unwrap_or_default()
+        self.shown.get(&kernel).and_then(|all| all.keys().last()).copied().unwrap_or_default()
     }
 
-    pub fn taken(&mut self, ticket: Ticket, now: Instant, patience: Duration) {
+    /// When a client was first shown a batch, or a later one.
+    pub fn first_shown(&self, kernel: KernelId, batch: BatchIndex) -> Option<Duration> {
+        self.shown.get(&kernel)?.range(batch..).next().map(|(_, at)| *at)
+    }
+
+    /// When an operation was sent.
+    pub fn sent_at(&self, ticket: Ticket) -> Duration {
+        self.attempts[ticket.0 as usize].sent_at
+    }
+
+    pub fn taken(&mut self, at: Duration, ticket: Ticket, now: Instant, patience: Duration) {
         let attempt = &mut self.attempts[ticket.0 as usize];
+        attempt.arrived_at = at;
         (attempt.taken_at, attempt.due) = (now, Some(now + patience + OVERTIME_MAX));
     }
 
@@ -106,10 +130,20 @@ impl Attempts {
     ///
     /// The log is one order and every answer names its place in it, so linearizability needs no
     /// search: a read must be no earlier than anything that anyone was shown before it was sent.
-    pub fn reflected(&mut self, ticket: Ticket, batch: BatchIndex, probes: &mut Probes) {
-        let Attempt { kernel, ref operation, shown, .. } = self.attempts[ticket.0 as usize];
+    pub fn reflected(
+        &mut self,
+        now: Duration,
+        ticket: Ticket,
+        (kernel, batch): (KernelId, BatchIndex),
+        probes: &mut Probes,
+    ) {
+        let Attempt { kernel: home, operation, shown, .. } = &self.attempts[ticket.0 as usize];
+        let shown = shown.get(&kernel).copied().unwrap_or_default();
         if let Operation::Read(_, freshness) = operation {
-            let least = if let Freshness::AtLeast(least) = freshness { *least } else { shown };
+            let least = match freshness {
+                Freshness::AtLeast(least) if kernel == *home => *least,
+                _ => shown,
+            };
             assert!(
                 batch >= least,
                 "promise 4: read #{} ({freshness:?}) reflects batch {batch} of kernel {kernel}, \
@@ -118,18 +152,28 @@ impl Attempts {
             );
             probes.reach_if(batch < shown, Probe::ReadBehindLatest);
         }
-        self.shown.insert(kernel, self.shown(kernel).max(batch));
+        if batch > self.shown(kernel) {
+            self.shown.entry(kernel).or_default().insert(batch, now);
+        }
     }
 
     /// Checks that refused means absent: every admitted request is owed to an attempt that was sent
-    /// in time and was not refused.
-    pub fn audit(&self, replays: &[Replay], probes: &mut Probes) {
+    /// in time and was not refused. If its key had been used before, that attempt must have reached its node
+    /// long after the first request ended, since a copy that is held up inside the cluster may not run again.
+    pub fn audit(&self, replays: &[Replay], key_window_ms: u64, probes: &mut Probes) {
         let mut explained = BTreeSet::new();
         for (ticket, attempt) in self.attempts.iter().enumerate() {
             let Operation::Call(request, _) = &attempt.operation else { continue };
-            let admissions = replays[attempt.kernel.0 as usize].admissions_of(request);
+            let replay = &replays[attempt.kernel.0 as usize];
+            let admissions = replay.admissions_of(request);
+            // Half the window is promised. The rest is slack for the nodes' clocks.
+            let is_late = |earlier: &Admission| {
+                let end = replay.finished(earlier.id).map(|it| replay.cut_at(it.batch));
+                end.is_some_and(|end| attempt.arrived_at > end + ms(key_window_ms / 4))
+            };
+            let may_cause = admissions.iter().take_while(|it| is_late(it)).count() + 1;
             let is_absent = admissions.is_empty();
-            let mine = admissions.iter().filter(|admission| admission.request == *request);
+            let mine = admissions.iter().take(may_cause).filter(|it| it.request == *request);
             let mut mine = mine.filter(|admission| attempt.sent_at <= admission.cut_at);
             match attempt.fate {
                 Fate::Refused(Code::KeyConflict) => {
@@ -149,7 +193,7 @@ impl Attempts {
         for admission in replays.iter().flat_map(Replay::admissions) {
             assert!(
                 explained.contains(&admission.id),
-                "promise 1: every attempt so far was refused, yet this is admitted as {}: {:?}",
+                "promise 1: every attempt so far was refused or a timely repeat, yet this is admitted as {}: {:?}",
                 admission.id,
                 admission.request,
             );

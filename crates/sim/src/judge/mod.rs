@@ -11,7 +11,9 @@
 //! gets past it. That is for the workloads' own checks to find.
 
 mod attempts;
+mod combined;
 mod contact;
+mod escrow;
 mod ledger;
 mod memory;
 mod outbound;
@@ -32,6 +34,7 @@ use crate::probe::Probe;
 use crate::world::{Machine, true_time};
 use crate::{App, Probes, Shape};
 use attempts::{Attempt, Attempts};
+use combined::CombinedRead;
 use contact::Contact;
 use ledger::Ledger;
 use memory::Memory;
@@ -53,6 +56,7 @@ pub(crate) struct Judge {
     pub replicas: Replicas,
     contact: Contact,
     dockets: BTreeMap<KernelId, Docket>,
+    combined_reads: Vec<CombinedRead>,
     key_window_ms: u64,
     memory: Memory,
     /// When a stream last carried a message that it had never carried before.
@@ -96,6 +100,7 @@ impl Judge {
             replicas: Replicas::default(),
             contact: Contact::default(),
             dockets: shape.placement.kernels().map(|kernel| (kernel, docket(kernel))).collect(),
+            combined_reads: Vec::new(),
             key_window_ms: shape.settings.key_window_ms,
             memory: Memory::new(shape),
             last_news: Duration::ZERO,
@@ -157,11 +162,11 @@ impl Judge {
     }
 
     /// A node is about to handle an event.
-    pub fn handling(&mut self, node: NodeId, steady: Instant, event: &Event) {
+    pub fn handling(&mut self, now: Duration, node: NodeId, steady: Instant, event: &Event) {
         match event {
             Event::Message(peer, _) if *peer != node => self.contact.heard(node, *peer, steady),
             Event::Client { ticket, patience, .. } => {
-                self.clients.taken(*ticket, steady, *patience);
+                self.clients.taken(now, *ticket, steady, *patience);
             }
             _ => {}
         }
@@ -312,8 +317,15 @@ impl Judge {
             (Operation::Read(query, _), Reply::Read(answer, batch)) => {
                 (batch, Statement::Read(query, answer))
             }
-            (Operation::Read(..), Reply::Combined(combined)) => {
-                return self.clients.reflected(ticket, combined.batch, probes);
+            (Operation::Read(view, _), Reply::Combined(answer)) => {
+                probes.reach(Probe::ReadCombined);
+                let read = CombinedRead { at: now, by: node, home: kernel, view, answer };
+                for (kernel, batch) in read.batches() {
+                    self.clients.reflected(now, ticket, (kernel, batch), probes);
+                    let claim = format_args!("n{node}'s combined read #{}", ticket.0);
+                    self.docket(kernel).ledger.pin(batch, &claim);
+                }
+                return self.combined_reads.push(read);
             }
             (Operation::Command(command), Reply::Done(batch)) => (batch, Statement::Done(command)),
             (Operation::Directive(directive), Reply::Done(batch)) => {
@@ -321,7 +333,7 @@ impl Judge {
             }
             _ => panic!("n{node} gives #{} an answer of the wrong kind: {reply:?}", ticket.0),
         };
-        self.clients.reflected(ticket, batch, probes);
+        self.clients.reflected(now, ticket, (kernel, batch), probes);
         self.docket(kernel).claim(batch, Claim { at: now, by: node, statement });
     }
 
@@ -422,7 +434,8 @@ impl Judge {
             replay
         });
         let replays: Vec<Replay> = replays.collect();
-        self.clients.audit(&replays, probes);
+        self.clients.audit(&replays, self.key_window_ms, probes);
+        self.audit_combined_reads(app, shape);
         replays
     }
 

@@ -12,6 +12,7 @@ use crank_kernel::{
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
 
+use super::escrow;
 use super::twin::Twin;
 use crate::probe::Probe;
 use crate::trace::brief;
@@ -74,6 +75,8 @@ pub(crate) struct Replay {
     twin: Twin,
     /// Every batch so far, with its hash.
     history: Vec<Recorded>,
+    /// When each of them was cut.
+    cuts: Vec<Duration>,
     sum: RootSum,
     /// The root, if the last batch asked for a checkpoint.
     root: Option<Hash>,
@@ -104,6 +107,7 @@ impl Replay {
             kernel: Kernel::new(id, settings.clone(), app.sandbox.clone()),
             twin: Twin::new(id, settings.clone(), app.sandbox.clone()),
             history: Vec::new(),
+            cuts: Vec::new(),
             sum: RootSum::default(),
             root: Some(RootSum::default().root()),
             waiting: BTreeMap::new(),
@@ -122,7 +126,9 @@ impl Replay {
 
     pub fn run(&mut self, bytes: &Bytes, cut_at: Duration, probes: &mut Probes) {
         let batch = Batch::decode(bytes).expect("a committed batch decodes");
-        let outputs = self.kernel.run(&batch).expect("a lone kernel has no faults");
+        let outputs = self.kernel.run_observed(&batch, &mut |it| escrow::probe(&it, probes));
+        let outputs = outputs.expect("a lone kernel has no faults");
+        self.cuts.push(cut_at);
         self.twin.follow(&batch, &self.kernel, &outputs);
         let (index, hash) = (outputs.batch, outputs.hash);
         self.history.push(Recorded { index, batch: bytes.clone(), hash });
@@ -290,6 +296,10 @@ impl Replay {
 
     pub fn batch(&self) -> BatchIndex {
         self.kernel.batch()
+    }
+
+    pub fn cut_at(&self, batch: BatchIndex) -> Duration {
+        self.cuts[batch.0 as usize - 1]
     }
 
     pub fn history(&self) -> &[Recorded] {

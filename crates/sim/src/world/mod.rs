@@ -268,7 +268,7 @@ impl World {
                 }
                 _ => self.trace.detail(self.now, format_args!("n{node} <- {event:?}")),
             }
-            self.judge.handling(node, clocks.steady, &event);
+            self.judge.handling(self.now, node, clocks.steady, &event);
             process.node.handle(clocks, event);
         }
         let effects = process.node.poll(clocks);

@@ -1,0 +1,93 @@
+//! Checks that each combined read is what the true logs give at the batches that it names.
+//!
+//! Its steps depend on each other across kernels, so each step takes one more replay of the logs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::{Answer, Batch, BatchIndex, Kernel, KernelId, Query};
+use crank_node::{Combined, NodeId};
+
+use super::Judge;
+use crate::workload::{branch_query, combination};
+use crate::{App, Shape};
+
+/// A node's answer to a view of a split actor.
+#[derive(Debug)]
+pub(super) struct CombinedRead {
+    pub at: Duration,
+    pub by: NodeId,
+    pub home: KernelId,
+    pub view: Query,
+    pub answer: Combined,
+}
+
+/// A question for the state of a kernel after a batch.
+type Question = (KernelId, BatchIndex, Query);
+
+impl Judge {
+    pub(super) fn audit_combined_reads(&self, app: &App, shape: &Shape) {
+        let ask = |questions: Vec<Question>| self.replay_for(app, shape, &questions).into_iter();
+        let at_home = |read: &CombinedRead, query| (read.home, read.answer.batch, query);
+        let reads = &self.combined_reads;
+        let plain = ask(reads.iter().map(|read| at_home(read, read.view.clone())).collect());
+
+        let (mut unanswered, mut questions) = (Vec::new(), Vec::new());
+        for (read, answer) in reads.iter().zip(plain) {
+            let (Answer::NeedsBranches(wanted), Query::View { actor, .. }) = (&answer, &read.view)
+            else {
+                // The actor had merged by the time that the home was read.
+                read.check(&answer);
+                continue;
+            };
+            let batches = read.answer.branches.get(..wanted.branches as usize);
+            let batches = batches.unwrap_or_else(|| panic!("promise 4: {read:?} omits a branch"));
+            let branches = (0..).map(KernelId).zip(batches);
+            questions.extend(branches.map(|(id, &batch)| (id, batch, branch_query(actor, wanted))));
+            unanswered.push((read, wanted.clone()));
+        }
+
+        let mut parts = ask(questions);
+        let last_steps = unanswered.iter().map(|(read, wanted)| {
+            let parts = parts.by_ref().take(wanted.branches as usize);
+            at_home(read, combination(&read.view, wanted.clone(), parts))
+        });
+        let answers = ask(last_steps.collect());
+        unanswered.iter().zip(answers).for_each(|((read, _), answer)| read.check(&answer));
+    }
+
+    /// Runs each true log as far as it takes to answer the questions, and gives the answers in their order.
+    fn replay_for(&self, app: &App, shape: &Shape, questions: &[Question]) -> Vec<Answer> {
+        let mut sorted: Vec<_> = questions.iter().enumerate().collect();
+        sorted.sort_by_key(|(_, (_, batch, _))| *batch);
+        let (mut replays, mut answers) = (BTreeMap::new(), BTreeMap::new());
+        for (place, &(id, batch, ref query)) in sorted {
+            let (kernel, log) = replays.entry(id).or_insert_with(|| {
+                (Kernel::new(id, shape.settings.clone(), app.sandbox.clone()), self.true_log(id))
+            });
+            while kernel.batch() < batch {
+                let (_, bytes) = log.next().expect("a batch that a read names is pinned");
+                let batch = Batch::decode(bytes).expect("a committed batch decodes");
+                kernel.run(&batch).expect("a lone kernel has no faults");
+            }
+            answers.insert(place, kernel.query(query).expect("a lone kernel has no faults"));
+        }
+        answers.into_values().collect()
+    }
+}
+
+impl CombinedRead {
+    /// Every batch that it names.
+    pub fn batches(&self) -> impl Iterator<Item = (KernelId, BatchIndex)> {
+        let branches = (0..).map(KernelId).zip(self.answer.branches.iter().copied());
+        branches.chain([(self.home, self.answer.batch)])
+    }
+
+    fn check(&self, expected: &Answer) {
+        let Self { at, by, view, answer, .. } = self;
+        assert!(
+            *expected == Answer::View(answer.result.clone()),
+            "promise 4: at {at:?} n{by} answers {view:?} with {answer:?}, but the replays give {expected:?}"
+        );
+    }
+}
