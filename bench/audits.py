@@ -13,7 +13,7 @@ from pathlib import Path
 from rig import RigError
 from trading import MARKET, Workload, load_options
 
-DELIVERIES_A_SETTLEMENT = 9
+DELIVERIES_A_SETTLEMENT = {"five": 5, "nine": 9}
 #: Far less than a vat may have waiting, so that the drill is never parked.
 FLOOD_STEP = 200_000
 TRACES = 12
@@ -48,7 +48,7 @@ def history(rig, settings, make):
 
 def trade(cluster, settings):
     """At a set rate, so that batches are as small as they are in life and not as large as at saturation."""
-    seconds = -(-settings["count"] // (DELIVERIES_A_SETTLEMENT * settings["rate"]))
+    seconds = -(-settings["count"] // (DELIVERIES_A_SETTLEMENT[settings["protocol"]] * settings["rate"]))
     report, _ = cluster.tidewater(*load_options(settings | {"seconds": seconds}))
     if not report["ok"]:
         raise RigError(f"the trading failed: {report['findings']}")

@@ -12,7 +12,9 @@ import tempfile
 import time
 
 # Contract, firms, contract, firms, contract. The two firms work side by side.
-SINGLE_HOPS = {"floor_ms": 5}
+# With five deliveries and plain ids it is contract, first firm, second firm, first firm, contract.
+# A contract beside its first firm saves two of those hops.
+SINGLE_HOPS = {"floor_ms": 5, "beside_floor_ms": 3}
 # Eleven calls and eleven replies after the first drill's batch. Forwarded, the answer takes one hop
 # back to the kernel that keeps the request's key.
 RELAY_HOPS = {"plain_floor_ms": 1 + 11 + 11, "forwarded_floor_ms": 1 + 11 + 1}

@@ -39,9 +39,9 @@ def on_restate(run):
     """The same workload, on a Restate cluster instead of ours."""
 
     def run_on_restate(rig, settings):
-        restate = Restate(install(), rig.generator, rig.folder)
+        restate = Restate(install(), rig.generator, rig.folder, rig.build.protocol)
         with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as child:
-            return child.submit(run_isolated, run, restate, settings).result()
+            return child.submit(run_isolated, run, restate, settings | {"ids": "plain"}).result()
 
     return run_on_restate
 
@@ -81,8 +81,8 @@ def run_isolated(run, restate, settings):
 class Restate:
     """Starts Restate clusters, as `Rig` starts ours."""
 
-    def __init__(self, server, generator, folder):
-        self.server, self.generator, self.folder = server, generator, folder
+    def __init__(self, server, generator, folder, protocol):
+        self.server, self.generator, self.folder, self.protocol = server, generator, folder, protocol
 
     @contextlib.contextmanager
     def cluster(self, _settings):
@@ -96,7 +96,7 @@ class Restate:
                 return stack.enter_context(running(["sh", "-c", 'exec "$@" 2>&1', "-", *words], stdout=log))
 
             processes = [start(self.server, "--config-file", configure(folder, node)) for node in NODES]
-            processes.append(start(PROGRAM, "service", SERVICE))
+            processes.append(start(PROGRAM, "service", SERVICE, self.protocol))
             start(PROGRAM, "adapter", ADAPTER, *INGRESSES)
             post(f"http://{ADMIN}/deployments", {"uri": f"http://{SERVICE}"})
             for number, ingress in enumerate(20 * INGRESSES):

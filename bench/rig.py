@@ -24,13 +24,20 @@ PR_SET_PDEATHSIG = 1
 
 
 class Build:
-    """What `cargo xtask build` leaves in a checkout."""
+    """What `cargo xtask build` leaves in a checkout, with the app that settles by one protocol."""
 
-    def __init__(self, checkout):
-        target = Path(checkout).resolve() / "target"
-        self.crank = target / "release/crank"
-        self.tidewater = target / "release/tidewater"
-        self.app = target / "apps/tidewater.wasm"
+    def __init__(self, checkout, protocol=None):
+        checkout = Path(checkout).resolve()
+        self.crank = checkout / "target/release/crank"
+        self.tidewater = checkout / "target/release/tidewater"
+        self.app, nine = (checkout / f"target/apps/{name}.wasm" for name in ("tidewater", "tidewater-nine"))
+        # In earlier versions, Tidewater itself takes nine deliveries.
+        has_both = nine.exists() or (checkout / "apps/tidewater/nine").exists()
+        self.protocol = protocol or ("five" if has_both else "nine")
+        if self.protocol == "five" and not has_both:
+            raise RigError(f"{checkout} has only the protocol of nine deliveries")
+        if self.protocol == "nine" and has_both:
+            self.app = nine
 
 
 class Rig:

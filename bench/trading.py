@@ -12,6 +12,9 @@ MARKET = CLUSTER | {
     "firms": 30_000,
     "contracts": 200_000,
     "skew": "uniform",
+    "ids": "beside",
+    "funding": "plenty",
+    "reads": "even",
     "rate": 0,
     "in_flight": None,
     "warmup": 3,
@@ -22,9 +25,9 @@ PEAK = MARKET | {"kernels": 64, "contracts": 2_000_000, "skew": "clearing", "rat
 
 
 def load_options(settings):
-    options = flags(settings, "firms", "contracts", "skew", "rate", "warmup", "seconds", "seed")
+    options = flags(settings, "firms", "contracts", "skew", "ids", "funding", "rate", "warmup", "seconds", "seed")
     options += flags(settings, "in_flight") if settings["in_flight"] else []
-    return ["load", *options] + (["--settle-only"] if settings["settle_only"] else [])
+    return ["load", *options] + (["--settle-only"] if settings["settle_only"] else flags(settings, "reads"))
 
 
 def small_market(seconds, rate, seed, contracts_on, firms_on):

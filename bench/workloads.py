@@ -10,7 +10,7 @@ from trading import CLUSTER, MARKET, PEAK, Workload, load_options
 
 LOAD_FIGURES = (
     "ok settled_per_s offered_per_s p50_ms p99_ms p999_ms worst_second_p99_ms longest_gap_ms "
-    "refused unknown attempts_refused attempts_unknown opening_s findings"
+    "read_p50_ms read_p99_ms rejected rejected_share refused unknown attempts_refused attempts_unknown opening_s findings"
 ).split()
 KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settlement node_mib".split()
 
@@ -63,6 +63,22 @@ for skew in ("uniform", "zipf", "clearing"):
     skewed = MARKET | {"skew": skew}
     WORKLOADS[f"saturate-{skew}"] = Workload(f"as fast as it goes, {skew} skew", load, skewed, KEY_FIGURES)
     WORKLOADS[f"half-{skew}"] = Workload("the waits at half of that", half_of_saturation, skewed, KEY_FIGURES)
+WORKLOADS["saturate-wide"] = Workload(
+    "as fast as it goes, clearing skew, on 64 kernels",
+    load,
+    MARKET | {"kernels": 64, "contracts": 500_000, "skew": "clearing", "in_flight": 8_192},
+    KEY_FIGURES,
+)
+for name, about, changes in (
+    ("beside", "30,000 requests a second on 64 kernels, clearing skew", {}),
+    ("plain", "the same with plain ids", {"ids": "plain"}),
+    ("exact", "the same with just the funds that the run spends", {"funding": "exact"}),
+    ("thin", "the same with the large firms short at times", {"funding": "thin"}),
+    ("reads", "the same with reads of the cash of firms, as often as they trade", {"reads": "skewed"}),
+    ("moving", "the same with other firms busy every 5 s", {"skew": "moving"}),
+):
+    settings = PEAK | {"contracts": 500_000, "rate": 30_000, "seconds": 20} | changes
+    WORKLOADS[f"paced-{name}"] = Workload(about, load, settings, [*KEY_FIGURES, "read_p99_ms", "rejected_share"])
 WORKLOADS["single"] = Workload(
     "one client, one settlement at a time",
     with_floor(load, SINGLE_HOPS),

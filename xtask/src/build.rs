@@ -19,7 +19,8 @@ pub struct Built {
 impl Options {
     pub fn run(self) -> Result<()> {
         let Built { crank, tidewater, tidewater_wasm } = release()?;
-        for product in [crank, tidewater, tidewater_wasm] {
+        let nine = crank_forge::build_app("tidewater-nine", true)?;
+        for product in [crank, tidewater, tidewater_wasm, nine] {
             println!("{}", product.display());
         }
         Ok(())

@@ -43,6 +43,13 @@ pub struct Leg {
     pub shares: i64,
 }
 
+/// A whole trade, as its first firm sees it.
+#[derive(Serialize, Deserialize)]
+pub struct Exchange {
+    pub leg: Leg,
+    pub second: String,
+}
+
 /// The result of `balance`, and without its counts the argument of `open`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -54,11 +61,19 @@ pub struct Balance {
     notices_out_of_order: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Step {
     Hold,
     Commit,
     Release,
+    /// A hold and its commit at once.
+    Apply,
+}
+
+/// The keys that a step has changed, not yet written.
+struct Changed {
+    books: Books,
+    page: Option<(Page, String)>,
 }
 
 #[restate_sdk::object(name = "firm")]
@@ -98,6 +113,33 @@ impl Firm {
         take(Step::Release, &ctx, leg.0).await
     }
 
+    /// Makes this firm's leg if the second firm makes the other. The object's lock serves as the hold.
+    #[handler]
+    async fn exchange(&self, ctx: ObjectContext<'_>, trade: Json<Exchange>) -> HandlerResult<bool> {
+        let Exchange { leg, second } = trade.0;
+        if second == ctx.key() {
+            let both_given = Leg { cash: -leg.cash.abs(), shares: -leg.shares.abs(), ..leg };
+            return Ok(prepare(Step::Apply, &ctx, both_given).await?.is_some());
+        }
+        let opposite = Leg { symbol: leg.symbol.clone(), cash: -leg.cash, shares: -leg.shares };
+        let Some(changed) = prepare(Step::Apply, &ctx, leg).await? else { return Ok(false) };
+        let settled = ctx.object_client::<FirmClient>(second).decide(Json(opposite)).call().await?;
+        if settled {
+            changed.write(&ctx);
+        }
+        Ok(settled)
+    }
+
+    #[handler]
+    async fn decide(&self, ctx: ObjectContext<'_>, leg: Json<Leg>) -> HandlerResult<bool> {
+        take(Step::Apply, &ctx, leg.0).await
+    }
+
+    #[handler]
+    async fn cash(&self, ctx: SharedObjectContext<'_>) -> HandlerResult<i64> {
+        Ok(decode::<Books>(ctx.get(BOOKS).await?)?.cash.owned)
+    }
+
     #[handler]
     async fn balance(&self, ctx: SharedObjectContext<'_>) -> HandlerResult<Json<Balance>> {
         let Books { cash, open_holds, pages, mut shares } = decode(ctx.get(BOOKS).await?)?;
@@ -110,8 +152,12 @@ impl Firm {
     }
 }
 
-/// Takes one step with a leg, unless it is a hold and the firm is short.
+/// Takes one step with a leg, unless the firm is short.
 async fn take(step: Step, ctx: &ObjectContext<'_>, leg: Leg) -> HandlerResult<bool> {
+    Ok(prepare(step, ctx, leg).await?.map(|changed| changed.write(ctx)).is_some())
+}
+
+async fn prepare(step: Step, ctx: &ObjectContext<'_>, leg: Leg) -> HandlerResult<Option<Changed>> {
     let mut books: Books = decode(ctx.get(BOOKS).await?)?;
     let mut page = None;
     if let Some(name) = books.page_of(&leg.symbol) {
@@ -120,14 +166,30 @@ async fn take(step: Step, ctx: &ObjectContext<'_>, leg: Leg) -> HandlerResult<bo
     let shares = page.as_mut().map_or(&mut books.shares, |(page, _)| page);
     let shares = shares.entry(leg.symbol).or_default();
     if !(books.cash.take(step, leg.cash) && shares.take(step, leg.shares)) {
-        return Ok(false);
+        return Ok(None);
     }
-    books.open_holds = if step == Step::Hold { books.open_holds + 1 } else { books.open_holds - 1 };
-    if let Some((page, name)) = &page {
-        ctx.set(name, encode(page));
+    books.open_holds = books.open_holds.wrapping_add_signed(step.holds());
+    Ok(Some(Changed { books, page }))
+}
+
+impl Changed {
+    fn write(self, ctx: &ObjectContext<'_>) {
+        if let Some((page, name)) = &self.page {
+            ctx.set(name, encode(page));
+        }
+        ctx.set(BOOKS, encode(&self.books));
     }
-    ctx.set(BOOKS, encode(&books));
-    Ok(true)
+}
+
+impl Step {
+    /// By how much it changes the number of holds.
+    fn holds(self) -> i64 {
+        match self {
+            Self::Hold => 1,
+            Self::Commit | Self::Release => -1,
+            Self::Apply => 0,
+        }
+    }
 }
 
 impl Books {
@@ -139,9 +201,8 @@ impl Books {
 
 impl Account {
     fn take(&mut self, step: Step, change: i64) -> bool {
-        let outgoing = (-change).max(0);
-        self.outgoing += if step == Step::Hold { outgoing } else { -outgoing };
-        self.owned += if step == Step::Commit { change } else { 0 };
+        self.outgoing += step.holds() * (-change).max(0);
+        self.owned += if matches!(step, Step::Commit | Step::Apply) { change } else { 0 };
         self.outgoing <= self.owned
     }
 }

@@ -1,4 +1,4 @@
-//! Tidewater Exchange on Restate: the same actors, the same nine deliveries, the same generator.
+//! Tidewater Exchange on Restate: the same actors, the same five or nine deliveries, the same generator.
 //!
 //! ```text
 //! tidewater load -> adapter -> Restate's ingress -> its log and partitions -> service
@@ -27,22 +27,27 @@ const SERVICE_THREADS: usize = 3;
 
 fn main() -> Result<()> {
     match Vec::from_iter(std::env::args().skip(1)).as_slice() {
-        [role, address] if role == "service" => Builder::new_multi_thread()
+        [role, address, protocol] if role == "service" => Builder::new_multi_thread()
             .worker_threads(SERVICE_THREADS)
             .enable_all()
             .build()?
-            .block_on(serve_objects(address)),
+            .block_on(serve_objects(address, protocol.parse()?)),
         [role, address, ingresses @ ..] if role == "adapter" && !ingresses.is_empty() => {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(adapter::serve(address, ingresses))
         }
-        _ => bail!("usage: tidewater-restate (service ADDRESS | adapter ADDRESS INGRESS_URL..)"),
+        _ => bail!(
+            "usage: tidewater-restate (service ADDRESS five|nine | adapter ADDRESS INGRESS_URL..)"
+        ),
     }
 }
 
 /// The SDK's own server leaves Nagle's algorithm on, which would hold back its many small frames.
-async fn serve_objects(address: &str) -> Result<()> {
-    let objects = Endpoint::builder().bind(contract::Contract).bind(firm::Firm).bind(drill::Drill);
+async fn serve_objects(address: &str, protocol: contract::Protocol) -> Result<()> {
+    let objects = Endpoint::builder()
+        .bind(contract::Contract { protocol })
+        .bind(firm::Firm)
+        .bind(drill::Drill);
     let (objects, listener) =
         (HyperEndpoint::new(objects.build()), TcpListener::bind(address).await?);
     loop {
