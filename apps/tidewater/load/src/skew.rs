@@ -86,6 +86,15 @@ mod tests {
     }
 
     #[test]
+    fn a_contract_goes_beside_its_smaller_firm_if_that_is_known_and_small() {
+        let sides = [(0, 700), (700, 0), (1, 3), (9, 8)];
+        let beside = |skew: Skew| sides.map(|(buyer, seller)| skew.smaller(buyer, seller));
+        assert_eq!(beside(Skew::Clearing), [Some(700), Some(700), None, Some(9)]);
+        assert_eq!(beside(Skew::Zipf), [Some(700), Some(700), None, None]);
+        assert_eq!(beside(Skew::Moving), [Some(0), Some(700), Some(1), Some(9)]);
+    }
+
+    #[test]
     fn each_skew_has_its_shape() {
         let harmonic = |n: u32| (1..=n).map(|k| 1.0 / f64::from(k)).sum::<f64>();
         for (skew, largest, expected) in [

@@ -155,10 +155,12 @@ impl<'a> Floor<'a> {
         check: impl FnOnce(&T) -> Verdict,
     ) -> Ending {
         let mark = self.mark(client, &request);
+        let marks = self.chains.mark_all();
         match client.send(&request).await {
             Ok(answer) => {
                 let verdict = decode(&answer).and_then(|read| check(&read));
-                self.judge(&request, verdict.and(self.chains.check_read(mark, &answer)));
+                let verdict = verdict.and(self.chains.check_read(mark, &answer));
+                self.judge(&request, verdict.and(self.chains.check_batches(&marks, &answer)));
                 Ending { fate: Fate::Read, attempts: answer.attempts, kernel: answer.kernel }
             }
             Err(error) => Ending::unanswered(self.fate_of(&request, &error), error.attempts),

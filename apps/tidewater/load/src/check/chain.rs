@@ -1,6 +1,7 @@
 //! Whether answers fit one order for each kernel: batches never go back, and each has one hash.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use crank_client::Answer;
 use parking_lot::Mutex;
@@ -12,17 +13,18 @@ use super::{Verdict, require};
 const HASHES_KEPT: u64 = 1024;
 /// Kernels share this many locks.
 const SHARDS: u32 = 64;
+/// No cluster has more kernels than slots.
+const KERNELS_MAX: usize = 1 << 16;
 
 pub(crate) struct Chains {
-    shards: Vec<Mutex<HashMap<u32, Chain>>>,
+    /// The latest batch that any answer has named, by kernel. Those from `kernels` on are 0.
+    latest: Vec<AtomicU64>,
+    kernels: AtomicUsize,
+    shards: Vec<Mutex<Hashes>>,
 }
 
-#[derive(Default)]
-struct Chain {
-    latest: u64,
-    /// A batch and a digest of its hash, by the batch's remainder.
-    hashes: HashMap<u64, (u64, u64)>,
-}
+/// A batch and a digest of its hash, by kernel and the batch's remainder.
+type Hashes = HashMap<(u32, u64), (u64, u64)>;
 
 /// The latest batch that any answer from a kernel had named when a request was sent.
 #[derive(Debug, Clone, Copy)]
@@ -33,11 +35,40 @@ pub(crate) struct Mark {
 
 impl Chains {
     pub fn new() -> Self {
-        Self { shards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+        Self {
+            latest: (0..KERNELS_MAX).map(|_| AtomicU64::new(0)).collect(),
+            kernels: AtomicUsize::new(0),
+            shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
+        }
     }
 
     pub fn mark(&self, kernel: u32) -> Mark {
-        Mark { kernel, batch: self.with(kernel, |chain| chain.latest) }
+        Mark { kernel, batch: self.latest[kernel as usize].load(SeqCst) }
+    }
+
+    /// The latest batch of every kernel, to take before reading an actor that may be split.
+    pub fn mark_all(&self) -> Vec<u64> {
+        self.latest[..self.kernels.load(SeqCst)].iter().map(|batch| batch.load(SeqCst)).collect()
+    }
+
+    /// A combined read reflects at least the marked batch of each kernel that it lists.
+    pub fn check_batches(&self, marks: &[u64], answer: &Answer) -> Verdict {
+        let mut kernels = Vec::with_capacity(answer.batches.len());
+        for listed in &answer.batches {
+            let (kernel, batch) = (listed.kernel, listed.batch);
+            let seen = marks.get(kernel as usize).copied().unwrap_or(0);
+            require!(
+                batch >= seen,
+                "from batch {batch} of kernel {kernel}, though {seen} had been seen"
+            );
+            self.note(kernel, batch)?;
+            kernels.push(kernel);
+        }
+        kernels.sort_unstable();
+        require!(kernels.is_sorted_by(|a, b| a < b), "`batches` lists a kernel twice");
+        let has_home = answer.kernel.is_some_and(|home| kernels.contains(&home));
+        require!(has_home || kernels.is_empty(), "`batches` leaves out the home");
+        Ok(())
     }
 
     /// A read reflects at least the marked batch.
@@ -57,18 +88,23 @@ impl Chains {
             require!(kernel == routed, "kernel {kernel} answered for kernel {routed}");
             require!(batch >= seen + past_mark, "from batch {batch}, though {seen} had been seen");
         }
-        let digest = answer.hash.as_ref().map(|hash| xxh3_64(hash.as_bytes()));
-        self.with(kernel, |chain| {
-            chain.latest = chain.latest.max(batch);
-            let Some(digest) = digest else { return Ok(()) };
-            let earlier = chain.hashes.insert(batch % HASHES_KEPT, (batch, digest));
-            let differs = earlier.is_some_and(|earlier| earlier.0 == batch && earlier.1 != digest);
-            require!(!differs, "batch {batch} of kernel {kernel} has two hashes");
-            Ok(())
-        })
+        self.note(kernel, batch)?;
+        let Some(hash) = &answer.hash else { return Ok(()) };
+        let digest = xxh3_64(hash.as_bytes());
+        let shard = &self.shards[(kernel % SHARDS) as usize];
+        let earlier = shard.lock().insert((kernel, batch % HASHES_KEPT), (batch, digest));
+        let differs = earlier.is_some_and(|earlier| earlier.0 == batch && earlier.1 != digest);
+        require!(!differs, "batch {batch} of kernel {kernel} has two hashes");
+        Ok(())
     }
 
-    fn with<T>(&self, kernel: u32, work: impl FnOnce(&mut Chain) -> T) -> T {
-        work(self.shards[(kernel % SHARDS) as usize].lock().entry(kernel).or_default())
+    fn note(&self, kernel: u32, batch: u64) -> Verdict {
+        let latest = self.latest.get(kernel as usize).ok_or("no kernel has such a number")?;
+        // Most answers bring no news, and a write would slow the other threads.
+        if batch > latest.load(SeqCst) {
+            latest.fetch_max(batch, SeqCst);
+            self.kernels.fetch_max(kernel as usize + 1, SeqCst);
+        }
+        Ok(())
     }
 }

@@ -55,6 +55,23 @@ fn a_balance_may_or_may_not_show_a_trade_only_while_they_overlap() {
 }
 
 #[test]
+fn a_balance_shows_both_halves_of_a_leg_in_flight_or_neither() {
+    let market = market();
+    let (books, contract) = (Books::new(&market, true), contract_between(&market, 0, 1));
+    let (before, _in_flight) = ([0, 1].map(|firm| books.firm(firm)), books.offer(contract, TRADE));
+    for (firm, sign) in [(0, 1), (1, -1)] {
+        let passes = |(cash, shares): (i64, i64)| {
+            let mut read = opening_balance(&market, firm);
+            read.cash = read.cash.wrapping_add_signed(-sign * cash);
+            let held = read.holdings.get_mut(&symbol_name(market.terms(contract).symbol)).unwrap();
+            *held = held.wrapping_add_signed(sign * shares);
+            books.check_balance(firm, &before[firm as usize], &read).is_ok()
+        };
+        assert_eq!([(0, 0), (30, 3), (30, 0), (0, 3)].map(passes), [true, true, false, false]);
+    }
+}
+
+#[test]
 fn a_summary_shows_whole_trades_and_never_goes_back() {
     let market = market();
     let (books, contract) = (Books::new(&market, true), contract_between(&market, 0, 1));

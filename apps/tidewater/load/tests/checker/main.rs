@@ -58,7 +58,7 @@ fn run_copies(load: &Load) -> [Report; 3] {
 #[test]
 fn an_honest_exchange_passes_at_every_skew_and_rejects_some_trades() {
     let (_runtime, load) = stage(None, false);
-    for skew in [Skew::Uniform, Skew::Zipf, Skew::Clearing] {
+    for skew in [Skew::Uniform, Skew::Zipf, Skew::Clearing, Skew::Moving] {
         let report = run(&Load { skew, ..load.clone() });
         assert!(report.ok && report.rejected > 0 && report.reads.count > 0, "{report}");
     }
@@ -125,12 +125,40 @@ fn each_lie_is_caught() {
         (Lie::NamesAnOldBatch, "from batch 1,"),
         (Lie::ReopensABatch, "had been seen"),
         (Lie::Stalls, "stalled"),
+        (Lie::ShowsNegativeCash, "is not an amount"),
+        (Lie::ListsAnOldBatch, "batch 1 of kernel 1,"),
+        (Lie::ListsAKernelTwice, "a kernel twice"),
+        (Lie::LeavesOutTheHome, "leaves out the home"),
     ] {
         let (_runtime, load) = stage(Some(lie), false);
         // One at a time, so that no overlap excuses the lie.
         let report = run(&Load { in_flight: Some(1), ..load });
         let named = report.findings.iter().any(|found| found.contains(finding));
         assert!(!report.ok && named, "{lie:?}: {report}");
+    }
+}
+
+#[test]
+fn lies_about_cash_and_about_funded_trades_are_caught() {
+    for (lie, funding, copies, finding) in [
+        (Lie::ShowsAnOldBalance, Funding::Exact, 1, "its cash is"),
+        (Lie::ShowsNegativeCash, Funding::Thin, 3, "its cash is 18446744073709551611"),
+        (Lie::RejectsTheFunded, Funding::Exact, 3, "funded for the whole run"),
+        (Lie::RejectsTheFunded, Funding::Thin, 1, "neither side can have been short"),
+    ] {
+        let (_runtime, load) = stage(Some(lie), false);
+        let load = Load { funding, reads: Reads::Skewed, skew: Skew::Clearing, ..paced(load) };
+        let reports = if copies == 1 { vec![run(&load)] } else { run_copies(&load).into() };
+        let findings: Vec<_> = reports.into_iter().flat_map(|report| report.findings).collect();
+        assert!(findings.len() == 1 && findings[0].contains(finding), "{lie:?}: {findings:?}");
+    }
+}
+
+#[test]
+fn funding_that_follows_the_schedule_needs_a_rate() {
+    for funding in [Funding::Exact, Funding::Thin] {
+        let load = Load { funding, rate: 0.0, ..Load::against("http://127.0.0.1:1") };
+        assert!(load.validate().unwrap_err().to_string().contains("need a --rate"));
     }
 }
 

@@ -34,6 +34,11 @@ pub enum Lie {
     NamesAnOldBatch,
     ReopensABatch,
     Stalls,
+    RejectsTheFunded,
+    ShowsNegativeCash,
+    ListsAnOldBatch,
+    ListsAKernelTwice,
+    LeavesOutTheHome,
 }
 
 #[derive(Default)]
@@ -136,8 +141,13 @@ impl StandIn {
     }
 
     fn view(&mut self, line: &Line) -> String {
+        let mut batches = String::new();
         let result = if let Some(mut balance) = self.firms.get(&line.id).cloned() {
             balance.cash += u64::from(self.tells(Lie::ShowsAnOldBalance)) * 1_000_000;
+            if self.tells(Lie::ShowsNegativeCash) {
+                balance.cash = (-5i64).cast_unsigned();
+            }
+            batches = format!(r#","batches":{}"#, self.batches());
             if line.method == "cash" { json!(balance.cash) } else { json!(balance) }
         } else if let Some(summary) = self.contracts.get(&line.id).cloned() {
             match summary.settled_count > 2 && self.tells(Lie::ShowsAnOldSummary) {
@@ -148,7 +158,15 @@ impl StandIn {
             return problem(422, "failed");
         };
         let batch = if self.tells(Lie::NamesAnOldBatch) { 1 } else { self.batch };
-        format!(r#""status":200,"result":{result},"kernel":0,"batch":{batch}"#)
+        format!(r#""status":200,"result":{result},"kernel":0,"batch":{batch}{batches}"#)
+    }
+
+    /// Every firm is read as if it had a branch on a second kernel.
+    fn batches(&mut self) -> Value {
+        let home = if self.tells(Lie::LeavesOutTheHome) { 2 } else { 0 };
+        let branch = if self.tells(Lie::ListsAKernelTwice) { 0 } else { 1 };
+        let batch = if self.tells(Lie::ListsAnOldBatch) { 1 } else { self.batch };
+        json!([{"kernel": home, "batch": self.batch}, {"kernel": branch, "batch": batch}])
     }
 
     fn call(&mut self, key: &str, line: &Line) -> String {
@@ -200,6 +218,9 @@ impl StandIn {
         let shares = self.firms[seller].holdings.get(symbol).copied().unwrap_or(0);
         if cash < trade.qty * trade.price || shares < trade.qty {
             return self.tells(Lie::SettlesTheInsolvent);
+        }
+        if self.tells(Lie::RejectsTheFunded) {
+            return false;
         }
         if cash.min(shares) < 1 << 40 {
             self.transfer(contract, trade);
