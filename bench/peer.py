@@ -41,7 +41,7 @@ def on_restate(run):
     def run_on_restate(rig, settings):
         restate = Restate(install(), rig.generator, rig.folder, rig.build.protocol)
         with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as child:
-            return child.submit(run_isolated, run, restate, settings | {"ids": "plain"}).result()
+            return child.submit(run_isolated, run, restate, settings).result()
 
     return run_on_restate
 

@@ -15,6 +15,7 @@ RESTATE_IN_FLIGHT = 512
 
 def contest(name, run, hops, compared, restate_changes):
     """`restate-NAME` and `versus-NAME`, with the settings of our own workload but for reads."""
+    restate_changes = restate_changes | {"ids": "plain"}
     ours = OURS.get(name) or OURS[f"saturate-{name}"]
     settings = ours.settings | ({"settle_only": True} if "settle_only" in ours.settings else {})
 
@@ -60,5 +61,5 @@ _sweep = sweep.WORKLOADS["sweep-uniform"]
 WORKLOADS["restate-sweep"] = _sweep._replace(
     about="Restate's waits against load, uniform",
     run=on_restate(_sweep.run),
-    settings=_sweep.settings | {"in_flight": RESTATE_IN_FLIGHT},
+    settings=_sweep.settings | {"ids": "plain", "in_flight": RESTATE_IN_FLIGHT},
 )
