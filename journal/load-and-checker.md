@@ -84,3 +84,20 @@ there. The 2,000,000 contracts opened in 4.4 s on eight nodes with one replica o
   took its whole five minutes, and passed. The client now yields before it gives up.
 - `longest_gap_ms` was meant to measure failover, and mostly cannot. In an open loop, trades on healthy kernels keep being
   answered while others wait, so it sees only an outage that stops them all. `max_ms` is the figure that cannot hide one.
+
+## Funding, and busy firms that change
+
+Exact funding needs every copy to know what all of them will spend. So all copies draw one schedule, and each sends the orders on its own
+contracts. For a minute at 150,000 requests a second, working out the funds takes a copy about two seconds before it opens the market.
+
+Thin funding could have been a fixed fraction of each asset's swing. But the fraction that rejects 3% of trades depends on the run, so the
+generator searches for it. With 30,000 firms and clearing skew, in the generator's own books:
+
+| Contracts | Requests a second | Seconds | Fraction | Rejected in the first half of the run |
+|---|---|---|---|---|
+| 2,000,000 | 150,000 | 63 | 0.67 | 1.0% |
+| 2,000,000 | 40,000 | 63 | 0.79 | 1.5% |
+| 500,000 | 30,000 | 23 | 0.94 | 2.2% |
+
+A contract's firms are fixed. Among 2,000,000 contracts drawn evenly, a firm has about 130, and two given firms almost never share one. Picking among
+those could not give the shape of clearing, so `--skew moving` gives each set of busy firms a range of contracts of its own.

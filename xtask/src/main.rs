@@ -18,7 +18,7 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Build target/release/crank, target/release/tidewater and target/apps/tidewater.wasm
+    /// Build target/release/crank, target/release/tidewater, and Tidewater's modules in target/apps
     Build(build::Options),
     /// Hurt a real cluster under load, and judge what its clients saw against every promise
     Chaos(tools::Options),
