@@ -24,6 +24,8 @@ pub struct Spent {
     pub cpu: Duration,
     pub batches: u64,
     pub deliveries: u64,
+    /// How many of the trades that were asked for have one firm on both sides.
+    pub own_trades: u64,
     pub fuel: u64,
     pub longest_batch: Duration,
     /// The messages that went from one kernel to another, each of which is also logged.
@@ -128,6 +130,7 @@ impl Exchange {
     pub fn trade(&mut self, contracts: impl Iterator<Item = Contract>) -> Result<()> {
         for Contract { id, buyer, seller, symbol } in contracts {
             self.ask_to_settle(&id)?;
+            self.spent.own_trades += u64::from(buyer == seller);
             self.bought.get_mut(&buyer).context("no such buyer")?[symbol] += 1;
             self.bought.get_mut(&seller).context("no such seller")?[symbol] -= 1;
         }
@@ -193,13 +196,16 @@ impl Exchange {
     pub fn check_deliveries(&self, settlements: usize) -> Result<()> {
         let firm = self.manifest.actor_type("firm").context("Tidewater has firms")?;
         let is_first_protocol = firm.methods.iter().any(|method| method.name == "hold");
-        let each = if is_first_protocol { 9 } else { 5 };
-        let (spent, due) = (self.spent.deliveries, each * settlements as u64);
+        let (spent, settlements) = (self.spent.deliveries, settlements as u64);
+        let due = match is_first_protocol {
+            true => 9 * settlements,
+            false => 5 * settlements - 2 * self.spent.own_trades,
+        };
         // Firms that split send further messages, to hand out their rights.
         let may_split = !is_first_protocol && self.kernels.len() > 1;
         ensure!(
             spent == due || (may_split && spent > due),
-            "{settlements} settlements of {each} deliveries took {spent}"
+            "{settlements} settlements took {spent} deliveries, and not {due}"
         );
         Ok(())
     }
