@@ -5,6 +5,9 @@
 //! `settled_qty` *is* the set of its settled trades, and a firm's holding of that symbol is the set
 //! that the firm has committed. A trade that is applied twice carries into the next bit, which has
 //! another price, and then neither the firm's cash nor the contract's count adds up.
+//!
+//! In some rounds firms 0 and 1 are split and merged as they trade, and the firms may have little to
+//! spend. A contract's id places it beside its buyer, beside its seller, or anywhere.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,16 +21,37 @@ pub const FIRMS: usize = 3;
 pub const CONTRACTS: usize = 4;
 /// Drills in a round.
 pub const DRILLS: usize = 2;
+/// The firms below this number are split, in a round that splits any.
+pub const SPLIT_FIRMS: usize = 2;
 /// Trades that a contract has room for.
 pub const TRADES: u32 = 32;
+/// The same where funds are exact or thin: so few that a round makes them all.
+const FUNDED_TRADES: u32 = 10;
 
-/// What a firm opens with: more than all of its trades together can take.
+/// What a firm opens with, if it has plenty: more than all of its trades together can take.
 const CASH: u64 = 1 << 50;
 const SHARES: u64 = 1 << 40;
 
-/// Names the actors of one round.
+/// One round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Round(pub u64);
+pub struct Round {
+    /// Names its actors. Its digits also place the contracts, and say how thin a thin firm is.
+    pub number: u64,
+    /// What its firms open with.
+    pub funding: Funding,
+}
+
+/// What a round's firms open with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Funding {
+    /// Far more than they can spend.
+    Plenty,
+    /// Just what their trades take, so every one must settle.
+    Exact,
+    /// Too little, so a purchase often depends on an earlier sale.
+    Thin,
+}
 
 /// One of a round's actors.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +76,10 @@ pub enum Action {
     Settle(u32),
     /// The same at a price that the buyer cannot pay, so the seller's hold must be released.
     Overdraw(u32),
+    /// Splits a firm, or fails if it is not whole.
+    Split,
+    /// Merges a firm, or fails if it is whole or already merging.
+    Merge,
     /// Has a drill send a firm so many notices.
     Flood { firm: usize, count: u64 },
     /// Has a drill sleep.
@@ -79,6 +107,41 @@ pub struct Sight {
 }
 
 impl Round {
+    /// A round with a new number. It is not from the seed, since the cluster may have seen that before.
+    pub fn fresh(funding: Funding) -> Self {
+        Self { number: fastrand::u64(..1 << 53), funding }
+    }
+
+    /// How many trades each contract may make.
+    pub fn trades(self) -> u32 {
+        if self.funding == Funding::Plenty { TRADES } else { FUNDED_TRADES }
+    }
+
+    /// The cash that a firm opens with.
+    pub fn cash(self, firm: Actor) -> u64 {
+        let Actor::Firm(number) = firm else { return 0 };
+        let purchases = (0..CONTRACTS).filter(|&it| buyer(it) == firm).count() as u64;
+        match self.funding {
+            Funding::Plenty => CASH,
+            Funding::Exact => purchases * self.cost((1 << FUNDED_TRADES) - 1),
+            Funding::Thin => purchases * self.cost(1) * (1 + self.digit(CONTRACTS + number) * 2),
+        }
+    }
+
+    /// The shares that each contract's seller opens with.
+    pub fn shares(self) -> u64 {
+        match self.funding {
+            Funding::Plenty => SHARES,
+            Funding::Exact => (1 << FUNDED_TRADES) - 1,
+            Funding::Thin => 900,
+        }
+    }
+
+    /// What a set of one contract's trades costs.
+    pub fn cost(self, trades: u64) -> u64 {
+        (0..self.trades()).map(|n| (trades & 1 << n) * self.price(n)).sum()
+    }
+
     /// The actor's type and id.
     pub fn address(self, actor: Actor) -> (&'static str, String) {
         let (actor_type, number) = match actor {
@@ -86,7 +149,12 @@ impl Round {
             Actor::Contract(number) => ("contract", number),
             Actor::Drill(number) => ("drill", number),
         };
-        (actor_type, format!("{self}-{number}"))
+        let prefix = match (actor, self.digit(number)) {
+            (Actor::Contract(_), 2) => self.address(buyer(number)).1 + ":",
+            (Actor::Contract(_), 3) => self.address(seller(number)).1 + ":",
+            _ => String::new(),
+        };
+        (actor_type, format!("{prefix}{self}-{number}"))
     }
 
     /// The method or view, and its argument.
@@ -95,11 +163,13 @@ impl Round {
         match (actor, action) {
             (Actor::Contract(contract), Action::Open) => ("open", self.terms(contract)),
             (_, Action::Open) => {
-                let Balance { cash, holdings, .. } = Balance::of(actor, Sight::default());
+                let Balance { cash, holdings, .. } = Balance::of(self, actor, Sight::default());
                 ("open", json!({"cash": cash, "holdings": holdings}))
             }
             (_, Action::Reopen) => ("open", json!({"cash": 0, "holdings": {}})),
-            (_, Action::Settle(n)) => ("settle", json!({"qty": 1u64 << n, "price": price(n)})),
+            (_, Action::Settle(n)) => ("settle", json!({"qty": 1u64 << n, "price": self.price(n)})),
+            (_, Action::Split) => ("split", Value::Null),
+            (_, Action::Merge) => ("merge", Value::Null),
             (_, Action::Overdraw(n)) => {
                 ("settle", json!({"qty": 1u64 << n, "price": (4 * CASH) >> n}))
             }
@@ -118,7 +188,9 @@ impl Round {
 
     /// The view that an actor must give when this is what has happened to it.
     pub fn view(self, actor: Actor, sight: Sight) -> Value {
-        let Actor::Contract(contract) = actor else { return json!(Balance::of(actor, sight)) };
+        let Actor::Contract(contract) = actor else {
+            return json!(Balance::of(self, actor, sight));
+        };
         let mut summary = self.terms(contract);
         summary["settled_count"] = sight.trades[contract].count_ones().into();
         summary["settled_qty"] = sight.trades[contract].into();
@@ -137,11 +209,26 @@ impl Round {
             for contract in (0..CONTRACTS).filter(|&it| parties(it).contains(&actor)) {
                 let held = view["holdings"][symbol(contract)].as_u64().unwrap_or(0);
                 let sells = actor == seller(contract);
-                sight.trades[contract] = if sells { SHARES.checked_sub(held)? } else { held };
+                sight.trades[contract] =
+                    if sells { self.shares().checked_sub(held)? } else { held };
             }
         }
-        let possible = sight.trades.iter().all(|trades| trades >> TRADES == 0);
+        let possible = sight.trades.iter().all(|trades| trades >> self.trades() == 0);
+        let possible = possible && (matches!(actor, Actor::Contract(_)) || view["cash"].is_u64());
         (possible && self.view(actor, sight) == *view).then_some(sight)
+    }
+
+    /// Where funds are short all trades cost about the same, so that a branch can pay for some of each.
+    fn price(self, trade: u32) -> u64 {
+        match self.funding {
+            Funding::Plenty => u64::from(trade) + 1,
+            _ => u64::from(trade + 16) << FUNDED_TRADES.saturating_sub(trade),
+        }
+    }
+
+    /// A digit of the number, in base 4.
+    fn digit(self, place: usize) -> u64 {
+        self.number >> (2 * place) & 3
     }
 
     fn terms(self, contract: usize) -> Value {
@@ -169,11 +256,13 @@ pub fn is_at_rest(sights: &BTreeMap<Actor, Sight>) -> bool {
     (0..CONTRACTS).all(agreed) && sights.values().all(|sight| sight.holds == 0)
 }
 
-fn buyer(contract: usize) -> Actor {
+/// The firm that pays under a contract.
+pub fn buyer(contract: usize) -> Actor {
     Actor::Firm(contract % FIRMS)
 }
 
-fn seller(contract: usize) -> Actor {
+/// The firm that delivers under a contract.
+pub fn seller(contract: usize) -> Actor {
     Actor::Firm((contract + 1) % FIRMS)
 }
 
@@ -181,13 +270,9 @@ fn symbol(contract: usize) -> String {
     format!("S{contract}")
 }
 
-fn price(trade: u32) -> u64 {
-    u64::from(trade) + 1
-}
-
 #[derive(Serialize)]
 struct Balance {
-    cash: u64,
+    cash: i64,
     holdings: BTreeMap<String, u64>,
     open_holds: u64,
     notices: u64,
@@ -195,18 +280,19 @@ struct Balance {
 }
 
 impl Balance {
-    fn of(firm: Actor, sight: Sight) -> Self {
-        let (mut cash, mut holdings) = (CASH, BTreeMap::new());
+    fn of(round: Round, firm: Actor, sight: Sight) -> Self {
+        let (mut cash, mut holdings) = (round.cash(firm).cast_signed(), BTreeMap::new());
         for (contract, trades) in sight.trades.into_iter().enumerate() {
-            let cost: u64 = (0..TRADES).map(|n| (trades & 1 << n) * price(n)).sum();
+            let cost = round.cost(trades).cast_signed();
             if firm == seller(contract) {
                 cash += cost;
-                holdings.insert(symbol(contract), SHARES - trades);
-            } else if firm == buyer(contract) && trades != 0 {
+                holdings.insert(symbol(contract), round.shares() - trades);
+            } else if firm == buyer(contract) {
                 cash -= cost;
                 holdings.insert(symbol(contract), trades);
             }
         }
+        holdings.retain(|_, shares| *shares != 0);
         let Sight { holds: open_holds, notices, out_of_order: notices_out_of_order, .. } = sight;
         Self { cash, holdings, open_holds, notices, notices_out_of_order }
     }
@@ -214,6 +300,6 @@ impl Balance {
 
 impl fmt::Display for Round {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "chaos{}", self.0)
+        write!(formatter, "chaos{}", self.number)
     }
 }

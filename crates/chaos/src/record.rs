@@ -39,6 +39,9 @@ pub enum Entry {
     Fault { at: Moment, kind: String, nodes: Vec<u64> },
     /// A time in which some nodes could not reach others.
     Outage(Outage),
+    /// Some kernels had no majority for this time. The trades that were sent in these rounds meanwhile
+    /// needed nothing from those kernels.
+    KernelsDown { from: Moment, until: Moment, rounds: Vec<Round> },
     /// A replica that was made to diverge, and then repaired.
     Divergence(Divergence),
     /// A node's files were damaged, so its replicas may halt.
@@ -98,10 +101,24 @@ pub enum Reply {
     Saved(Receipt),
     /// A call's result, or the code with which it failed.
     Ended(Receipt, Result<Value, String>),
-    /// A view, and the batch that it claims to reflect.
-    Seen { kernel: u32, batch: u64, view: Value },
+    /// A view, and the batch that it claims to reflect. A combined read also names each kernel's.
+    Seen {
+        kernel: u32,
+        batch: u64,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        batches: Vec<Position>,
+        view: Value,
+    },
     /// Anything else, which is never right for these requests.
     Other { status: u16, body: String },
+}
+
+/// A batch of a kernel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are the members of an answer")]
+pub struct Position {
+    pub kernel: u32,
+    pub batch: u64,
 }
 
 /// Where in the history a call is said to be.
@@ -182,6 +199,17 @@ impl Reply {
             Self::Saved(receipt) | Self::Ended(receipt, _) => Some(receipt),
             _ => None,
         }
+    }
+
+    /// The reason, if a trade was rejected.
+    pub fn rejection(&self) -> Option<&str> {
+        let Self::Ended(_, Ok(result)) = self else { return None };
+        (result["status"] == "rejected").then(|| result["reason"].as_str().unwrap_or_default())
+    }
+
+    /// The batches that a combined read names. Any other reply has none.
+    pub fn batches(&self) -> &[Position] {
+        if let Self::Seen { batches, .. } = self { batches } else { &[] }
     }
 
     /// The kernel and the batch that it names.

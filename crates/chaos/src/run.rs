@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use crank_harness::{Cluster, Setup};
 
 use crate::judge::{Verdict, judge};
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Nemesis, lose_some_kernels};
 use crate::record::{self, Entry};
 use crate::{Session, Workload};
 
@@ -75,8 +75,10 @@ impl Run {
             Session::begin(&cluster.urls(), cluster.credentials(), workload, &record)?;
         session.keep_upgrading(fs::read(&self.next_app)?);
         let length = Duration::from_secs(workload.seconds.into());
-        let outcome = Nemesis::new(&mut cluster, &network, &session)
-            .rage(seed, length, self.moves)
+        let outcome = lose_some_kernels(&mut cluster, &mut session)
+            .and_then(|()| {
+                Nemesis::new(&mut cluster, &network, &session).rage(seed, length, self.moves)
+            })
             .and_then(|()| session.close(crank, &cluster.folder().join("export")));
         if let Err(death) = keep_logs(&cluster, &out).and(cluster.check_alive()) {
             session.wire.record.write(&Entry::Trouble(format!("{death:#}")));

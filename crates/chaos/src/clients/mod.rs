@@ -1,6 +1,7 @@
 //! The clients of a run: they send, and write down what comes back. They judge nothing.
 
 mod audit;
+mod bystanders;
 mod closing;
 mod desk;
 mod survey;
@@ -22,6 +23,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
 use crate::record::{Entry, Recorder};
+pub(crate) use bystanders::Bystanders;
 use desk::{Desk, Owed};
 pub(crate) use wire::Wire;
 
@@ -91,6 +93,11 @@ impl Session {
             Vec::new()
         };
         self.desks.spawn_on(flips, self.runtime.handle());
+    }
+
+    /// Has these rounds' books read at the close too.
+    pub(crate) fn adopt(&mut self, bystanders: Bystanders) {
+        self.desks.spawn_on(bystanders.finish(), self.runtime.handle());
     }
 
     /// Lets the work finish, reads the final books, and audits the history with the given `crank`

@@ -202,6 +202,7 @@ fn understand(request: Request, status: u16, body: &[u8]) -> Option<Reply> {
         200 if request.key.is_none() => Reply::Seen {
             kernel: body["kernel"].as_u64()?.try_into().ok()?,
             batch: body["batch"].as_u64()?,
+            batches: body.get("batches").map_or(Ok(Vec::new()), Vec::deserialize).ok()?,
             view: body.get("result")?.clone(),
         },
         200 => Reply::Ended(receipt()?, Ok(body.get("result")?.clone())),

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::story::{Call, Story};
 use super::{Check, Verdict};
-use crate::market::{Action, DRILLS};
+use crate::market::{Action, DRILLS, Funding};
 use crate::record::{Attempt, Moment, Reply};
 
 /// How far batch time may be from the recorder's clock.
@@ -26,7 +26,11 @@ fn is_right(Attempt { request, reply, .. }: &Attempt) -> bool {
         (_, Reply::Refused { status, .. }) => matches!(status, 429 | 503),
         (_, Reply::Other { .. }) | (Action::Read { .. }, Reply::Unknown) => false,
         (Action::Reopen, Reply::Ended(_, ending)) => ending.is_err(),
+        (Action::Split | Action::Merge, Reply::Ended(..)) => true,
         (_, Reply::Ended(_, Err(_))) => false,
+        (Action::Settle(_), _) if reply.rejection().is_some() => {
+            request.round.funding == Funding::Thin
+        }
         (Action::Settle(_), Reply::Ended(_, Ok(it))) => *it == json!({"status": "settled"}),
         (Action::Overdraw(_), Reply::Ended(_, Ok(it))) => it["status"] == "rejected",
         (Action::Flood { count, .. }, Reply::Ended(_, Ok(it))) => it["sent"] == count,

@@ -12,8 +12,14 @@ pub fn check_contents(story: &Story, verdict: &mut Verdict) {
     for (&actor, reads) in &story.reads {
         let mut reads: Vec<&Read> = reads.iter().collect();
         reads.sort_by_key(|read| read.batch);
-        for [earlier, later] in reads.array_windows() {
-            let (before, after) = (earlier.sight, later.sight);
+        let pairs =
+            (0..reads.len()).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
+        for (earlier, later) in pairs.map(|(earlier, later)| (reads[earlier], reads[later])) {
+            let (mut before, after) = (earlier.sight, later.sight);
+            if earlier.is_combined() && later.is_combined() {
+                // The home's batch orders only what the home keeps.
+                (before.trades, before.holds) = (after.trades, after.holds);
+            }
             let grew = before.trades.iter().zip(after.trades).all(|(was, is)| was & !is == 0)
                 && before.notices <= after.notices;
             let fits = if earlier.batch == later.batch { before == after } else { grew };
@@ -44,7 +50,7 @@ pub fn check_contents(story: &Story, verdict: &mut Verdict) {
 pub fn check_order(stories: &[Story], verdict: &mut Verdict) {
     let mut heard = BTreeMap::<u32, Vec<(Moment, u64)>>::new();
     for attempt in stories.iter().flat_map(|story| &story.attempts) {
-        if let Some((kernel, batch)) = attempt.reply.position() {
+        for (kernel, batch) in positions(attempt) {
             heard.entry(kernel).or_default().push((attempt.ended, batch));
         }
     }
@@ -55,16 +61,18 @@ pub fn check_order(stories: &[Story], verdict: &mut Verdict) {
         }
     }
     let mut demand_since = |began: Moment, attempt: &Attempt| {
-        let Some((kernel, batch)) = attempt.reply.position() else { return };
-        let news = &heard[&kernel];
-        let known = news[..news.partition_point(|(at, _)| *at < began)].last().map_or(0, |it| it.1);
-        let is_read = matches!(attempt.reply, Reply::Seen { .. });
-        verdict.demand(Check::Batches, batch > known || (is_read && batch == known), || {
-            format!("batch {known} was known before this began: {attempt:?}")
-        });
+        for (kernel, batch) in positions(attempt) {
+            let news = &heard[&kernel];
+            let known =
+                news[..news.partition_point(|(at, _)| *at < began)].last().map_or(0, |it| it.1);
+            let is_read = matches!(attempt.reply, Reply::Seen { .. });
+            verdict.demand(Check::Batches, batch > known || (is_read && batch == known), || {
+                format!("batch {known} was known before this began: {attempt:?}")
+            });
+        }
     };
     for story in stories {
-        for read in story.reads.values().flatten().filter(|read| read.is_linearizable()) {
+        for read in story.reads.values().flatten().filter(|read| read.is_fresh()) {
             demand_since(read.attempt.sent, read.attempt);
         }
         for call in &story.calls {
@@ -72,4 +80,9 @@ pub fn check_order(stories: &[Story], verdict: &mut Verdict) {
             call.attempts.iter().for_each(|attempt| demand_since(earliest, attempt));
         }
     }
+}
+
+/// Every kernel and batch that a reply names.
+fn positions(Attempt { reply, .. }: &Attempt) -> impl Iterator<Item = (u32, u64)> {
+    reply.position().into_iter().chain(reply.batches().iter().map(|it| (it.kernel, it.batch)))
 }

@@ -33,7 +33,7 @@ pub fn check_closing(story: &Story, verdict: &mut Verdict) {
     let round = story.round;
     let last_call = story.calls.iter().filter_map(Call::earliest).max();
     let last_sight = |actor| {
-        let last = story.reads.get(&actor)?.iter().rfind(|read| read.is_linearizable())?;
+        let last = story.reads.get(&actor)?.iter().rfind(|read| read.is_fresh())?;
         (Some(last.attempt.sent) > last_call).then_some((actor, last.sight))
     };
     let Some(sights) = market::bookkeepers().map(last_sight).collect::<Option<BTreeMap<_, _>>>()

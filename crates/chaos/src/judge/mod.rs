@@ -11,6 +11,8 @@ mod halts;
 mod hashes;
 mod linearizability;
 mod majority;
+mod rejections;
+mod splits;
 mod story;
 #[cfg(test)]
 mod tests;
@@ -47,16 +49,21 @@ pub fn judge(record: &[Entry]) -> Verdict {
 
     let stories = rounds.into_iter().map(|(round, it)| Story::new(round, it, &mut verdict));
     let stories: Vec<Story> = stories.collect();
+    let kernels = groups.last().len();
     for story in &stories {
         answers::check(story, &mut verdict);
         books::check_reads(story, &mut verdict);
         linearizability::check(story, &mut verdict);
         batches::check_contents(story, &mut verdict);
+        rejections::check(story, &mut verdict);
+        splits::check_calls(story, &mut verdict);
+        splits::check_reads(story, kernels, &mut verdict);
         if is_closed {
             books::check_closing(story, &mut verdict);
         }
     }
     batches::check_order(&stories, &mut verdict);
+    splits::check_delays(record, &stories, &mut verdict);
     majority::check(record, &stories, &groups, &mut verdict);
     hashes::check(record, &groups.last(), is_closed, &mut verdict);
     halts::check(record, &mut verdict);

@@ -56,8 +56,13 @@ impl<'a> Story<'a> {
         Self { round, attempts, calls: calls.into_values().collect(), reads }
     }
 
-    /// Each call that is to settle, with its contract, and its trade as a set of one.
+    /// The offers that were not rejected.
     pub fn trades(&self) -> impl Iterator<Item = (&Call<'a>, usize, u64)> {
+        self.offers().filter(|(call, ..)| call.rejection().is_none())
+    }
+
+    /// Each call that may settle, with its contract, and its trade as a set of one.
+    pub fn offers(&self) -> impl Iterator<Item = (&Call<'a>, usize, u64)> {
         self.calls.iter().filter_map(|call| match (call.request.actor, call.request.action) {
             (Actor::Contract(contract), Action::Settle(trade)) => {
                 Some((call, contract, 1 << trade))
@@ -78,6 +83,21 @@ impl<'a> Call<'a> {
         self.attempts.iter().any(|it| it.reply.receipt().is_some())
     }
 
+    /// The reason, if any attempt was told that the trade is rejected.
+    pub fn rejection(&self) -> Option<&'a str> {
+        self.attempts.iter().find_map(|it| it.reply.rejection())
+    }
+
+    /// Whether a client had its final answer before this moment.
+    pub fn has_ended_before(&self, moment: Moment) -> bool {
+        self.ending().is_some_and(|(ended, _)| ended < moment)
+    }
+
+    /// Whether it may have been running at some time from one moment to another.
+    pub fn overlaps(&self, from: Moment, until: Moment) -> bool {
+        self.earliest().is_some_and(|it| it <= until) && !self.has_ended_before(from)
+    }
+
     /// When a client first had its final answer, and with which receipt.
     pub fn ending(&self) -> Option<(Moment, &'a Receipt)> {
         let endings = self.attempts.iter().filter_map(|attempt| match &attempt.reply {
@@ -89,7 +109,13 @@ impl<'a> Call<'a> {
 }
 
 impl Read<'_> {
-    pub fn is_linearizable(&self) -> bool {
+    /// Whether it must reflect all that ended before it began.
+    pub fn is_fresh(&self) -> bool {
         self.attempt.request.is_linearizable_read()
+    }
+
+    /// Whether it says that it added up branches. `splits::check_reads` makes sure that it had to.
+    pub fn is_combined(&self) -> bool {
+        !self.attempt.reply.batches().is_empty()
     }
 }

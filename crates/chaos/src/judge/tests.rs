@@ -3,15 +3,17 @@
 //! One kernel lives on nodes 1 to 3. Times are in milliseconds, and each attempt is found again by
 //! the time at which it was sent.
 
+mod splits;
+
 use crank_client::api::ReplicaState::{self, Halted, Serving};
 use serde_json::{Value, json};
 
 use super::Check::{self, *};
 use super::judge;
-use crate::market::{self, Action, Actor, Round, Sight};
+use crate::market::{self, Action, Actor, Funding, Round, Sight};
 use crate::record::*;
 
-const ROUND: Round = Round(1);
+const ROUND: Round = Round { number: 1, funding: Funding::Plenty };
 const CONTRACT: Actor = Actor::Contract(0);
 const BUYER: Actor = Actor::Firm(0);
 const SELLER: Actor = Actor::Firm(1);
@@ -51,7 +53,7 @@ fn seen(actor: Actor, batch: u64, trades: u64) -> Reply {
     let trades = if market::parties(0).contains(&actor) { trades } else { 0 };
     let notices = if actor == BUYER && batch >= 6 { 5 } else { 0 };
     let sight = Sight { trades: [trades, 0, 0, 0], notices, ..Sight::default() };
-    Reply::Seen { kernel: 0, batch, view: ROUND.view(actor, sight) }
+    Reply::Seen { kernel: 0, batch, batches: Vec::new(), view: ROUND.view(actor, sight) }
 }
 
 fn survey(ms: i64, state: ReplicaState) -> Entry {
@@ -151,7 +153,9 @@ fn breaks(checks: &[Check], doctor: impl FnOnce(&mut Record)) {
 
 #[test]
 fn the_good_record_passes_and_gives_every_check_something_to_judge() {
-    let verdict = judge(&Record::good().0);
+    let mut record = Record::good();
+    record.add_split_round();
+    let verdict = judge(&record.0);
     assert!(verdict.is_ok() && verdict.idle().is_empty(), "{verdict}");
 }
 

@@ -35,6 +35,18 @@ pub enum Check {
     /// A read shows what its batch holds, and batch numbers agree with real time.
     #[strum(to_string = "reads fit their batches")]
     Batches,
+    /// A trade is rejected only if a firm as a whole may have been short.
+    #[strum(to_string = "rejected only if short")]
+    Rejections,
+    /// A read of a split firm is fresh, and names the batches that it reflects.
+    #[strum(to_string = "combined reads")]
+    Combined,
+    /// A split or a merge fails if the firm is already so, and else succeeds.
+    #[strum(to_string = "splits and merges")]
+    Splits,
+    /// A kernel that is down delays only the trades that need it.
+    #[strum(to_string = "the rest go on")]
+    Delays,
     /// A batch has one hash, in receipts and on replicas.
     #[strum(to_string = "one hash a batch")]
     Hashes,

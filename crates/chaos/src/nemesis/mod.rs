@@ -5,6 +5,7 @@
 
 mod disks;
 mod moves;
+mod partial;
 mod schedule;
 
 use std::thread::sleep;
@@ -19,6 +20,7 @@ use tokio::runtime::Handle;
 
 use crate::clients::{Session, Wire};
 use crate::record::{Divergence, Entry, Moment, Outage};
+pub use partial::lose_some_kernels;
 use schedule::{Episode, Fault};
 
 /// For a signal to have reached every thread of a process.
