@@ -212,6 +212,10 @@ counts encoded bytes, and a leader that gets nowhere says why and steps down. Fo
 
 **A panic in one kernel ended the process, and again at every start.** The node's other kernels went with it. The server now catches a panic
 in a run or in an archive's order, and that replica halts. Found by an independent review.
+**`crank vouch` reported failure for a kernel that it had reopened.** It asked once for what the reopening found, and the new leader refuses reads
+until a majority has caught up, which took three seconds while two blank disks fetched a checkpoint. It now asks until its timeout. Found by
+`checks/promises` (`lost-disks`) on a busy machine.
+
 ## An independent review of the SDKs and upgrades
 
 It read both SDKs, their macros and compiler, the kernel's code for apps, shapes and releases, and the deploy routes. It found no way

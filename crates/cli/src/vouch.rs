@@ -74,7 +74,8 @@ impl Options {
             let unfinished = || {
                 format!("kernel {id} has not reopened yet; see `crank status`, and later {path}")
             };
-            let asked = self.remote.ask::<Recoveries>(Method::GET, &path).await;
+            // The leader refuses reads until a majority has caught up with it.
+            let asked = self.remote.insist::<Recoveries>(Method::GET, &path, "").await;
             let recovery = asked.with_context(unfinished)?.recoveries.pop();
             let recovery = recovery.with_context(unfinished)?;
             words += &what_was_found(id, &recovery);
