@@ -67,6 +67,8 @@ def tidewater(stage):
         ("a float", _refused(400), "ada-bob", 2.0, 1),
     ]:
         probe.post(what, expected, f"contract/{contract}/settle", {"qty": quantity, "price": price})
+    probe.post("a prefix that names no firm", FAILED, "contract/nobody:stray/open", {"buyer": "ada", "seller": "bob", "symbol": "X"})
+    probe.post("a branch cannot be called", {"body": {"outcome": "refused"}}, "firm/ada@branch-0/open", {"cash": 1, "holdings": {}})
     probe.post("a contract opens once", FAILED, "contract/ada-bob/open", {"buyer": "a", "seller": "b", "symbol": "X"})
     probe.get("a firm that is not open", FAILED, "/v1/actors/firm/nobody/balance")
     for firm, cash, holdings in [("ada", 0, {"X": 5}), ("bob", 100, {}), ("rich", LARGEST, {"X": 5}), ("full", 9, {"X": LARGEST})]:
@@ -108,7 +110,7 @@ def http(stage):
     probe.post("any content type", {"status": 200}, "drill/odd/nap", {"ms": 1}, **{"Content-Type": "image/png"})
     probe.post("an unknown type", _refused(404, "unknown_type"), "ghost/odd/nap", {})
     probe.post("an unknown method", _refused(404, "unknown_method"), "drill/odd/ghost", {})
-    for method in ("hold", "commit", "release", "notice"):
+    for method in ("exchange", "decide", "check", "escrow", "notice"):
         probe.post("a method that is not public", _refused({"one of": [403, 404]}), f"firm/ada/{method}", {})
     probe.get("a method is not a view", {"body": {"outcome": "refused"}}, "/v1/actors/firm/odd/open?args=%7B%22cash%22:1%7D")
     probe.ask("another verb", _refused(405), "DELETE", "/v1/actors/firm/ada/balance")
