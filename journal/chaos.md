@@ -43,6 +43,42 @@ Each check fails on a doctored record, in the judge's tests. Five of the simulat
 
 The simulator catches all five. Quiet spells in the load would probably catch the fourth, and are not built.
 
+## Split firms
+
+An independent check read the promises for placed and split actors, and gave each one a rule.
+
+| Promised | Judged by |
+|---|---|
+| Any id works, beside a firm or not | Every check, since each round has ids of both kinds |
+| With exact funds every trade settles; a trade is rejected only if a firm as a whole is short, counting holds | right answers; rejected only if short |
+| Nothing is negative or counted twice while rights move, and each leg is whole | one effect, and conservation |
+| A combined read has every trade confirmed before it, and none that was not yet sent | combined reads; refused means absent |
+| It names the batch of each kernel | combined reads; reads fit their batches |
+| A read of a whole firm is linearizable, also between two splits | linearizability |
+| A split or a merge that is repeated fails | splits and merges |
+| A kernel that is down delays only the trades that need it | the rest go on |
+| No hold is left, both firms have committed, and the history replays | the closing books and the replay, as before |
+| A prefix that names no firm, or a branch's id, is an error | fixed questions in `checks/promises` |
+| Overflow at a split firm, when a firm splits by itself, and what a firm can learn of another's balance | not judged here |
+
+**Which rejections are wrong.** The judge cannot see when a trade was decided, or which holds were open. It computes the least that the firm can have
+had free at any time while the trade ran, and objects if that was enough. This needs no search and cannot raise a false alarm, but trades that overlap
+weaken it. A thin round asks for no 202s, since a trade that was saved and lost would look like one that was rejected.
+
+**A read cannot choose its own rule.** Only a read with `batches` is left out of the search for a linearization, and a firm that was whole throughout
+may not give one.
+
+**Delay is judged without a stopwatch.** The kernels stay down until the trades have ended, so a slow machine only makes the outage longer. The limit is
+a minute. The step adds about three seconds to a run.
+
+Each of the three planted bugs got one shortest run, of the size that CI has: 3 kernels on 4 nodes, 4 desks, seed 3.
+
+| Planted | Caught by |
+|---|---|
+| `closed-branch-keeps-accounts`, a double count | conservation: 8 of 3,996 reads and books; progress, since a negative sum is never answered |
+| `no-before-last-return`, a wrong rejection | rejected only if short: 13 of 205 rejections, in exact and in thin rounds; right answers; saved is never lost |
+| `recall-stops-the-home`, a needless wait | the rest go on, and no other check |
+
 ## Runs on one machine
 
 Six kernels, on 5 nodes for groups of three and 7 for groups of five. *Attempts* are recorded and judged one by one. *Alongside* is
