@@ -74,3 +74,19 @@ compiler refuses both where it can see them, and the objects are frozen for wher
 stale reads too, but put a trap on every access in every crank; they were not measured.
 
 A copied number that is written back after an await still loses an update, as it does in Rust.
+
+## A second escrow library
+
+The escrow protocol is written again in TypeScript, and bundled only if a type splits. Linking the Rust library into the module would
+leave one copy, but `crank build` would then need a Rust compiler or a binary in the repository; that was not tried. The manifest's
+entries do come from the Rust SDK, so an upgrade between the languages compares equal schemas.
+
+To keep the two copies equal, a test runs each crank of one app in both and compares every effect, byte for byte. The first version ran two
+clusters of real kernels in step. That was a wrong guess: kernels take turns by fuel, so the two delivered in different orders within
+fourteen batches. The test now has a small host of its own, and other tests run the TypeScript app on real kernels.
+
+One number differs. A merge moves accounts in pages, of 512 KiB in Rust. In TypeScript an account takes 310,000 fuel to move, so a branch with
+2,000 ran out of fuel as it closed, and the merge never ended. Its pages are 32 KiB.
+
+A change to two assets at the home takes 960,000 fuel. Apps that do not split pay up to 2% more fuel than before, most of it to check that an
+id is not a branch's: adding to a field went from 228,400 to 229,500, and a crank that calls from 494,500 to 503,200.

@@ -6,6 +6,11 @@ import { docsOf, keySchemaOf, schemaOf, schemaOfFields, UNDEFINED } from "./sche
 
 const { ModifierFlags, SymbolFlags } = ts;
 
+/** How many changes a second split an actor, unless its type says otherwise. */
+const SPLIT_ABOVE = 1000;
+/** The methods and maps that a type gains with an escrow. */
+const ESCROW_NAMES = ["escrow", "escrow_part", "escrow_status"];
+
 /** Each has its class's `node`, its `fields`, the SDK's `description` of it, and its part of the `manifest`. */
 export function describeActors(checker, files, complaints) {
   const classes = files.flatMap((file) => file.statements.filter(ts.isClassDeclaration));
@@ -16,7 +21,11 @@ export function describeActors(checker, files, complaints) {
     names.add(description.name);
   }
   // A class with a mistake is left out, and would be taken for missing.
-  if (complaints.isEmpty) checkCallers(actors.filter((actor) => actor && !actor.description.isForeign), complaints);
+  if (complaints.isEmpty) {
+    const own = actors.filter((actor) => actor && !actor.description.isForeign);
+    checkCallers(own, complaints);
+    placeBeside(own, complaints);
+  }
   return actors.filter(Boolean);
 }
 
@@ -30,7 +39,16 @@ function checkCallers(actors, complaints) {
   }
 }
 
-/** `crank_abi::Manifest`, as serde reads it. */
+/** Names in each type's manifest the type that it is placed beside, which its mark may give as a class. */
+function placeBeside(actors, complaints) {
+  for (const { node, beside, manifest } of actors.filter((actor) => actor.beside !== undefined)) {
+    const other = actors.find((other) => other.node === beside || other.description.name === beside);
+    if (other !== undefined && other.beside === undefined) manifest.beside = other.description.name;
+    else complaints.add(node, "`beside` must be a type of this app that is not itself placed beside another");
+  }
+}
+
+/** `crank_abi::Manifest`, as serde reads it, less the escrow's entries. `build.rs` adds those to each type that `splits`. */
 export function manifestOf(name, version, actors) {
   return { name, version, types: actors.filter((actor) => !actor.description.isForeign).map((actor) => actor.manifest) };
 }
@@ -49,7 +67,7 @@ function markOn(checker, node, name) {
   }
 }
 
-/** The value of an expression that is a constant, or an array or object of those. */
+/** The value of an expression that is a constant, or an array or object of those. A class gives its declaration. */
 function constant(checker, node) {
   if (ts.isArrayLiteralExpression(node)) return node.elements.map((element) => constant(checker, element));
   if (ts.isObjectLiteralExpression(node)) {
@@ -57,6 +75,8 @@ function constant(checker, node) {
   }
   const type = checker.getTypeAtLocation(node);
   if (type.isLiteral()) return type.value;
+  if (type.flags & ts.TypeFlags.BooleanLiteral) return type.intrinsicName === "true";
+  if (type.symbol?.flags & SymbolFlags.Class) return type.symbol.valueDeclaration;
   throw new Mistake(`a mark is read when the app is built, so write \`${node.getText()}\` as a literal`);
 }
 
@@ -82,6 +102,10 @@ function describeClass(checker, node, complaints) {
   if (options.vats !== undefined && !(Number.isInteger(options.vats) && options.vats > 0 && options.vats < 2 ** 32)) {
     throw new Mistake("`vats` is how many there are in the pool: a whole number from 1 up");
   }
+  const splitAbove = options.splitAbove ?? (options.split ? SPLIT_ABOVE : undefined);
+  if (splitAbove !== undefined && (!Number.isSafeInteger(splitAbove) || splitAbove < 0 || options.split === false)) {
+    throw new Mistake("`splitAbove` is how many changes a second split an actor: a whole number, in a type that may split");
+  }
 
   const symbol = checker.getSymbolAtLocation(node.name);
   const type = checker.getDeclaredTypeOfSymbol(symbol);
@@ -95,6 +119,8 @@ function describeClass(checker, node, complaints) {
         `or write a constructor: \`@method static open(..): ${node.name.text}\``,
     );
   }
+  const taken = splitAbove === undefined ? undefined : [...methods, ...tables].find((it) => ESCROW_NAMES.includes(it.name));
+  if (taken) throw new Mistake(`the escrow of a type that splits uses the name \`${taken.name}\`: choose another`);
 
   const state = schemaOfFields(checker, fields);
   const text = JSON.stringify;
@@ -103,9 +129,11 @@ function describeClass(checker, node, complaints) {
     fields: new Set(fields.map((field) => field.name)),
     exportedAs: has(node, ModifierFlags.Default) ? "default" : node.name.text,
     methods,
+    beside: options.beside,
     description: {
       name,
       isForeign,
+      splitAbove,
       state,
       tables,
       migrations,
@@ -115,6 +143,7 @@ function describeClass(checker, node, complaints) {
       name,
       docs: docsOf(checker, symbol),
       vats: options.vats === undefined ? "OneEach" : { Pool: options.vats },
+      splits: splitAbove !== undefined,
       state_schema: text(state),
       methods: methods.map((method) => method.manifest),
       maps: tables.map(({ name, key, value }) => ({ name, key_schema: text(key), value_schema: text(value) })),
@@ -183,7 +212,9 @@ function describeMethod(checker, node, actorType, isForeign) {
   const awaited = checker.getAwaitedType(returned);
   const outcomes = awaited.isUnion() ? awaited.types : [awaited];
   const isForward = (outcome) => isOurs(outcome.symbol, "Forward");
-  const answersLater = awaited !== returned || outcomes.some(isForward);
+  const isUndone = (outcome) => isOurs(outcome.symbol, "Undone");
+  const isPlain = !outcomes.some(isForward) && !outcomes.some(isUndone);
+  const answersLater = awaited !== returned || !isPlain;
   const isStatic = has(node, ModifierFlags.Static);
   const use = isStatic ? (awaited === actorType ? "creates" : "none") : view ? "reads" : "writes";
   if (view && (answersLater || use === "creates")) throw new Mistake("a view answers at once, from its own actor's state");
@@ -191,8 +222,9 @@ function describeMethod(checker, node, actorType, isForeign) {
 
   const takesArgument = node.parameters.length > 0;
   const argument = takesArgument ? schemaOf(checker, [signature.getTypeParameterAtPosition(0)]) : UNDEFINED;
-  const answers = outcomes.some(isForward) ? outcomes.map((it) => (isForward(it) ? checker.getTypeArguments(it)[0] : it)) : [awaited];
-  const result = use === "creates" ? UNDEFINED : schemaOf(checker, answers);
+  const answerOf = (outcome) => (isUndone(outcome) ? [] : isForward(outcome) ? checker.getTypeArguments(outcome)[0] : outcome);
+  const answers = isPlain ? [awaited] : outcomes.flatMap(answerOf);
+  const result = use === "creates" || answers.length === 0 ? UNDEFINED : schemaOf(checker, answers);
   const callers = internal?.map((type) => constant(checker, type));
   const manifest = {
     name,

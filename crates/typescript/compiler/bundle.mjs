@@ -12,12 +12,15 @@ const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n
 export async function bundle(actors) {
   const [sdk, quote] = [`./${relative(".", SDK)}/runtime`, JSON.stringify];
   const file = (actor) => `./${relative(".", actor.node.getSourceFile().fileName)}`;
+  const splitting = actors.map((actor) => actor.description).filter((type) => type.splitAbove !== undefined);
   const entry = [
     `import "${sdk}/prelude.ts";`,
     `import { boot } from "${sdk}/boot.ts";`,
     `import { register } from "${sdk}/registry.ts";`,
+    ...(splitting.length > 0 ? [`import { addEscrow } from "${sdk}/../escrow/index.ts";`] : []),
     ...actors.map((actor, index) => `import { ${actor.exportedAs} as actor${index} } from ${quote(file(actor))};`),
     ...actors.map((actor, index) => `register(actor${index}, JSON.parse(${quote(quote(actor.description))}));`),
+    ...splitting.map((type) => `addEscrow(${quote(type.name)});`),
     "__hooks = boot();",
   ];
   const { outputFiles } = await esbuild

@@ -19,7 +19,8 @@ if (!/^[a-z][a-z0-9_-]*$/.test(name ?? "")) {
 const settings = JSON.parse(readFileSync(join(SDK, "tsconfig.json"), "utf8"));
 const { options } = ts.convertCompilerOptionsFromJson(settings.compilerOptions, SDK);
 const sources = existsSync("src") ? ts.sys.readDirectory(resolve("src"), [".ts"], ["**/*.test.ts"]).sort() : [];
-const program = ts.createProgram([...sources, ...["prelude", "boot"].map((it) => join(SDK, `runtime/${it}.ts`))], { ...options, pathsBasePath: SDK });
+const entries = ["runtime/prelude.ts", "runtime/boot.ts", "escrow/index.ts"].map((it) => join(SDK, it));
+const program = ts.createProgram([...sources, ...entries], { ...options, pathsBasePath: SDK });
 
 const complaints = new Complaints();
 for (const diagnostic of ts.getPreEmitDiagnostics(program)) {

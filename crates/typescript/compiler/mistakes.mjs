@@ -24,6 +24,10 @@ export function findMistakes(checker, files, actors, complaints) {
       findStaleWrites(state, member.body, complaints);
       findStaleAliases(state, member.body, complaints);
     }
+    const isEscrow = (it) => ts.isPropertyAccessExpression(it) && isOurs(checker.getSymbolAtLocation(it), "escrow");
+    for (const use of description.splitAbove === undefined ? within(node, isEscrow, true) : []) {
+      complaints.add(use, "this type has no escrow: mark its class `@actor({ split: true })`");
+    }
     for (const view of methods.filter((method) => method.use === "reads")) {
       for (const write of within(view.node.body, (node) => memberOf(targetOf(node)) !== undefined, true)) {
         complaints.add(write, "a view only reads, so this change would be lost: make it a `@method`");
@@ -62,12 +66,17 @@ function targetOf(node) {
 }
 
 function findDropped(checker, expression, complaints) {
+  if (ts.isAwaitExpression(expression) && isOurs(checker.getTypeAtLocation(expression).symbol, "Hold")) {
+    complaints.add(expression, "this hold would stay for ever: keep it, and `commit` or `release` it");
+  }
   if (!ts.isCallExpression(expression)) return;
   const { symbol } = checker.getTypeAtLocation(expression);
   if (isOurs(symbol, "Call")) {
     complaints.add(expression, "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`");
   } else if (isOurs(symbol, "Forward")) {
     complaints.add(expression, "a forward does nothing until it is returned");
+  } else if (isOurs(symbol, "Undone")) {
+    complaints.add(expression, "`ctx.undone` does nothing until it is returned");
   } else if (symbol?.name === "Promise") {
     complaints.add(expression, "this would be cut short when the handler ends: `await` it");
   }

@@ -1,5 +1,6 @@
 // A message to an actor, and the ways to send it.
 
+import { writeMessage } from "./runtime/blame.ts";
 import { type Codec, writeValue } from "./runtime/codec.ts";
 import { awaitReply } from "./runtime/task.ts";
 import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
@@ -8,7 +9,7 @@ import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } fro
 export type Class = abstract new (...parameters: any[]) => object;
 
 /** What a caller gets from a method that returns `R`. */
-type Result<R> = R extends Forward<infer T> ? T : R;
+type Result<R> = R extends Undone ? never : R extends Forward<infer T> ? T : R;
 
 type Methods<Owner, Made> = {
   readonly [Name in keyof Owner]: Owner[Name] extends (...argument: infer A) => infer R
@@ -27,10 +28,38 @@ export interface Target {
   readonly result: Codec;
 }
 
+/** What a handler may return in place of a value. */
+export abstract class Ending {
+  /** Spends the reply handle. */
+  abstract tell(): void;
+}
+
 /** The result of a handler that leaves the answering to another: see {@link Call.forward}. */
-export class Forward<T> {
+export class Forward<T> extends Ending {
   declare private readonly __forwarded: T;
-  constructor(readonly call: Call<T>) {}
+
+  constructor(private readonly call: Call<T>) {
+    super();
+  }
+
+  tell(): void {
+    const start = begin(Ask.Forward);
+    Call.writeEnvelope(this.call);
+    tell(start);
+  }
+}
+
+/** The result of a handler that fails, but has itself taken back all its effects: see `ctx.undone`. */
+export class Undone extends Ending {
+  constructor(private readonly message: string) {
+    super();
+  }
+
+  tell(): void {
+    const start = begin(Ask.Undone);
+    writeMessage(this.message);
+    tell(start);
+  }
 }
 
 /**

@@ -1,12 +1,14 @@
 // A handler's view of the world.
 
-import { Call, type Class, milliseconds, type Ref, registerUndo } from "./call.ts";
+import { Call, type Class, milliseconds, type Ref, registerUndo, Undone } from "./call.ts";
+import type { Escrow } from "./escrow.ts";
 import { fetch, type FetchOptions, type FetchResponse } from "./fetch.ts";
 import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
+import { branchId, homeId } from "./runtime/branch.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
 import { bytes } from "./runtime/engine.ts";
-import { refer } from "./runtime/registry.ts";
+import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitReply } from "./runtime/task.ts";
@@ -23,15 +25,25 @@ export type Caller =
 export type Timer = u64;
 
 /**
+ * Where the nearest part of an actor is. It lives on this kernel, or would but has nothing stored. Or it lives on another,
+ * and has no branch on this one. Or it has a branch here.
+ */
+export type Location = "here" | "absent" | "elsewhere" | "branch";
+
+/** In the order of `crank_abi::Location`. */
+const LOCATIONS: Location[] = ["here", "absent", "elsewhere", "branch"];
+
+/**
  * Everything that a handler can reach besides its own state.
  *
  * Each effect is provisional: it happens only if the crank ends well. In a view, any effect fails the view.
  * The time, chance and logging are where they always are: `Date.now()`, `Math.random()` and `console`.
  */
 export const ctx = {
-  /** This actor's id. */
+  /** This actor's id. A branch has its actor's. */
   get id(): string {
-    return current().id;
+    const { type, id } = current();
+    return type.escrow === undefined ? id : homeId(id);
   },
 
   /** Who sent the message that started this handler. */
@@ -40,7 +52,7 @@ export const ctx = {
     bytes[VARIED] = 1;
     return callerType === undefined
       ? { kind: "client", principal: callerName }
-      : { kind: "actor", type: callerType, id: callerName };
+      : { kind: "actor", type: callerType, id: homeId(callerName) };
   },
 
   /**
@@ -54,17 +66,39 @@ export const ctx = {
 
   /** Whether the actor has state: it was constructed, or its type needs no constructor. */
   get exists(): boolean {
-    return state.isStored() || !current().type.isConstructed;
+    return state.isStored() || !current().type.isConstructed || state.isBranch();
   },
 
   /** Removes the actor's state, tables and timers. Its name can be used again. */
   destroy(): void {
+    if (current().type.escrow?.isSplit) throw new TypeError("a split actor cannot be destroyed: merge it first");
     state.destroy();
+  },
+
+  /** The amounts that this actor owns, which its branches share while it is split. */
+  get escrow(): Escrow {
+    const { escrow, name } = current().type;
+    if (escrow === undefined) throw new TypeError(`a ${name} has no escrow: mark its class \`@actor({ split: true })\``);
+    return escrow;
   },
 
   /** The actor of that type with this id, to be called. */
   actor<C extends Class>(type: C, id: string): Ref<C> {
+    checkName(type, id);
     return refer(type, id);
+  },
+
+  /**
+   * The same, but if that actor is split, its branch on this kernel. A branch has no state but its escrow, so call
+   * only methods that use no field and no table.
+   */
+  nearest<C extends Class>(type: C, id: string): Ref<C> {
+    return refer(type, locate(type, id).partId);
+  },
+
+  /** Where {@link nearest} leads. A call to a part on this kernel needs no further commit. */
+  locate(type: Class, id: string): Location {
+    return locate(type, id).location;
   },
 
   /** This actor, to be called in a later crank. Name its class. */
@@ -85,6 +119,14 @@ export const ctx = {
   /** Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator. */
   pointOfNoReturn(): void {
     tell(begin(Ask.ClearUndo));
+  },
+
+  /**
+   * Return this to fail, but to keep this crank's changes, with which the handler has itself taken back all its effects.
+   * The caller hears `failed`, and no undo is sent. The kernel takes the handler's word for it.
+   */
+  undone(why: Error | string): Undone {
+    return new Undone(typeof why === "string" ? why : why.message);
   },
 
   /** Ends the crank, and goes on after this much batch time. With 0, as soon as others have had a turn. */
@@ -139,3 +181,14 @@ export const ctx = {
     tell(start);
   },
 };
+
+function locate(type: Class, id: string): { location: Location; partId: string } {
+  const name = checkName(type, id), start = begin(Ask.Locate);
+  writeString(name);
+  writeString(id);
+  ask(start);
+  const location = LOCATIONS[readByte()];
+  const partId = location === "branch" ? branchId(id, readVarint()) : id;
+  seek(start);
+  return { location, partId };
+}

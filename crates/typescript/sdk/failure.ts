@@ -27,6 +27,12 @@ export type FailureKind = (typeof FAILURE_KINDS)[number];
  * the crank as well, and its message also says where in the source it came from.
  */
 export class Failure extends Error {
+  /**
+   * Whether this came from a call to an actor that certainly changed nothing. That is not so if the call timed out or
+   * stalled, or if it succeeded and its reply does not fit.
+   */
+  readonly leftNoEffect: boolean = false;
+
   constructor(message: string, readonly kind: FailureKind = "error") {
     super(message);
   }

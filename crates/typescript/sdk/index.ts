@@ -7,8 +7,9 @@
  * @module
  */
 
-export type { Call, Forward, Ref } from "./call.ts";
-export { type Caller, ctx, type Timer } from "./context.ts";
+export type { Call, Forward, Ref, Undone } from "./call.ts";
+export { type Caller, ctx, type Location, type Timer } from "./context.ts";
+export { type Amounts, type Escrow, type Hold, Refusal, type Totals } from "./escrow.ts";
 export { ensure, Failure, type FailureKind } from "./failure.ts";
 export type { FetchOptions, FetchResponse } from "./fetch.ts";
 export type { i32, i64, u16, u32, u64, u8 } from "./integers.ts";

@@ -10,6 +10,12 @@ export interface ActorOptions {
   name?: string;
   /** Hash the actors into a pool of this many vats. By default each is a vat. */
   vats?: number;
+  /** Another type of this app, as its class or its name. An id `PREFIX:NAME` then lives on the kernel of that type's actor `PREFIX`. */
+  beside?: Class | string;
+  /** Give each actor `ctx.escrow`, and have it split into branches when it makes over 1,000 changes a second. */
+  split?: boolean;
+  /** The same, with another rate. */
+  splitAbove?: number;
   /** Methods and tables that earlier versions had. An upgrade may drop no others. */
   retired?: string[];
 }

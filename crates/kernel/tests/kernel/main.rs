@@ -20,5 +20,6 @@ mod remedies;
 mod replay;
 mod settlement;
 mod traffic;
+mod typescript;
 mod undo;
 mod upgrades;

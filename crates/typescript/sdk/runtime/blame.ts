@@ -14,9 +14,13 @@ export function fail(kind: FailureKind, message: string): never {
   seek(ENTRY);
   const start = begin(Ask.Fail);
   writeByte(FAILURE_KINDS.indexOf(kind));
-  writeString(message.slice(0, MESSAGE_LENGTH_MAX).toWellFormed());
+  writeMessage(message);
   tell(start);
   throw new Error("the host does not return from a failure");
+}
+
+export function writeMessage(message: string): void {
+  writeString(message.slice(0, MESSAGE_LENGTH_MAX).toWellFormed());
 }
 
 /** A failure passed on from a callee loses its kind: that it timed out, say, says nothing about us. */

@@ -1,6 +1,6 @@
 // One crank: from the host's entry to a handler, and from its result to the host.
 
-import { Call, Forward } from "../call.ts";
+import { Call, Ending } from "../call.ts";
 import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
@@ -114,10 +114,13 @@ function finish(): Status {
     wipe();
     return Status.Waiting;
   }
-  const start = begin(result instanceof Forward ? Ask.Forward : Ask.Return);
-  if (result instanceof Forward) Call.writeEnvelope(result.call);
-  else writeValue(method.result, result, "result");
-  tell(start);
+  if (result instanceof Ending) {
+    result.tell();
+  } else {
+    const start = begin(Ask.Return);
+    writeValue(method.result, result, "result");
+    tell(start);
+  }
   return Status.Done;
 }
 

@@ -1,8 +1,10 @@
 // The app's actor types: each class, joined to what the compiler found out about it.
 
 import { Call, type Class, type Target } from "../call.ts";
+import type { Escrow } from "../escrow.ts";
 import { declared, type Migration } from "../migration.ts";
 import { Table } from "../table.ts";
+import { refuseBranch } from "./branch.ts";
 import { type Codec, compile, type Schema } from "./codec.ts";
 import { compileKey } from "./key.ts";
 import { isLoaded } from "./state.ts";
@@ -14,6 +16,7 @@ export type Use = "writes" | "reads" | "creates" | "none";
 export interface Description {
   name: string;
   isForeign: boolean;
+  splitAbove?: number;
   state: Exclude<Schema, true>;
   tables: { name: string; key: Schema; value: Schema }[];
   methods: { name: string; use: Use; takesArgument: boolean; argument: Schema; result: Schema }[];
@@ -25,6 +28,9 @@ export interface ActorType {
   readonly class: Class;
   /** Whether its actors exist only once a constructor has been called. */
   readonly isConstructed: boolean;
+  /** If it has an escrow: how many changes a second split one of its actors, and the library. */
+  readonly splitAbove: number | undefined;
+  escrow: Escrow | undefined;
   readonly state: Codec;
   readonly fields: string[];
   readonly tables: string[];
@@ -40,8 +46,8 @@ export interface Method extends Target {
 
 export const types = new Map<string, ActorType>();
 
-/** For each class, the prototype of references to its actors. */
-const references = new Map<Class, object>();
+/** For each class, its type's name and the prototype of references to its actors. */
+const references = new Map<Class, { name: string; prototype: object }>();
 const ID = Symbol("id");
 
 export function register(actorClass: Class, description: Description): void {
@@ -58,7 +64,7 @@ export function register(actorClass: Class, description: Description): void {
       return new Call(method, this[ID], argument);
     };
   }
-  references.set(actorClass, reference);
+  references.set(actorClass, { name, prototype: reference });
   if (description.isForeign) return;
 
   for (const { name, key, value } of tables) {
@@ -73,6 +79,8 @@ export function register(actorClass: Class, description: Description): void {
     name,
     class: actorClass,
     isConstructed: description.methods.some((method) => method.use === "creates"),
+    splitAbove: description.splitAbove,
+    escrow: undefined,
     state: compile(state),
     fields: Object.keys(state.properties ?? {}),
     tables: tables.map((table) => table.name),
@@ -85,11 +93,17 @@ export function register(actorClass: Class, description: Description): void {
   });
 }
 
-export function refer(actorClass: Class, id: string): any {
-  const prototype = references.get(actorClass);
-  if (prototype === undefined) throw new TypeError(`${actorClass.name} is not an actor: mark it \`@actor\``);
+/** Checks an actor's name as an app gives it, and returns that of its type. */
+export function checkName(actorClass: Class, id: string): string {
+  const name = references.get(actorClass)?.name;
+  if (name === undefined) throw new TypeError(`${actorClass.name} is not an actor: mark it \`@actor\``);
   if (typeof id !== "string") throw new TypeError(`an actor's id is a string, not a \`${typeof id}\``);
-  const reference = Object.create(prototype);
+  refuseBranch(name, id);
+  return name;
+}
+
+export function refer(actorClass: Class, id: string): any {
+  const reference = Object.create(references.get(actorClass)!.prototype);
   reference[ID] = id;
   return reference;
 }

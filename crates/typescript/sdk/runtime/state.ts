@@ -5,6 +5,7 @@
 // then throws, where it would otherwise be lost.
 
 import { Failure } from "../failure.ts";
+import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { bytes, same } from "./engine.ts";
 import { scene } from "./scene.ts";
@@ -18,7 +19,7 @@ let unchangedLength = -1;
 
 /** The `this` of the handler. */
 let self: any;
-/** Whether the actor has been destroyed under the handler, whose fields must then not be written back. */
+/** Whether the actor has been destroyed under the handler, or is a branch. Its fields must then not be written back. */
 let isVoid = false;
 
 /** Goes up whenever a table may have changed. */
@@ -45,6 +46,11 @@ export function isStored(): boolean {
   return stored !== 0;
 }
 
+/** Whether a branch is running. It has no fields and no tables, since a merge could not keep them. */
+export function isBranch(): boolean {
+  return scene.type.splitAbove !== undefined && branchOf(scene.id) !== undefined;
+}
+
 /** Whether an object is the handler's `this`, and not one that is still being constructed. */
 export function isLoaded(actor: object): boolean {
   return actor === self;
@@ -54,6 +60,10 @@ export function isLoaded(actor: object): boolean {
 export function load(): object {
   const { type } = scene;
   if (stored !== 0) return (self = read(Object.create(type.class.prototype)));
+  if (isBranch()) {
+    isVoid = true;
+    return (self = withoutState(Object.create(type.class.prototype)));
+  }
   if (type.isConstructed) throw missing();
   return (self = initial());
 }
@@ -63,15 +73,10 @@ export function reload(): void {
   changes++;
   if (self === undefined) return;
   const { type } = scene;
-  const names = () => [...type.fields, ...type.tables];
-  if (isVoid) for (const name of names()) delete self[name];
-  isVoid = stored === 0 && type.isConstructed;
+  if (isVoid) for (const name of [...type.fields, ...type.tables]) delete self[name];
+  isVoid = stored === 0 && (type.isConstructed || isBranch());
   if (isVoid) {
-    // It may well finish without them.
-    const refuse = () => {
-      throw missing();
-    };
-    for (const name of names()) Object.defineProperty(self, name, { get: refuse, set: refuse, configurable: true });
+    withoutState(self);
   } else if (stored === 0) {
     Object.assign(self, initial());
   } else {
@@ -81,7 +86,7 @@ export function reload(): void {
 
 /** Runs a constructor, whose result becomes the actor. */
 export function create(construct: () => object): void {
-  if (stored !== 0) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
+  if (stored !== 0 || isBranch()) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
   self = construct();
 }
 
@@ -112,6 +117,17 @@ export function destroy(): void {
   changes++;
 }
 
+/** Has each use of a field or a table throw. A handler may well finish without them. */
+function withoutState(actor: object): object {
+  const refuse = () => {
+    throw missing();
+  };
+  for (const name of [...scene.type.fields, ...scene.type.tables]) {
+    Object.defineProperty(actor, name, { get: refuse, set: refuse, configurable: true });
+  }
+  return actor;
+}
+
 function read(into: object): object {
   const resume = at;
   seek(stored);
@@ -140,5 +156,6 @@ function freeze(value: any): void {
 }
 
 function missing(): Failure {
-  return new Failure(`${scene.type.name}/${scene.id} does not exist`);
+  const why = isBranch() ? "is a branch, so it has no state but its escrow" : "does not exist";
+  return new Failure(`${scene.type.name}/${scene.id} ${why}`);
 }

@@ -33,7 +33,7 @@ export function deliver(): void {
   waiters.delete(call);
   if (readByte() === 1) {
     const kind = FAILURE_KINDS[readVarint()] ?? "error";
-    return reject(new Failure(readString(), kind));
+    return reject(Object.assign(new Failure(readString(), kind), { leftNoEffect: kind !== "timeout" && kind !== "stalled" }));
   }
   try {
     resolve(result && readValue(result));

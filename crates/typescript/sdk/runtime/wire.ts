@@ -30,6 +30,12 @@ export const enum Ask {
   Together,
   Fetch,
   AttachUndo,
+  Undone,
+  Bookkeeping,
+  Locate,
+  Kernels,
+  ReadBranches,
+  BranchResult,
 }
 
 /** This byte is set by whatever reads the time, chance or the caller, which differ between deliveries. */

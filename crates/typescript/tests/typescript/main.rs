@@ -4,3 +4,4 @@
 mod deliveries;
 mod messages;
 mod rig;
+mod twins;

@@ -1,0 +1,232 @@
+//! TypeScript actors that are placed and split, on several kernels.
+//!
+//! `crates/typescript/tests/typescript/twins.rs` compares the same app with its Rust twin, crank by crank.
+
+use std::path::Path;
+
+use crank_abi::{FailureKind, branch_id};
+use crank_kernel::{ActorId, Answer, BranchResults, Finished, Outcome, Query};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, Ticket, decode, encode};
+use crate::fate::Fate;
+use crate::network::Weather;
+
+const KERNELS: usize = 3;
+
+#[allow(clippy::disallowed_methods, reason = "the test reads the module that it has built")]
+fn typescript() -> Vec<u8> {
+    let project = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("typescript/tests/shops");
+    let module = crank_typescript::build(&project).unwrap_or_else(|error| panic!("{error}"));
+    std::fs::read(module).unwrap()
+}
+
+fn order(changes: &[(&str, i64)]) -> Value {
+    json!({"shop": "a", "changes": changes, "pause_ms": 0, "commits": true, "other": "b"})
+}
+
+/// A client's view, with the steps of a combined read.
+fn read(cluster: &Cluster, view: &str, argument: &Value) -> Value {
+    let (actor, argument) = (ActorId::new("shop", "a"), encode(argument));
+    let mut answer = cluster.view_bytes("shop/a", view, argument.clone());
+    if let Answer::NeedsBranches(read) = answer {
+        let result = |kernel| {
+            let (actor, view, argument) = (actor.clone(), read.view.clone(), read.argument.clone());
+            match cluster.query(kernel, &Query::Branch { actor, view, argument }) {
+                Answer::View(Ok(result)) => result,
+                other => panic!("a branch answered {other:?}"),
+            }
+        };
+        let results = (0..read.branches as usize).map(result).collect();
+        let (home, principal, view) = (cluster.home(&actor), "exchange".into(), view.into());
+        let branches = Box::new(BranchResults { read, results });
+        answer =
+            cluster.query(home, &Query::Combine { principal, actor, view, argument, branches });
+    }
+    match answer {
+        Answer::View(Ok(result)) => decode(&result),
+        other => panic!("the view answered {other:?}"),
+    }
+}
+
+/// How many rows each branch has.
+fn branch_rows(cluster: &Cluster) -> [usize; KERNELS] {
+    std::array::from_fn(|kernel| {
+        let branch = ActorId::new("shop", branch_id("a", kernel as u32));
+        cluster.members[kernel].kernel.actor_state(&branch, usize::MAX).unwrap().rows.len()
+    })
+}
+
+struct Shops {
+    cluster: Cluster,
+    /// A till on each kernel.
+    tills: Vec<String>,
+}
+
+impl Shops {
+    fn new(weather: Weather, seed: u64, stock: i64) -> Self {
+        let mut cluster = Cluster::new(KERNELS as u32, &[], weather, seed);
+        cluster.deploy(&typescript()).unwrap();
+        for shop in ["shop/a", "shop/b"] {
+            cluster.call(shop, "open", &[("stock", stock)]).bytes();
+        }
+        let till = |kernel| format!("till/{}", cluster.id_on(kernel, "till", "t"));
+        Self { tills: (0..KERNELS).map(till).collect(), cluster }
+    }
+
+    fn start_at(&mut self, kernel: usize, method: &str, argument: &impl Serialize) -> Ticket {
+        self.cluster.start(&self.tills[kernel], method, argument)
+    }
+
+    fn call_at(&mut self, kernel: usize, method: &str, argument: &impl Serialize) -> Fate {
+        self.cluster.call(&self.tills[kernel], method, argument)
+    }
+
+    fn split(&mut self) {
+        self.cluster.call("shop/a", "split", &()).bytes();
+        self.cluster.drain();
+    }
+}
+
+fn stock(cluster: &Cluster) -> Value {
+    read(cluster, "stock", &Value::Null)
+}
+
+fn assert_nothing_lost(cluster: &Cluster) {
+    for kernel in 0..KERNELS {
+        let dead = cluster.query(kernel, &Query::DeadLetters { after: 0 });
+        let stalled = cluster.query(kernel, &Query::Stalled { after: 0 });
+        assert_eq!((dead, stalled), (Answer::DeadLetters(vec![]), Answer::Stalled(vec![])));
+    }
+}
+
+#[test]
+fn a_till_lives_beside_its_shop_and_a_branch_has_its_shops_id_but_not_its_state() {
+    let mut shops = Shops::new(Weather::Calm, 1, 100);
+    let home = shops.cluster.home(&ActorId::new("shop", "a"));
+    let away = (home + 1) % KERNELS;
+    let locate = |shops: &mut Shops, till: &str, shop: &str| -> String {
+        shops.cluster.call(till, "locate", &shop).result()
+    };
+    for number in 0..8 {
+        assert_eq!(locate(&mut shops, &format!("till/a:{number}"), "a"), "here");
+    }
+    let till = shops.tills[away].clone();
+    assert_eq!(locate(&mut shops, "till/nobody:1", "nobody"), "absent");
+    assert_eq!(locate(&mut shops, &till, "a"), "elsewhere");
+    shops.cluster.call(&till, "visit", &"a").bytes();
+
+    shops.split();
+    assert_eq!(locate(&mut shops, &till, "a"), "branch");
+    assert_eq!(shops.cluster.call(&till, "names", &"a").result::<Value>(), json!(["a", "a", true]));
+    assert!(shops.cluster.call(&till, "visit", &"a").failure().message.contains("has no state"));
+    shops.cluster.call(&till, "visit_home", &"a").bytes();
+    let named = shops.cluster.call(&till, "visit_home", &"a@branch-1");
+    assert_eq!(named.failure().kind, FailureKind::Violation);
+    assert_eq!(
+        shops.cluster.call("shop/a", "split", &()).failure().message,
+        "shop/a is already split"
+    );
+    assert!(
+        shops.cluster.call("shop/a", "close", &()).failure().message.contains("merge it first")
+    );
+}
+
+#[test]
+fn a_hot_shop_splits_sells_out_exactly_and_merges_when_it_has_cooled() {
+    let mut shops = Shops::new(Weather::Stormy, 2, 150);
+    let sale = order(&[("stock", -1), ("sold", 1)]);
+    let mut tickets = Vec::new();
+    for number in 0..200 {
+        tickets.push(shops.start_at(number % KERNELS, "change", &sale));
+        (0..2).for_each(|_| shops.cluster.step());
+        let amounts = &stock(&shops.cluster)["amounts"];
+        assert_eq!(
+            ["stock", "sold"].map(|it| amounts[it].as_i64().unwrap_or(0)).iter().sum::<i64>(),
+            150
+        );
+    }
+    let fates: Vec<_> = tickets.into_iter().map(|ticket| shops.cluster.wait(ticket)).collect();
+    let is_refused = |fate: &&Fate| {
+        !matches!(fate, Fate::Finished(Finished { outcome: Outcome::Returned(_), .. }))
+    };
+    let refusals = fates.iter().filter(is_refused).map(|fate| fate.failure().message.as_str());
+    assert_eq!(refusals.collect::<Vec<_>>(), ["there is too little stock"; 50]);
+    assert_eq!(
+        stock(&shops.cluster),
+        json!({"amounts": {"sold": 150}, "holds": 0, "is_split": true})
+    );
+    assert_eq!(read(&shops.cluster, "total", &json!("sold")), 150);
+    assert_eq!(branch_rows(&shops.cluster), [3; KERNELS], "each has a status, and has sold");
+
+    // The first ten seconds were busy, and the next are not.
+    for is_split in [true, false] {
+        shops.cluster.pass_time(10_000);
+        assert_eq!(stock(&shops.cluster)["is_split"], is_split);
+    }
+    assert_eq!(
+        (branch_rows(&shops.cluster), &stock(&shops.cluster)["amounts"]),
+        ([0; KERNELS], &json!({"sold": 150}))
+    );
+    assert_nothing_lost(&shops.cluster);
+}
+
+#[test]
+fn a_hold_lasts_through_a_recall_and_a_merge_and_a_refusal_needs_no_undo() {
+    let mut shops = Shops::new(Weather::Calm, 3, 60);
+    shops.split();
+    let holds =
+        [(0, 300, true), (1, 5_000, true), (2, 5_000, false)].map(|(kernel, ms, commits)| {
+            let mut order = order(&[("stock", -5), ("sold", 5)]);
+            (order["pause_ms"], order["commits"]) = (json!(ms), json!(commits));
+            shops.start_at(kernel, "reserve", &order)
+        });
+    shops.cluster.run_until(|cluster| stock(cluster)["holds"] == 3);
+
+    // Each of these has the home recall rights and wait, and must still end as `failed`.
+    shops.call_at(1, "change", &order(&[("stock", -46)])).failure();
+    shops.cluster.call("shop/a", "change", &order(&[("sold", i64::MAX - 14)])).failure();
+    shops.call_at(2, "change", &order(&[("stock", -45)])).bytes();
+    // The second shop refuses, so the first releases its hold.
+    let undone = shops.call_at(0, "trade", &order(&[("stock", 61)]));
+    assert_eq!(undone.failure().message, "there is too little stock");
+
+    shops.cluster.wait(holds[0]).bytes();
+    shops.cluster.call("shop/a", "merge", &()).bytes();
+    let held = json!({"amounts": {"sold": 5, "stock": 10}, "holds": 2, "is_split": false});
+    assert_eq!(stock(&shops.cluster), held);
+    shops.call_at(0, "change", &order(&[("stock", -1)])).failure();
+    shops.cluster.pass_time(5_000);
+    holds.into_iter().for_each(|hold| _ = shops.cluster.wait(hold).bytes());
+    let ended = json!({"amounts": {"sold": 10, "stock": 5}, "holds": 0, "is_split": false});
+    assert_eq!(stock(&shops.cluster), ended);
+    assert_nothing_lost(&shops.cluster);
+}
+
+/// It has more assets than TypeScript has the fuel to merge in one crank.
+#[test]
+fn an_upgrade_changes_the_language_of_a_shop_that_is_split() {
+    let (rust, script) = (crank_forge::app("shops"), typescript());
+    let mut cluster = Cluster::new(KERNELS as u32, &["shops"], Weather::Calm, 5);
+    cluster.call("shop/a", "open", &[("stock", 60)]).bytes();
+    for thousand in 0..2 {
+        let amounts = (0..1000).map(|number| (format!("{thousand}/{number}"), 1_u64 << 40));
+        cluster.call("shop/a", "deposit", &amounts.collect::<Vec<_>>()).bytes();
+    }
+    let till = format!("till/{}", cluster.id_on(1, "till", "t"));
+    for (round, next) in [&script, &script, &rust].into_iter().enumerate() {
+        cluster.call("shop/a", "split", &()).bytes();
+        cluster.deploy(next).unwrap();
+        cluster.drain();
+        assert_nothing_lost(&cluster);
+        cluster.call(&till, "change", &order(&[("stock", -1), ("0/0", 1)])).bytes();
+        let merge = cluster.start("shop/a", "merge", &());
+        cluster.drain();
+        assert_nothing_lost(&cluster);
+        cluster.wait(merge).bytes();
+        assert_eq!(read(&cluster, "total", &json!("stock")), 59 - round);
+    }
+    assert_eq!(read(&cluster, "total", &json!("0/0")), (1_u64 << 40) + 3);
+    assert_eq!(branch_rows(&cluster), [0; KERNELS]);
+}

@@ -1,0 +1,69 @@
+// What an app sees of the escrow library. The code in `escrow/` is bundled only if one of its types splits.
+
+import { Failure } from "./failure.ts";
+import type { u64 } from "./integers.ts";
+
+/** By asset, how much to add to it or, if negative, to take. A `number` must be a whole one. */
+export type Amounts = Readonly<Record<string, bigint | number>>;
+
+/**
+ * Amounts that an actor owns, kept so that it can split into branches when it is hot. Each asset is a whole number
+ * from 0 to 2^63 - 1. `ctx.escrow` gives it, in a type that is marked `@actor({ split: true })`.
+ */
+export interface Escrow {
+  /**
+   * Makes all of the changes, or makes none and throws a {@link Refusal}: `await ctx.escrow.apply({ stock: -1, sold: 1 })`.
+   * It ends the crank only if this part of the actor lacks the rights.
+   */
+  apply(changes: Amounts): Promise<void>;
+
+  /** Sets aside all that the changes need, so that they can be made later whatever happens meanwhile. It refuses as `apply` does. */
+  hold(changes: Amounts): Promise<Hold>;
+
+  /**
+   * Adds to assets without ever waiting, which is how a constructor gives an actor its first. It works only at the
+   * home. While the actor is split, it may fail above 3 x 2^61.
+   */
+  deposit(amounts: Amounts): void;
+
+  /** How much the actor owns of one asset, with what is held included. It works only in a view that a client reads. */
+  total(asset: string): u64;
+
+  /** How much it owns of each. This reads every account of every branch, and also works only in such a view. */
+  totals(): Totals;
+
+  /** Whether the actor has branches. */
+  readonly isSplit: boolean;
+
+  /** Splits the actor, which then stays split until `merge`, however quiet it is. */
+  split(): void;
+
+  /** Merges the branches into the home, and waits until they are gone. If the actor is still hot it splits again. */
+  merge(): Promise<void>;
+}
+
+/** What some changes need, set aside. End it in the same handler: if that fails first, the hold stays and the task stalls. */
+export interface Hold {
+  /** Makes the changes. */
+  commit(): Promise<void>;
+  /** Frees what was set aside. */
+  release(): Promise<void>;
+}
+
+/** All that an actor owns, with what is held included. */
+export interface Totals {
+  /** By asset. Amounts of zero are left out. */
+  amounts: Record<string, u64>;
+  /** How many holds are open. */
+  holds: u64;
+}
+
+/**
+ * Why changes cannot be made. It is exact: the actor as a whole lacks the amount or the room, counting what holds have
+ * set aside. It leaves no effect that would need an undo.
+ */
+export class Refusal extends Failure {
+  constructor(readonly reason: "short" | "overflow", readonly asset: string) {
+    super(reason === "short" ? `there is too little ${asset}` : `${asset} would overflow`);
+  }
+}

@@ -1,0 +1,105 @@
+// A branch: it makes the changes that it has the rights to, and never says no. It need not be open: messages may
+// come after it has closed.
+
+import { type Account, allow, apply, endHold, freeRights, give, hold, newAccount, newRecall, receive, type Rights } from "./account.ts";
+import { type Action, type Changes, shortAccount, type ToBranch } from "./formats.ts";
+import { branchNetMax, newStatus, type Status } from "./status.ts";
+import * as store from "./store.ts";
+
+/** A branch leaves some changes to the home. `lacking` is the place of one that it had no right to, if that is why. */
+export interface AskHome {
+  lacking: number | null;
+}
+
+const ASK_HOME: AskHome = { lacking: null };
+/** The limit in the largest cluster. */
+const LEAST_NET_MAX = branchNetMax(1 << 16);
+
+/** Applies or holds all of the changes, or writes nothing. */
+export function attempt(action: Action, changes: Changes): AskHome | undefined {
+  const status = store.status(), accounts: Account[] = [];
+  if (status?.stage !== "steady") return ASK_HOME;
+  for (let place = 0; place < changes.length; place++) {
+    const account = store.account(changes[place][0]), change = changes[place][1];
+    if (!allow(freeRights(account, status.branch_room), change)) return { lacking: place };
+    (action === "apply" ? apply : hold)(account, change);
+    accounts.push(account);
+  }
+  status.changes++;
+  if (action === "hold") status.holds++;
+  return save(status, changes, accounts);
+}
+
+/**
+ * Ends a hold, wherever it was taken, or writes nothing. That frees rights, which a branch may not gain to an asset
+ * that was recalled: the home would not know of them, and could refuse a change that the actor can afford.
+ */
+export function end(changes: Changes, commits: boolean): AskHome | undefined {
+  const status = store.status(), accounts: Account[] = [];
+  if (status?.stage !== "steady") return ASK_HOME;
+  for (const [asset, change] of changes) {
+    const account = store.account(asset);
+    if (account.recall !== undefined) return ASK_HOME;
+    endHold(account, change, commits);
+    accounts.push(account);
+  }
+  status.holds--;
+  return save(status, changes, accounts);
+}
+
+/** Acts on a one-way message from the home. */
+export function hear(number: number, message: ToBranch): void {
+  if (message === "close") {
+    close(number);
+  } else if ("open" in message) {
+    const { generation, room, spend, recalled } = message.open;
+    store.setStatus({ ...newStatus(), generation, branch_room: room });
+    for (const [asset, share] of spend) store.setAccount(asset, { ...newAccount(), outgoing: -share });
+    for (const asset of recalled) store.setAccount(asset, { ...newAccount(), incoming: room, recall: newRecall() });
+  } else if ("grant" in message) {
+    const { asset, rights } = message.grant;
+    const account = { ...store.account(asset), recall: undefined };
+    receive(account, rights);
+    store.setAccount(asset, account);
+  } else if ("recall" in message) {
+    const { generation, asset } = message.recall;
+    store.sendHome({ return: { generation, asset, rights: giveUp(asset) } });
+  } else {
+    const [{ generation }, status] = [message.count, store.status()];
+    if (status === undefined) return;
+    store.setStatus({ ...status, changes: 0 });
+    store.sendHome({ counted: { generation, changes: status.changes } });
+  }
+}
+
+function save(status: Status, changes: Changes, accounts: Account[]): AskHome | undefined {
+  // Nearly every sum is within the limit of the largest cluster, which saves asking for this one's.
+  const isWithin = (limit: bigint) => accounts.every(({ owned }) => owned <= limit && -owned <= limit);
+  if (!isWithin(LEAST_NET_MAX) && !isWithin(branchNetMax(store.kernels()))) return ASK_HOME;
+  accounts.forEach((account, place) => store.setAccount(changes[place][0], account));
+  store.setStatus(status);
+}
+
+/** Takes all free rights to an asset out of this branch. One that is gone has none. */
+function giveUp(asset: string): Rights {
+  const status = store.status();
+  if (status === undefined) return { spend: 0n, room: 0n };
+  const account = { ...store.account(asset), recall: newRecall() };
+  const rights = freeRights(account, status.branch_room);
+  give(account, rights);
+  store.setAccount(asset, account);
+  return rights;
+}
+
+/** Holds that are still open go to the home with the accounts, so this waits for nothing. */
+function close(number: number): void {
+  const [status, [page, isLast]] = [store.status()!, store.firstPage()];
+  const accounts = page.map(([asset, account]): [string, Partial<Account>] => {
+    store.setAccount(asset, newAccount());
+    account.recall = undefined;
+    return [asset, shortAccount(account)];
+  });
+  store.sendHome({ absorb: { accounts, holds: isLast ? status.holds : null } });
+  store.setStatus(isLast ? undefined : { ...status, stage: "moving" });
+  if (!isLast) store.sendBranches(number, number + 1, "close");
+}

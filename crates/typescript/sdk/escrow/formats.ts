@@ -1,0 +1,96 @@
+// The escrow's messages and rows, byte for byte as the Rust SDK writes them. The manifest has Rust's own schemas of them.
+//
+// The protocol relies on the order of messages between two vats. A grant reaches a branch before a later recall, and
+// whatever a branch has sent reaches the home before its answer to that recall.
+
+import { compile, type Schema } from "../runtime/codec.ts";
+import type { Account, Rights } from "./account.ts";
+import type { Status } from "./status.ts";
+
+/** How much each of some assets is to change. None is named twice, and no amount is zero. */
+export type Changes = [asset: string, change: bigint][];
+export type Action = "apply" | "hold";
+
+/** The home's answer to `change`: why it refuses, or null. */
+export type Verdict = { short: string } | { overflow: string } | null;
+
+/** The argument of a split type's method `escrow`. `crates/sdk/src/escrow/message.rs` says what each asks for. */
+export type Message = ToHome | ToBranch;
+
+export type ToHome =
+  | { change: { action: Action; changes: Changes; lacking: number | null } }
+  | { end_hold: { changes: Changes; commits: boolean } }
+  | { return: { generation: number; asset: string; rights: Rights } }
+  | { check_load: { generation: number } }
+  | { counted: { generation: number; changes: number } }
+  | { absorb: { accounts: [string, Partial<Account>][]; holds: number | null } };
+
+export type ToBranch =
+  | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[] } }
+  | { grant: { asset: string; rights: Rights } }
+  | { recall: { generation: number; asset: string } }
+  | { count: { generation: number } }
+  | "close";
+
+/** What one part owns, as its view `escrow_part` gives it. */
+export interface Part {
+  /** The split that it belongs to, or 0 for a branch that is not open. */
+  generation: number;
+  /** Whether some of its accounts are on their way to the home. */
+  is_moving: boolean;
+  holds: number;
+  owned: [string, bigint][];
+}
+
+const [text, count, flag]: Schema[] = [{ type: "string" }, { type: "number" }, { type: "boolean" }];
+const amount: Schema = { type: "integer", format: "int64" };
+const nullable = (schema: Schema): Schema => ({ anyOf: [schema, { type: "null" }] });
+const byAsset = (value: Schema): Schema => ({ items: { prefixItems: [text, value] } });
+const allOf = (properties: Record<string, Schema>): Schema => ({ type: "object", properties, required: Object.keys(properties) });
+const someOf = (properties: Record<string, Schema>): Schema => ({ type: "object", properties });
+
+const [generation, asset, changes] = [count, text, byAsset(amount)];
+const rights = allOf({ spend: amount, room: amount });
+const recall = allOf({ generation, awaited: count, until_ms: count, large_change: amount });
+const account = someOf({ owned: amount, outgoing: amount, incoming: amount, recall });
+const messages = someOf({
+  change: allOf({ action: text, changes, lacking: nullable(count) }),
+  end_hold: allOf({ changes, commits: flag }),
+  open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text } }),
+  grant: allOf({ asset, rights }),
+  recall: allOf({ generation, asset }),
+  return: allOf({ generation, asset, rights }),
+  check_load: allOf({ generation }),
+  count: allOf({ generation }),
+  counted: allOf({ generation, changes: count }),
+  absorb: allOf({ accounts: byAsset(account), holds: nullable(count) }),
+});
+
+export const ACCOUNT = compile(account);
+export const STATUS = compile(
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, awaited_counts: count }),
+);
+export const MESSAGE = compile({ anyOf: [text, messages] });
+export const VERDICT = compile(nullable(someOf({ short: text, overflow: text })));
+export const PART = compile(allOf({ generation, is_moving: flag, holds: count, owned: byAsset(amount) }));
+/** The argument of `escrow_part`: one asset, or null for all. */
+export const ONLY = compile(nullable(text));
+
+/** An account as it is written, without the members that have their first value. */
+export function shortAccount({ owned, outgoing, incoming, recall }: Account): Partial<Account> {
+  return { owned, outgoing: outgoing || undefined, incoming: incoming || undefined, recall };
+}
+
+/** The same for a status. */
+export function shortStatus(status: Status): Partial<Status> {
+  return {
+    holds: status.holds || undefined,
+    changes: status.changes,
+    since_ms: status.since_ms || undefined,
+    generation: status.generation || undefined,
+    branch_room: status.branch_room || undefined,
+    branches: status.branches || undefined,
+    stage: status.stage === "steady" ? undefined : status.stage,
+    awaited_counts: status.awaited_counts || undefined,
+  };
+}

@@ -1,0 +1,182 @@
+// The home: it keeps a reserve, hands rights out, recalls them, and alone may say no.
+
+import { scene } from "../runtime/scene.ts";
+import {
+  type Account,
+  allow,
+  AMOUNT_MAX,
+  apply,
+  endHold,
+  freeRights,
+  give,
+  hold,
+  newRecall,
+  type Recall,
+  receive,
+  type Rights,
+} from "./account.ts";
+import type { Action, Changes, ToHome, Verdict } from "./formats.ts";
+import { Lifecycle } from "./lifecycle.ts";
+import { branchNetMax, newStatus } from "./status.ts";
+import * as store from "./store.ts";
+
+/** The least time for which a recalled asset stays at the home after it was last lacking. */
+const STAY_HOME_MS = 100;
+
+/** The branch that asks, and the place of the change that it had no right to. */
+export interface Lacking {
+  branch: number;
+  place: number;
+}
+
+/** The home, for the length of one step. */
+export class Home {
+  private readonly status = store.status() ?? newStatus();
+
+  /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again after `pauseMs`. */
+  attempt(action: Action, changes: Changes, lacking: Lacking | undefined, pauseMs: number): Verdict | "wait" {
+    const accounts = changes.map((change) => this.account(change[0]));
+    if (!accounts.every((account, place) => allow(this.rights(account), changes[place][1]))) {
+      store.setBookkeeping(true);
+      const decision = this.refuseOrRecall(changes, accounts, pauseMs);
+      store.setBookkeeping(false);
+      return decision;
+    }
+    accounts.forEach((account, place) => {
+      const asset = changes[place][0], change = changes[place][1];
+      (action === "apply" ? apply : hold)(account, change);
+      if (account.recall !== undefined) this.handOutIfPlentiful(asset, account, account.recall, change);
+      else if (lacking?.place === place) this.topUp(lacking.branch, asset, account, change);
+      store.setAccount(asset, account);
+    });
+    if (action === "hold") this.status.holds++;
+    new Lifecycle(this.status).countChange();
+    return null;
+  }
+
+  /** Ends a hold, wherever it was taken. */
+  end(changes: Changes, commits: boolean): void {
+    for (const [asset, change] of changes) {
+      const account = this.account(asset);
+      endHold(account, change, commits);
+      store.setAccount(asset, account);
+    }
+    this.status.holds--;
+    store.setStatus(this.status);
+  }
+
+  /** Adds to assets out of the home's own room, or adds nothing and names one for which that does not suffice. */
+  deposit(amounts: Changes): string | undefined {
+    const accounts = amounts.map(([asset]) => this.account(asset));
+    const full = amounts.find(([, amount], place) => !allow(this.rights(accounts[place]), amount));
+    if (full !== undefined) return full[0];
+    amounts.forEach(([asset, amount], place) => {
+      apply(accounts[place], amount);
+      store.setAccount(asset, accounts[place]);
+    });
+  }
+
+  /** Acts on a message from a branch or a timer that needs no waiting. */
+  hear(message: Exclude<ToHome, { change: unknown }>): void {
+    if ("end_hold" in message) {
+      this.end(message.end_hold.changes, message.end_hold.commits);
+    } else if ("return" in message) {
+      const { generation, asset, rights } = message.return, account = this.account(asset);
+      receive(account, rights);
+      if (account.recall?.generation === generation) account.recall.awaited--;
+      store.setAccount(asset, account);
+    } else if ("absorb" in message) {
+      for (const [asset, { owned = 0n, outgoing = 0n, incoming = 0n }] of message.absorb.accounts) {
+        const account = this.account(asset);
+        apply(account, owned);
+        give(account, { spend: outgoing, room: incoming });
+        store.setAccount(asset, account);
+      }
+      new Lifecycle(this.status).absorbed(message.absorb.holds);
+    } else if ("check_load" in message) {
+      new Lifecycle(this.status).checkLoad(message.check_load.generation);
+    } else {
+      new Lifecycle(this.status).counted(message.counted.generation, message.counted.changes);
+    }
+  }
+
+  /** An account, without a recall of an earlier split. */
+  private account(asset: string): Account {
+    const account = store.account(asset);
+    if (this.status.branches === 0 || account.recall?.generation !== this.status.generation) account.recall = undefined;
+    return account;
+  }
+
+  /** The home began with all room, less that of its branches. */
+  private rights(account: Account): Rights {
+    return freeRights(account, AMOUNT_MAX - BigInt(this.status.branches) * this.status.branch_room);
+  }
+
+  /** Whether all free rights to an asset are here, so that what the home lacks the actor lacks. It waits for no hold to end. */
+  private hasAllRights(account: Account): boolean {
+    return this.status.branches === 0 || (account.recall?.awaited === 0 && this.status.stage !== "moving");
+  }
+
+  private refuseOrRecall(changes: Changes, accounts: Account[], pauseMs: number): Verdict | "wait" {
+    const lacking = changes
+      .map(([asset, change], place) => ({ asset, change, account: accounts[place] }))
+      .filter(({ change, account }) => !allow(this.rights(account), change));
+    const certain = lacking.find(({ account }) => this.hasAllRights(account));
+    if (certain === undefined) {
+      for (const { asset, account, change } of lacking) this.keepAtHome(asset, account, change, pauseMs);
+      return "wait";
+    }
+    const { asset, account, change } = certain;
+    if (account.recall !== undefined) this.keepAtHome(asset, account, change, 0);
+    new Lifecycle(this.status).countRefusal();
+    return change < 0n ? { short: asset } : { overflow: asset };
+  }
+
+  /** Recalls an asset unless that is done, and keeps it here for the next try. */
+  private keepAtHome(asset: string, account: Account, change: bigint, pauseMs: number): void {
+    const { generation, branches } = this.status;
+    if (account.recall === undefined) store.sendBranches(0, branches, { recall: { generation, asset } });
+    const recall = (account.recall ??= newRecall(generation, branches));
+    recall.until_ms = Math.max(recall.until_ms, scene.nowMs + pauseMs + STAY_HOME_MS);
+    note(recall, change);
+    store.setAccount(asset, account);
+  }
+
+  /** One branch's part of the half of the reserve that the home would hand out. */
+  private share(account: Account): Rights | undefined {
+    const { branches, stage } = this.status;
+    if (branches === 0 || stage !== "steady") return undefined;
+    const [{ spend, room }, parts] = [this.rights(account), BigInt(2 * branches)];
+    return { spend: spend / parts, room: least(room / parts, branchNetMax(branches)) };
+  }
+
+  /** Gives a branch more of what it lacked, unless that would not pay for one such change. */
+  private topUp(branch: number, asset: string, account: Account, change: bigint): void {
+    const share = this.share(account);
+    if (share === undefined || !allow(share, change)) return;
+    const rights = change < 0n ? { ...share, room: 0n } : { ...share, spend: 0n };
+    give(account, rights);
+    store.sendBranches(branch, branch + 1, { grant: { asset, rights } });
+  }
+
+  /** Ends a recall once every branch can have enough for a large change in either direction. */
+  private handOutIfPlentiful(asset: string, account: Account, recall: Recall, change: bigint): void {
+    const [rights, { branches }] = [this.share(account), this.status];
+    if (rights === undefined) return;
+    note(recall, change);
+    if (least(rights.spend, rights.room) < recall.large_change || recall.awaited > 0 || scene.nowMs < recall.until_ms) return;
+    account.recall = undefined;
+    give(account, { spend: BigInt(branches) * rights.spend, room: BigInt(branches) * rights.room });
+    store.sendBranches(0, branches, { grant: { asset, rights } });
+  }
+}
+
+/** An unusually large change is forgotten over the next few dozen. */
+function note(recall: Recall, change: bigint): void {
+  const [faded, size] = [recall.large_change - recall.large_change / 16n, least(change < 0n ? -change : change, AMOUNT_MAX)];
+  recall.large_change = faded > size ? faded : size;
+}
+
+function least(one: bigint, other: bigint): bigint {
+  return one < other ? one : other;
+}

@@ -1,0 +1,184 @@
+// The escrow library: `ctx.escrow`, and the method and the view through which the parts of one actor talk.
+//
+// This folder follows `crates/sdk/src/escrow` file by file, and the reasons for the protocol are given there. The two
+// must agree, since an upgrade may change an actor's language while it is split. `tests/typescript/twins.rs` checks it.
+
+import { Call, type Target } from "../call.ts";
+import { ctx } from "../context.ts";
+import { type Amounts, type Escrow, type Hold, Refusal } from "../escrow.ts";
+import { ensure } from "../failure.ts";
+import { fail } from "../runtime/blame.ts";
+import { branchOf, homeId } from "../runtime/branch.ts";
+import { types } from "../runtime/registry.ts";
+import { scene } from "../runtime/scene.ts";
+import { wrap } from "./account.ts";
+import * as branch from "./branch.ts";
+import { type Action, type Changes, MESSAGE, type Message, ONLY, PART, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
+import { Home, type Lacking } from "./home.ts";
+import { Lifecycle } from "./lifecycle.ts";
+import * as store from "./store.ts";
+import { combine, readPart, VIEW } from "./totals.ts";
+
+/** The shortest and the longest pause between two looks at whether a wait is over. */
+const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [2, 1000];
+
+/** Gives a type that was just registered its escrow. */
+export function addEscrow(actorType: string): void {
+  const type = types.get(actorType)!;
+  const common = { actorType, use: "none", takesArgument: true } as const;
+  type.methods.set(store.METHOD, { ...common, name: store.METHOD, argument: MESSAGE, result: VERDICT, handler: hear });
+  type.methods.set(VIEW, { ...common, name: VIEW, argument: ONLY, result: PART, handler: showPart });
+  type.escrow = escrow;
+}
+
+const escrow: Escrow = {
+  async apply(amounts) {
+    const decided = decide("apply", checked(amounts));
+    refuseIf(decided instanceof Promise ? await decided : decided);
+  },
+
+  async hold(amounts) {
+    const changes = checked(amounts), decided = decide("hold", changes);
+    refuseIf(decided instanceof Promise ? await decided : decided);
+    return new OpenHold(changes);
+  },
+
+  deposit(amounts) {
+    requireHome("deposit");
+    const changes = checked(amounts);
+    if (changes.some(([, amount]) => amount < 0n)) throw new RangeError("a deposit cannot be negative: use `apply`");
+    const full = new Home().deposit(changes);
+    if (full !== undefined) throw new Refusal("overflow", full);
+  },
+
+  total: (asset) => combine(asset).owned.get(asset) ?? 0n,
+
+  totals() {
+    const { owned, holds } = combine(null);
+    const assets = [...owned.keys()].filter((asset) => owned.get(asset) !== 0n).sort();
+    // A hold may be seen to end at the home, but not to begin at its branch.
+    return { amounts: Object.fromEntries(assets.map((asset) => [asset, owned.get(asset)!])), holds: BigInt(Math.max(holds, 0)) };
+  },
+
+  get isSplit() {
+    return isBranch() || (store.status()?.branches ?? 0) > 0;
+  },
+
+  split() {
+    requireHome("split");
+    objectIf(new Lifecycle().split());
+  },
+
+  async merge() {
+    requireHome("merge");
+    objectIf(new Lifecycle().merge());
+    const [{ generation }, beganMs] = [store.status()!, scene.nowMs];
+    for (let status = store.status(); status?.generation === generation && status.branches > 0; status = store.status()) {
+      await ctx.sleep(pauseMs(beganMs));
+    }
+  },
+};
+
+class OpenHold implements Hold {
+  constructor(private changes: Changes | undefined) {}
+
+  commit(): Promise<void> {
+    return this.end(true);
+  }
+
+  release(): Promise<void> {
+    return this.end(false);
+  }
+
+  private async end(commits: boolean): Promise<void> {
+    const { changes } = this;
+    if (changes === undefined) throw new TypeError("the hold was already committed or released");
+    this.changes = undefined;
+    if (!isBranch()) new Home().end(changes, commits);
+    else if (branch.end(changes, commits) !== undefined) await callHome({ end_hold: { changes, commits } });
+  }
+}
+
+/** Gives a promise only if it has to wait. */
+function decide(action: Action, changes: Changes): Verdict | Promise<Verdict> {
+  if (!isBranch()) return decideAtHome(action, changes, undefined, scene.nowMs);
+  const askHome = branch.attempt(action, changes);
+  return askHome === undefined ? null : callHome({ change: { action, changes, lacking: askHome.lacking } });
+}
+
+function decideAtHome(action: Action, changes: Changes, lacking: Lacking | undefined, beganMs: number): Verdict | Promise<Verdict> {
+  const attempt = () => new Home().attempt(action, changes, lacking, pauseMs(beganMs));
+  const retry = async () => {
+    for (;;) {
+      await ctx.sleep(pauseMs(beganMs));
+      const decision = attempt();
+      if (decision !== "wait") return decision;
+    }
+  };
+  const decision = attempt();
+  return decision === "wait" ? retry() : decision;
+}
+
+/** No handler may catch a failure of this call, since it could not know what became of its changes. */
+function callHome(message: ToHome): Promise<Verdict> {
+  const target: Target = scene.type.methods.get(store.METHOD)!;
+  return new Call<Verdict>(target, homeId(scene.id), message).catch((failure) => fail("error", failure.message));
+}
+
+function hear(message: Message): Verdict | Promise<Verdict> {
+  const [asker, number] = [callingBranch(), branchOf(scene.id)], toHome = message as ToHome;
+  if (number !== undefined) {
+    branch.hear(number, message as ToBranch);
+  } else if ("change" in toHome) {
+    const { action, changes, lacking: place } = toHome.change;
+    return decideAtHome(action, changes, asker === undefined || place === null ? undefined : { branch: asker, place }, scene.nowMs);
+  } else {
+    new Home().hear(toHome);
+  }
+  return null;
+}
+
+function showPart(only: string | null) {
+  callingBranch();
+  return readPart(only);
+}
+
+/** The number of the branch that calls, unless the home does. Refuses every other actor. */
+function callingBranch(): number | undefined {
+  const isOwn = scene.callerType !== undefined && homeId(scene.callerName) === homeId(scene.id);
+  return isOwn ? branchOf(scene.callerName) : fail("forbidden", "only the parts of one actor may use its escrow");
+}
+
+function isBranch(): boolean {
+  return branchOf(scene.id) !== undefined;
+}
+
+function requireHome(what: string): void {
+  ensure(!isBranch(), `a branch cannot ${what}: call the actor itself`);
+}
+
+function objectIf(why: string | undefined): void {
+  ensure(why === undefined, `${scene.type.name}/${scene.id} ${why}`);
+}
+
+function refuseIf(verdict: Verdict): void {
+  if (verdict !== null) throw "short" in verdict ? new Refusal("short", verdict.short) : new Refusal("overflow", verdict.overflow);
+}
+
+/** A quarter of the time waited so far, so that a long wait for a kernel that is down costs few cranks. */
+function pauseMs(beganMs: number): number {
+  return Math.min(Math.max(Math.floor((scene.nowMs - beganMs) / 4), PAUSE_MS_MIN), PAUSE_MS_MAX);
+}
+
+/** Everything is checked before the first write, since a handler may catch the exception and go on. */
+function checked(amounts: Amounts): Changes {
+  const changes: Changes = [];
+  for (const asset of Object.keys(amounts)) {
+    const given = amounts[asset], change = Number.isSafeInteger(given) ? BigInt(given) : given;
+    if (typeof change !== "bigint" || wrap(change) !== change) {
+      throw new RangeError(`the amount of \`${asset}\` is ${given}, which is not a whole number that fits an \`i64\``);
+    }
+    if (change !== 0n) changes.push([asset, change]);
+  }
+  return changes;
+}

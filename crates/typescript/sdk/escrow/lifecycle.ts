@@ -1,0 +1,139 @@
+// When and how an actor splits and merges. The rule uses only counts of changes and batch time.
+
+import { BRANCH_SUFFIX_BYTES_MAX } from "../runtime/branch.ts";
+import { scene } from "../runtime/scene.ts";
+import { AMOUNT_MAX, freeRights, give, newRecall, receive } from "./account.ts";
+import { branchNetMax, newStatus, type Status } from "./status.ts";
+import * as store from "./store.ts";
+
+/** A whole actor's changes are counted over this long. */
+const HOT_WINDOW_MS = 500;
+/** A split actor's are counted over this long. */
+const COOL_WINDOW_MS = 10_000;
+/** It merges when its rate is this many times lower than the one that splits it. */
+const COOL_RATIO = 8;
+/** The longest id that the kernel allows. */
+const ID_BYTES_MAX = 255;
+
+/** The home's part in splitting and merging. Each public method ends by storing the status. */
+export class Lifecycle {
+  constructor(private status: Status = store.status() ?? newStatus()) {}
+
+  /** Splits the actor until `merge` is called, or says why not. */
+  split(): string | undefined {
+    const { branches, stage } = this.status;
+    if (!canNameBranches()) return "has too long an id to split";
+    if (branches > 0) return stage === "steady" ? "is already split" : "is in the middle of a merge; wait until that has ended";
+    this.openBranches();
+    store.setStatus(this.status);
+  }
+
+  /** Begins a merge, or says why not. */
+  merge(): string | undefined {
+    if (this.status.branches === 0) return "is not split";
+    if (this.status.stage !== "steady") return "is already in the middle of a merge";
+    this.closeHighestBranch();
+    store.setStatus(this.status);
+  }
+
+  /** Counts a change, and splits the actor if it is hot. */
+  countChange(): void {
+    const { status } = this;
+    if (status.branches === 0 && scene.nowMs - status.since_ms >= HOT_WINDOW_MS) this.countFromNow();
+    const isHot = ++status.changes * (1000 / HOT_WINDOW_MS) > scene.type.splitAbove!;
+    if (status.branches === 0 && isHot && canNameBranches() && store.kernels() > 1) {
+      this.openBranches();
+      this.checkLater();
+    }
+    store.setStatus(status);
+  }
+
+  /** A refusal is work too, but alone it is no reason to split: only the home can refuse. */
+  countRefusal(): void {
+    if (this.status.branches === 0) return;
+    this.status.changes++;
+    store.setStatus(this.status);
+  }
+
+  checkLoad(generation: number): void {
+    if (!this.isSteadyIn(generation)) return;
+    this.status.awaited_counts = this.status.branches;
+    store.sendBranches(0, this.status.branches, { count: { generation } });
+    store.setStatus(this.status);
+  }
+
+  /** While a kernel is down its count does not come, so no merge begins that could not end. */
+  counted(generation: number, changes: number): void {
+    const { status } = this;
+    if (!this.isSteadyIn(generation)) return;
+    status.changes += changes;
+    if (--status.awaited_counts === 0) {
+      const cool = (scene.type.splitAbove! * (scene.nowMs - status.since_ms)) / (1000 * COOL_RATIO);
+      if (status.changes <= cool) this.closeHighestBranch();
+      else this.checkLater();
+    }
+    store.setStatus(status);
+  }
+
+  /** The highest branch has sent some of its accounts or, if its holds come too, the last of them. */
+  absorbed(holds: number | null): void {
+    const { status } = this;
+    status.stage = "moving";
+    if (holds !== null) {
+      status.holds += holds;
+      if (--status.branches > 0) this.closeHighestBranch();
+      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation };
+    }
+    store.setStatus(this.status);
+  }
+
+  private isSteadyIn(generation: number): boolean {
+    return this.status.branches > 0 && this.status.stage === "steady" && this.status.generation === generation;
+  }
+
+  private countFromNow(): void {
+    this.status.since_ms = scene.nowMs;
+    this.status.changes = 0;
+  }
+
+  private checkLater(): void {
+    this.countFromNow();
+    store.setTimer(scene.nowMs + COOL_WINDOW_MS, { check_load: { generation: this.status.generation } });
+  }
+
+  /**
+   * Hands out half of every asset, evenly and in one message to each branch. Every branch also gets room for the assets
+   * that the actor does not own yet. That is safe only if all accounts were looked at.
+   */
+  private openBranches(): void {
+    const [branches, generation, [accounts, isAll]] = [store.kernels(), this.status.generation + 1, store.firstPage()];
+    const [count, room] = [BigInt(branches), isAll ? branchNetMax(branches) : 0n];
+    const spend: [string, bigint][] = [], recalled: string[] = [];
+    for (const [asset, account] of accounts) {
+      const rights = freeRights(account, AMOUNT_MAX), share = rights.spend / (2n * count);
+      if (rights.room < count * room) {
+        // It is as if the branches had been given their room, and had returned it.
+        receive(account, { spend: 0n, room: count * room });
+        account.recall = newRecall(generation);
+        store.setAccount(asset, account);
+        recalled.push(asset);
+      } else if (share > 0n) {
+        give(account, { spend: count * share, room: 0n });
+        store.setAccount(asset, account);
+        spend.push([asset, share]);
+      }
+    }
+    store.sendBranches(0, branches, { open: { generation, room, spend, recalled } });
+    Object.assign(this.status, { generation, branches, branch_room: room });
+  }
+
+  /** One at a time, so that the home's kernel has time for other work in between. */
+  private closeHighestBranch(): void {
+    this.status.stage = "merging";
+    store.sendBranches(this.status.branches - 1, this.status.branches, "close");
+  }
+}
+
+function canNameBranches(): boolean {
+  return store.byteLength(scene.id) + BRANCH_SUFFIX_BYTES_MAX <= ID_BYTES_MAX;
+}

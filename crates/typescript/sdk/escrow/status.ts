@@ -1,0 +1,30 @@
+// What one part of an actor records apart from its assets.
+
+/** The status of the home or of a branch. A branch has one for as long as it is open. */
+export interface Status {
+  /** Holds that were taken here, less those that were ended here. */
+  holds: number;
+  /** How many changes were asked for here since `since_ms`, or at a branch since it was last asked. */
+  changes: number;
+  /** When the home began to count. */
+  since_ms: number;
+  /** How many times the actor has split. At a branch, the split that it belongs to. */
+  generation: number;
+  /** The room that a branch has for an asset of which it has no account. */
+  branch_room: bigint;
+  /** At the home: the branches on the kernels below this number are not merged. */
+  branches: number;
+  /** How far a merge has got: the highest branch was told to close, or has sent some of its accounts and not all. */
+  stage: "steady" | "merging" | "moving";
+  /** At the home: how many branches have yet to say how busy they are. */
+  awaited_counts: number;
+}
+
+export function newStatus(): Status {
+  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", awaited_counts: 0 };
+}
+
+/** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^61. */
+export function branchNetMax(kernels: number): bigint {
+  return 1n << BigInt(61 - (32 - Math.clz32(kernels - 1)));
+}

@@ -1,0 +1,150 @@
+// All that the protocol uses of the world: two maps of the part that is running, and the kernel.
+
+import { branchId, homeId } from "../runtime/branch.ts";
+import { type Codec, readStored, writeValue } from "../runtime/codec.ts";
+import { writeText } from "../runtime/engine.ts";
+import { compileKey, type KeyCodec, writeKey } from "../runtime/key.ts";
+import { scene } from "../runtime/scene.ts";
+import { noteChange } from "../runtime/state.ts";
+import * as wire from "../runtime/wire.ts";
+import { Table } from "../table.ts";
+import { type Account, newAccount } from "./account.ts";
+import { ACCOUNT, MESSAGE, type Message, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
+import { newStatus, type Status } from "./status.ts";
+
+/** The method through which the parts of an actor talk. */
+export const METHOD = "escrow";
+
+/**
+ * How many bytes of accounts one message may carry. Each counts as its name and `ACCOUNT_BYTES`. This is a sixteenth of
+ * Rust's limit, since to move an account takes 310,000 fuel here. A full page then takes a third of what a crank may use.
+ */
+const PAGE_BYTES = 32 << 10;
+const ACCOUNT_BYTES = 64;
+
+interface Rows {
+  name: string;
+  keyCodec: KeyCodec;
+  valueCodec: Codec;
+}
+
+const ACCOUNTS: Rows = { name: "escrow", keyCodec: compileKey({ type: "string" }), valueCodec: ACCOUNT };
+/** Its only row is under the key `false`. */
+const STATUSES: Rows = { name: "escrow_status", keyCodec: compileKey({ type: "boolean" }), valueCodec: STATUS };
+const table = Object.assign(new Table<string, Partial<Account>>(), ACCOUNTS as object);
+
+export function status(): Status | undefined {
+  return get(STATUSES, false, newStatus());
+}
+
+export function setStatus(status: Status | undefined): void {
+  put(STATUSES, false, status && shortStatus(status));
+}
+
+/** The account of an asset, which is empty if there is none. */
+export function account(asset: string): Account {
+  const account = newAccount();
+  return get(ACCOUNTS, asset, account) ?? account;
+}
+
+/** An empty account takes no row. */
+export function setAccount(asset: string, account: Account): void {
+  const isEmpty = !(account.owned || account.outgoing || account.incoming || account.recall);
+  put(ACCOUNTS, asset, isEmpty ? undefined : shortAccount(account));
+}
+
+/** All that are not empty, in the order of their names. */
+export function accounts(): IteratorObject<[string, Account]> {
+  return table.entries().map(([asset, account]) => [asset, Object.assign(newAccount(), account)]);
+}
+
+/** As many of the first accounts as fit in one message, and whether those are all. */
+export function firstPage(): [page: [string, Account][], isAll: boolean] {
+  const page: [string, Account][] = [];
+  let bytes = 0;
+  for (const row of accounts()) {
+    if (bytes >= PAGE_BYTES) return [page, false];
+    bytes += byteLength(row[0]) + ACCOUNT_BYTES;
+    page.push(row);
+  }
+  return [page, true];
+}
+
+export function sendHome(message: ToHome): void {
+  send(homeId(scene.id), encode(message));
+}
+
+/** Sends a message to the branches on the kernels from `first` up to, but not including, `end`. */
+export function sendBranches(first: number, end: number, message: ToBranch): void {
+  const [home, argument] = [homeId(scene.id), encode(message)];
+  for (let number = first; number < end; number++) send(branchId(home, number), argument);
+}
+
+export function setTimer(atMs: number, message: ToHome): void {
+  const start = wire.begin(wire.Ask.SetTimer);
+  wire.writeVarint(atMs);
+  wire.writeString(METHOD);
+  writeValue(MESSAGE, message, "message");
+  wire.tell(start);
+}
+
+/** Says whether what follows is only bookkeeping, which a handler that fails need not undo. */
+export function setBookkeeping(isOn: boolean): void {
+  const start = wire.begin(wire.Ask.Bookkeeping);
+  wire.writeByte(isOn ? 1 : 0);
+  wire.tell(start);
+}
+
+export function kernels(): number {
+  const start = wire.begin(wire.Ask.Kernels);
+  wire.ask(start);
+  const count = wire.readVarint();
+  wire.seek(start);
+  return count;
+}
+
+/** The length of a text in UTF-8. */
+export function byteLength(text: string): number {
+  const start = wire.begin(), length = writeText(start, text);
+  wire.seek(wire.skip(length));
+  return length;
+}
+
+function encode(message: Message): Uint8Array {
+  const start = wire.begin();
+  writeValue(MESSAGE, message, "message");
+  return wire.cut(start);
+}
+
+function send(id: string, argument: Uint8Array): void {
+  const start = wire.begin(wire.Ask.Send);
+  wire.writeString(scene.type.name);
+  wire.writeString(id);
+  wire.writeString(METHOD);
+  wire.paste(argument);
+  wire.tell(start);
+}
+
+function get<T extends object>(rows: Rows, key: unknown, into: T): T | undefined {
+  const start = begin(wire.Ask.Get, rows, key);
+  wire.ask(start);
+  const value = wire.readByte() === 1 ? readStored(rows.valueCodec, rows.name, into) : undefined;
+  wire.seek(start);
+  return value;
+}
+
+/** Unlike a table's row, this one does not have the actor's fields stored, which would be more than bookkeeping. */
+function put(rows: Rows, key: unknown, value: object | undefined): void {
+  const start = begin(wire.Ask.Put, rows, key);
+  wire.writeByte(value === undefined ? 0 : 1);
+  if (value !== undefined) writeValue(rows.valueCodec, value, "row");
+  wire.tell(start);
+  noteChange();
+}
+
+function begin(ask: wire.Ask, rows: Rows, key: unknown): number {
+  const start = wire.begin(ask);
+  wire.writeString(rows.name);
+  writeKey(rows.keyCodec, key);
+  return start;
+}

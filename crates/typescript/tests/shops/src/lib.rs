@@ -1,0 +1,167 @@
+//! The Rust twin of `shops.ts`. `tests/typescript/twins.rs` demands the same of both.
+
+#![allow(missing_docs, reason = "a test's app")]
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crankworks::{Answer, Caller, Context, Location, Result};
+
+#[crankworks::data]
+pub struct Order {
+    shop: String,
+    changes: Vec<(String, i64)>,
+    pause_ms: u32,
+    commits: bool,
+    other: String,
+}
+
+#[crankworks::data]
+pub struct Stock {
+    amounts: BTreeMap<String, u64>,
+    holds: u64,
+    is_split: bool,
+}
+
+#[crankworks::state]
+pub struct Shop {
+    visits: u32,
+}
+
+#[crankworks::actor(split_above = 60)]
+impl Shop {
+    #[public]
+    fn open(ctx: Context<Self>, amounts: Vec<(String, u64)>) -> Result<Self> {
+        ctx.escrow().deposit(amounts)?;
+        Ok(Self { visits: 0 })
+    }
+
+    #[public]
+    fn deposit(&self, ctx: Context<Self>, amounts: Vec<(String, u64)>) -> Result<()> {
+        ctx.escrow().deposit(amounts)
+    }
+
+    #[public]
+    async fn change(ctx: Context<Self>, order: Order) -> Result<()> {
+        Ok(ctx.escrow().apply(order.changes).await?)
+    }
+
+    #[public]
+    async fn reserve(ctx: Context<Self>, order: Order) -> Result<()> {
+        let hold = ctx.escrow().hold(order.changes).await?;
+        ctx.sleep(Duration::from_millis(order.pause_ms.into())).await;
+        match order.commits {
+            true => hold.commit().await,
+            false => hold.release().await,
+        }
+        Ok(())
+    }
+
+    /// Makes the changes here and their opposites at the other shop, or neither.
+    #[public]
+    async fn trade(ctx: Context<Self>, mut order: Order) -> Result<Answer<()>> {
+        let hold = ctx.escrow().hold(order.changes.clone()).await?;
+        order.changes.iter_mut().for_each(|(_, change)| *change = -*change);
+        let other = order.other.clone();
+        let change = ctx.nearest::<Self>(&other).change(order);
+        match change.await {
+            Ok(()) => hold.commit().await,
+            Err(error) if error.left_no_effect() => {
+                hold.release().await;
+                return Ok(Answer::Undone(error));
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(Answer::Value(()))
+    }
+
+    #[public]
+    fn visit(&mut self) {
+        self.visits += 1;
+    }
+
+    /// Its own id, and the id that a till sees when it calls.
+    #[public]
+    async fn names(ctx: Context<Self>) -> Result<(String, String, bool)> {
+        Ok((ctx.id(), ctx.actor::<Till>("mirror").caller().await?, ctx.exists()))
+    }
+
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().split()
+    }
+
+    #[public]
+    async fn merge(ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().merge().await
+    }
+
+    #[public]
+    fn close(&mut self, ctx: Context<Self>) {
+        ctx.destroy();
+    }
+
+    #[view]
+    fn stock(&self, ctx: Context<Self>) -> Stock {
+        let totals = ctx.escrow().totals();
+        Stock { amounts: totals.amounts, holds: totals.holds, is_split: ctx.escrow().is_split() }
+    }
+
+    #[view]
+    fn total(&self, ctx: Context<Self>, asset: String) -> u64 {
+        ctx.escrow().total(&asset)
+    }
+}
+
+/// Passes each order to the nearest part of its shop.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Till {}
+
+#[crankworks::actor(vats = 64, beside = Shop)]
+impl Till {
+    #[public]
+    fn change(ctx: Context<Self>, order: Order) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).change(order))
+    }
+
+    #[public]
+    fn reserve(ctx: Context<Self>, order: Order) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).reserve(order))
+    }
+
+    #[public]
+    fn trade(ctx: Context<Self>, order: Order) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).trade(order))
+    }
+
+    #[public]
+    fn visit(ctx: Context<Self>, shop: String) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&shop).visit())
+    }
+
+    #[public]
+    fn names(ctx: Context<Self>, shop: String) -> Answer<(String, String, bool)> {
+        Answer::Forward(ctx.nearest::<Shop>(&shop).names())
+    }
+
+    #[public]
+    fn visit_home(ctx: Context<Self>, shop: String) -> Answer<()> {
+        Answer::Forward(ctx.actor::<Shop>(&shop).visit())
+    }
+
+    #[public]
+    fn locate(ctx: Context<Self>, shop: String) -> String {
+        match ctx.nearest::<Shop>(&shop).location {
+            Location::Branch(_) => "branch".into(),
+            other => format!("{other:?}").to_lowercase(),
+        }
+    }
+
+    #[public]
+    fn caller(ctx: Context<Self>) -> String {
+        if let Caller::Actor { id, .. } = ctx.caller() { id } else { String::new() }
+    }
+}
+
+crankworks::app!("shops": Shop, Till);

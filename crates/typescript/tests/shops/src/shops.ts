@@ -1,0 +1,113 @@
+// The TypeScript twin of `lib.rs`. `tests/typescript/twins.rs` demands the same of both.
+
+import { actor, ctx, Failure, type Forward, type i64, method, type u32, type u64, type Undone, view } from "crankworks";
+
+interface Order {
+  shop: string;
+  changes: [string, i64][];
+  pause_ms: u32;
+  commits: boolean;
+  other: string;
+}
+
+@actor({ splitAbove: 60 })
+export class Shop {
+  visits: u32 = 0;
+
+  @method static open(amounts: [string, u64][]): Shop {
+    ctx.escrow.deposit(Object.fromEntries(amounts));
+    return new Shop();
+  }
+
+  @method deposit(amounts: [string, u64][]): void {
+    ctx.escrow.deposit(Object.fromEntries(amounts));
+  }
+
+  @method async change({ changes }: Order): Promise<void> {
+    await ctx.escrow.apply(Object.fromEntries(changes));
+  }
+
+  @method async reserve({ changes, pause_ms, commits }: Order): Promise<void> {
+    const hold = await ctx.escrow.hold(Object.fromEntries(changes));
+    await ctx.sleep(pause_ms);
+    await (commits ? hold.commit() : hold.release());
+  }
+
+  /** Makes the changes here and their opposites at the other shop, or neither. */
+  @method async trade(order: Order): Promise<void | Undone> {
+    const hold = await ctx.escrow.hold(Object.fromEntries(order.changes));
+    try {
+      await ctx.nearest(Shop, order.other).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) });
+    } catch (error) {
+      if (!(error instanceof Failure && error.leftNoEffect)) throw error;
+      await hold.release();
+      return ctx.undone(error);
+    }
+    await hold.commit();
+  }
+
+  @method visit(): void {
+    this.visits++;
+  }
+
+  /** Its own id, and the id that a till sees when it calls. */
+  @method async names(): Promise<[string, string, boolean]> {
+    return [ctx.id, await ctx.actor(Till, "mirror").caller(), ctx.exists];
+  }
+
+  @method split(): void {
+    ctx.escrow.split();
+  }
+
+  @method async merge(): Promise<void> {
+    await ctx.escrow.merge();
+  }
+
+  @method close(): void {
+    ctx.destroy();
+  }
+
+  @view stock(): { amounts: Record<string, u64>; holds: u64; is_split: boolean } {
+    return { ...ctx.escrow.totals(), is_split: ctx.escrow.isSplit };
+  }
+
+  @view total(asset: string): u64 {
+    return ctx.escrow.total(asset);
+  }
+}
+
+/** Passes each order to the nearest part of its shop. */
+@actor({ vats: 64, beside: Shop })
+export class Till {
+  @method change(order: Order): Forward<void> {
+    return ctx.nearest(Shop, order.shop).change(order).forward();
+  }
+
+  @method reserve(order: Order): Forward<void> {
+    return ctx.nearest(Shop, order.shop).reserve(order).forward();
+  }
+
+  @method trade(order: Order): Forward<void> {
+    return ctx.nearest(Shop, order.shop).trade(order).forward();
+  }
+
+  @method visit(shop: string): Forward<void> {
+    return ctx.nearest(Shop, shop).visit().forward();
+  }
+
+  @method names(shop: string): Forward<[string, string, boolean]> {
+    return ctx.nearest(Shop, shop).names().forward();
+  }
+
+  @method visit_home(shop: string): Forward<void> {
+    return ctx.actor(Shop, shop).visit().forward();
+  }
+
+  @method locate(shop: string): string {
+    return ctx.locate(Shop, shop);
+  }
+
+  @method caller(): string {
+    return ctx.caller.kind === "actor" ? ctx.caller.id : "";
+  }
+}
