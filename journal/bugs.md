@@ -304,3 +304,8 @@ Suspected from reading, and not reproduced:
 **A whole group loaded its kernel again and again** (seed 879). After a long replay the gate released many checkpoints at once, and the
 order to keep the first queued behind the last seal. Every archive exceeded `sealed_bytes` and gave up before it got there. An archive now
 gives up only if it is still over that budget two ticks later. The seed had a budget of 9 KB; the default is 512 MiB.
+
+## Found by testing the tools on split actors
+
+**A branch's events carried the branch's name.** A token scoped to `sale/shoes/*` did not hear them, nor did a reader that asked for that id,
+and a token scoped to `sale/shoes@*/*` did. The kernel now gives an event the id of the actor as a whole.

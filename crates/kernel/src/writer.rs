@@ -1,7 +1,9 @@
 //! The asks that change something. All of it is provisional until the crank is committed.
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, Location, TimerId};
+use crank_abi::{
+    Address, Ask, CallId, Caller, Envelope, FETCH_BYTES_MAX, Location, TimerId, home_id,
+};
 
 use crate::actors::{ActorName, Place, RowName};
 use crate::apps::Program;
@@ -93,7 +95,8 @@ impl Answers for Writer<'_, '_> {
             Ask::Emit { topic, data } => {
                 check_size("an event's topic", topic, NAME_BYTES_MAX)?;
                 check_size("an event", data, VALUE_BYTES_MAX)?;
-                let actor = ActorId::new(self.actor.actor_type, self.actor.id);
+                // Readers and their tokens know a split actor only by its own name.
+                let actor = ActorId::new(self.actor.actor_type, home_id(self.actor.id));
                 let (topic, data) = (topic.into(), Bytes::copy_from_slice(data));
                 self.effects.events.push(Event { actor, topic, data });
             }

@@ -39,12 +39,16 @@ impl Sale {
 
     /// Sells so many if there are so many left, and says whether it did.
     ///
-    /// A branch runs this too, so it uses nothing but the escrow.
+    /// A branch runs this too, so it uses none of the sale's own state.
     #[internal(Order)]
     async fn take(ctx: Context<Self>, count: u32) -> Result<bool> {
         ensure!(ctx.exists(), "there is no sale `{}`", ctx.id());
         let count = i64::from(count);
-        Ok(ctx.escrow().apply([(LEFT, -count), (SOLD, count)]).await.is_ok())
+        let is_sold = ctx.escrow().apply([(LEFT, -count), (SOLD, count)]).await.is_ok();
+        if is_sold {
+            ctx.emit(SOLD, &count);
+        }
+        Ok(is_sold)
     }
 
     /// How much is left and how much is sold, over all branches.

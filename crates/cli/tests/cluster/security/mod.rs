@@ -1,5 +1,6 @@
 //! Clusters with TLS and tokens, and those who should not get in.
 
+mod branches;
 mod break_in;
 mod browsers;
 mod events;
