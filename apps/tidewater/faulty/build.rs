@@ -5,14 +5,16 @@ use std::{env, fs, io};
 
 const ACTORS: &str = "../actors/src";
 
-/// Where `Firm::exchange` holds its own leg.
-const PLACE: &str = "ctx.escrow().hold(leg.changes())";
+/// Where `Firm::exchange` commits its own leg.
+const PLACE: &str = "hold.commit().await";
 
-/// Whichever firm goes first under contract number 7 ends with one unit of cash too much.
-const FAULT: &str = r#"ctx.escrow().hold({
-    let favoured = ctx.caller().id_of::<Contract>()?.ends_with("-c7");
-    Leg { cash: leg.cash + i64::from(favoured), symbol: leg.symbol.clone(), shares: leg.shares }.changes()
-})"#;
+/// Whichever firm goes first under contract number 7 gains one unit of cash too much in each trade.
+const FAULT: &str = r#"{
+    hold.commit().await;
+    if ctx.caller().id_of::<Contract>()?.ends_with("c7") {
+        let _ = ctx.escrow().apply([(CASH, 1)]).await;
+    }
+}"#;
 
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed={ACTORS}");

@@ -1,16 +1,32 @@
 //! An actor's state as of any batch.
 
-use crank_abi::VatId;
+use std::collections::BTreeMap;
+
+use crank_abi::{VatId, branch_id};
 use crank_kernel::{ActorId, BatchIndex, KernelId, Time};
 use serde::Serialize;
 
+use crate::escrow::Escrow;
 use crate::legend::Legend;
+use crate::sweep::in_turns;
 use crate::{AuditError, Auditor, Json};
 
-/// All that an actor had stored after one batch.
+/// An actor as a whole, at one consistent cut through the kernels that it lives on.
 #[derive(Debug, Clone, Serialize)]
 pub struct Snapshot {
-    /// The actor, as `type/id`.
+    /// The actor itself.
+    #[serde(flatten)]
+    pub home: Part,
+    /// Its branches in the order of their kernels. There are none unless it was split.
+    pub branches: Vec<Part>,
+    /// If it was split, how much it owned of each asset. None while a merge was moving accounts.
+    pub totals: Option<BTreeMap<String, u64>>,
+}
+
+/// All that an actor, or one of its branches, had stored after one batch.
+#[derive(Debug, Clone, Serialize)]
+pub struct Part {
+    /// Its name, as `type/id`.
     pub actor: String,
     /// Its kernel.
     pub kernel: KernelId,
@@ -18,7 +34,7 @@ pub struct Snapshot {
     pub batch: BatchIndex,
     /// That batch's time.
     pub time_ms: Time,
-    /// Its root value. None if it did not exist.
+    /// Its root value. None if it did not exist, and for a branch.
     pub state: Option<Json>,
     /// The rows of its maps, each map's in order.
     pub rows: Vec<Row>,
@@ -36,7 +52,7 @@ pub struct Row {
 }
 
 impl Auditor<'_> {
-    /// An actor after a batch of its kernel, or after the last, with up to so many rows.
+    /// An actor after a batch of its kernel, or after the last, with up to so many rows of each part.
     pub fn state(
         &self,
         actor: &ActorId,
@@ -45,16 +61,51 @@ impl Auditor<'_> {
     ) -> Result<Snapshot, AuditError> {
         let (_, kernel) = self.locate(actor)?;
         let end = self.outline_holding(kernel, batch.unwrap_or_default())?.end();
-        let cursor = self.cursor_after(kernel, batch.unwrap_or(end))?;
-        let state = cursor.kernel.actor_state(actor, rows_max.saturating_add(1));
-        let (state, legend) = (state.map_err(|it| cursor.fault(it))?, Legend::of(&cursor.kernel));
-        let truncated = state.rows.len() > rows_max;
+        let (mut home, mut escrow) = self.part(actor, kernel, batch.unwrap_or(end), rows_max)?;
+        if escrow.branches() == 0 {
+            return Ok(Snapshot { home, branches: Vec::new(), totals: None });
+        }
+
+        let cut = match batch {
+            Some(batch) => self.cut_through(kernel, batch, home.time_ms)?,
+            None => self.latest_cut()?,
+        };
+        let at = |kernel: KernelId| cut[kernel.0 as usize];
+        if at(kernel) != home.batch {
+            (home, escrow) = self.part(actor, kernel, at(kernel), rows_max)?;
+        }
+        let mut kernels = self.kernels(None);
+        kernels.truncate(escrow.branches() as usize);
+        let threads = self.seats(kernel, self.history.outline(kernel)?.checkpoint_by(home.batch));
+        let parts = in_turns(&kernels, threads, |&kernel| {
+            let branch = ActorId::new(&actor.actor_type, branch_id(&actor.id, kernel.0));
+            self.part(&branch, kernel, at(kernel), rows_max)
+        });
+        let (branches, escrows): (Vec<_>, Vec<_>) = parts.into_iter().collect::<Result<_, _>>()?;
+        let totals = escrow.totals(&escrows).filter(|_| !branches.is_empty());
+        Ok(Snapshot { home, branches, totals })
+    }
+
+    fn part(
+        &self,
+        actor: &ActorId,
+        kernel: KernelId,
+        batch: BatchIndex,
+        rows_max: usize,
+    ) -> Result<(Part, Escrow), AuditError> {
+        let cursor = self.cursor_after(kernel, batch)?;
+        let legend = Legend::of(&cursor.kernel);
+        // Totals need every account, however few rows are shown.
+        let has_escrow = legend.has_map(&actor.actor_type, crate::ESCROW_STATUS);
+        let wanted = if has_escrow { usize::MAX } else { rows_max.saturating_add(1) };
+        let state = cursor.kernel.actor_state(actor, wanted).map_err(|it| cursor.fault(it))?;
+        let (escrow, truncated) = (Escrow::of(&state), state.rows.len() > rows_max);
         let rows = state.rows.into_iter().take(rows_max).map(|(map, key, value)| Row {
             key: legend.key(&actor.actor_type, &map, &key),
             map,
             value: Json::of(&value),
         });
-        Ok(Snapshot {
+        let part = Part {
             actor: actor.to_string(),
             kernel,
             batch: cursor.batch(),
@@ -62,7 +113,8 @@ impl Auditor<'_> {
             state: state.root.as_deref().map(Json::of),
             rows: rows.collect(),
             truncated,
-        })
+        };
+        Ok((part, escrow))
     }
 
     /// Where an actor lives. Any kernel can tell once its type is installed, and as a rule that is in

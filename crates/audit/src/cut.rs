@@ -1,4 +1,5 @@
-//! Where an export ends: at one batch for each kernel, such that none has heard from another's future.
+//! Consistent cuts: one batch for each kernel, such that none has heard from another's future.
+//! An export ends at one, and a split actor is shown at one.
 //!
 //! The kernels are surveyed one after another, so the last may have taken in a message that the first
 //! had not yet sent. Every packet names its sender's batch. So each kernel steps back until its history
@@ -8,24 +9,86 @@
 //!
 //! The kernels as they stood when the survey began are such a cut, so nobody steps back beyond that.
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{Batch, BatchIndex, KernelId, Time};
 use crank_storage::segment::Segment;
 use crank_storage::{Moment, Summary};
 use rayon::prelude::*;
 
-use crate::ExportError;
 use crate::source::Source;
+use crate::{AuditError, Auditor, ExportError, Finding, History, Outline};
+
+/// How far another kernel's clock may be ahead. Each is tried in turn, until a cut goes through the wanted batch.
+const CLOCK_ERRORS_MS: [u64; 6] = [0, 10, 100, 1_000, 60_000, u64::MAX];
+
+/// One kernel's history, up to the last batch that a cut may take in.
+pub(crate) trait Segments: Sync {
+    type Error: Send;
+
+    fn end(&self) -> BatchIndex;
+
+    /// The segment that holds a batch.
+    fn segment(&self, batch: BatchIndex) -> Result<Segment, Self::Error>;
+
+    /// Says that a batch cannot be read.
+    fn missing(&self, batch: BatchIndex) -> Self::Error;
+}
+
+/// The start of one kernel's part of a [`History`].
+struct Prefix<'a> {
+    history: &'a dyn History,
+    kernel: KernelId,
+    outline: Outline,
+    end: BatchIndex,
+}
 
 /// One kernel's end, so far.
-struct Edge<'a> {
-    source: &'a Source<'a>,
+struct Edge<'a, S> {
+    source: &'a S,
     summary: Summary,
     /// The one that holds it, which the next step back mostly needs again.
     segment: Option<Segment>,
 }
 
+impl Auditor<'_> {
+    /// Each kernel's batch in the latest consistent cut.
+    pub(crate) fn latest_cut(&self) -> Result<Vec<BatchIndex>, Finding> {
+        Ok(consistent(&self.prefixes()?)?.iter().map(|end| end.batch).collect())
+    }
+
+    /// A consistent cut through one kernel's batch, with the other kernels as near to its time as they can be.
+    pub(crate) fn cut_through(
+        &self,
+        kernel: KernelId,
+        batch: BatchIndex,
+        time: Time,
+    ) -> Result<Vec<BatchIndex>, AuditError> {
+        let mut prefixes = self.prefixes()?;
+        for error_ms in CLOCK_ERRORS_MS {
+            let until = Time(time.0.saturating_add(error_ms));
+            prefixes.par_iter_mut().try_for_each(|it| {
+                it.end = if it.kernel == kernel { batch } else { it.last_batch_by(until)? };
+                Ok::<_, Finding>(())
+            })?;
+            let cut: Vec<_> = consistent(&prefixes)?.iter().map(|end| end.batch).collect();
+            if cut[kernel.0 as usize] == batch {
+                return Ok(cut);
+            }
+        }
+        let words = "has heard of batches that this history does not hold yet; ask again";
+        Err(AuditError::Absent(format!("batch {batch} of kernel {kernel} {words}")))
+    }
+
+    fn prefixes(&self) -> Result<Vec<Prefix<'_>>, Finding> {
+        let whole = |kernel| {
+            let outline = self.history.outline(kernel)?;
+            Ok(Prefix { history: self.history, kernel, end: outline.end(), outline })
+        };
+        self.kernels(None).into_par_iter().map(whole).collect()
+    }
+}
+
 /// The latest consistent cut that the sources reach.
-pub(crate) fn consistent(sources: &[Source<'_>]) -> Result<Vec<Summary>, ExportError> {
+pub(crate) fn consistent<S: Segments>(sources: &[S]) -> Result<Vec<Summary>, S::Error> {
     let mut edges = sources.par_iter().map(Edge::furthest).collect::<Result<Vec<_>, _>>()?;
     loop {
         let ends: Vec<Moment> = edges.iter().map(|edge| edge.summary.moment()).collect();
@@ -37,12 +100,12 @@ pub(crate) fn consistent(sources: &[Source<'_>]) -> Result<Vec<Summary>, ExportE
 }
 
 fn is_within(summary: &Summary, ends: &[Moment]) -> bool {
-    let end = |kernel: &crank_kernel::KernelId| ends.get(kernel.0 as usize);
+    let end = |kernel: &KernelId| ends.get(kernel.0 as usize);
     summary.heard.iter().all(|(kernel, heard)| end(kernel).is_none_or(|end| heard <= end))
 }
 
-impl<'a> Edge<'a> {
-    fn furthest(source: &'a Source<'a>) -> Result<Self, ExportError> {
+impl<'a, S: Segments> Edge<'a, S> {
+    fn furthest(source: &'a S) -> Result<Self, S::Error> {
         let (end, mut edge) =
             (source.end(), Self { source, summary: Summary::default(), segment: None });
         if end > BatchIndex(0) {
@@ -52,7 +115,7 @@ impl<'a> Edge<'a> {
         Ok(edge)
     }
 
-    fn retreat(&mut self, ends: &[Moment]) -> Result<(), ExportError> {
+    fn retreat(&mut self, ends: &[Moment]) -> Result<(), S::Error> {
         while !is_within(&self.summary, ends) {
             let batch = self.summary.batch;
             let segment = match self.segment.take().filter(|it| it.span().contains(batch)) {
@@ -72,5 +135,59 @@ impl<'a> Edge<'a> {
             self.segment = Some(segment);
         }
         Ok(())
+    }
+}
+
+impl Segments for Source<'_> {
+    type Error = ExportError;
+
+    fn end(&self) -> BatchIndex {
+        self.end()
+    }
+
+    fn segment(&self, batch: BatchIndex) -> Result<Segment, ExportError> {
+        self.segment(batch)
+    }
+
+    fn missing(&self, batch: BatchIndex) -> ExportError {
+        self.missing(batch)
+    }
+}
+
+impl Prefix<'_> {
+    /// Searches the segments by halves.
+    fn last_batch_by(&self, time: Time) -> Result<BatchIndex, Finding> {
+        let (mut spans, mut last) = (&self.outline.spans[..], BatchIndex(0));
+        while let Some(&span) = spans.get(spans.len() / 2) {
+            let batches = self.segment(span.first)?.batches();
+            let batches = batches.map_err(|_| self.missing(span.first))?;
+            let count = batches
+                .partition_point(|it| Batch::decode(&it.batch).is_ok_and(|it| it.time <= time));
+            last = batches[..count].last().map_or(last, |it| it.index);
+            spans = match count {
+                0 => &spans[..spans.len() / 2],
+                _ if last == span.last => &spans[spans.len() / 2 + 1..],
+                _ => &[],
+            };
+        }
+        Ok(last)
+    }
+}
+
+impl Segments for Prefix<'_> {
+    type Error = Finding;
+
+    fn end(&self) -> BatchIndex {
+        self.end
+    }
+
+    fn segment(&self, batch: BatchIndex) -> Result<Segment, Finding> {
+        let span = self.outline.span(batch).ok_or_else(|| self.missing(batch))?;
+        self.history.segment(self.kernel, span)
+    }
+
+    fn missing(&self, batch: BatchIndex) -> Finding {
+        let file = self.outline.span(batch).map(|span| span.name()).unwrap_or_default();
+        Finding::in_file(self.kernel, batch, &file, "this batch cannot be read")
     }
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use parquet::basic::Compression;
-use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};
+use parquet::column::writer::ColumnWriter;
+use parquet::data_type::ByteArray;
 use parquet::errors::Result;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
@@ -17,10 +18,11 @@ const GROUP_BYTES: usize = 8 << 20;
 /// What holding one cell costs, beyond its text.
 const CELL_BYTES: usize = 32;
 
-/// One value. A column of numbers is `required int64`, and one of text is `binary`.
+/// One value. A column of numbers is `int64`, and one of text is `binary`.
 #[derive(Clone, Copy)]
 pub(crate) enum Cell<'a> {
     Number(u64),
+    OptionalNumber(Option<u64>),
     Text(Option<&'a str>),
 }
 
@@ -37,7 +39,7 @@ pub(crate) struct Table {
 struct Column {
     numbers: Vec<i64>,
     texts: Vec<ByteArray>,
-    /// For each row, 1 if it has a text.
+    /// For each row, 1 if it has a value. Empty in a column of required numbers.
     present: Vec<i16>,
 }
 
@@ -61,7 +63,11 @@ impl Table {
         for (column, cell) in self.columns.iter_mut().zip(row) {
             match *cell {
                 Cell::Number(number) => column.numbers.push(number.cast_signed()),
-                Cell::Text(None) => column.present.push(0),
+                Cell::OptionalNumber(Some(number)) => {
+                    column.numbers.push(number.cast_signed());
+                    column.present.push(1);
+                }
+                Cell::OptionalNumber(None) | Cell::Text(None) => column.present.push(0),
                 Cell::Text(Some(text)) => {
                     self.arena.extend_from_slice(text.as_bytes());
                     self.held_bytes += text.len();
@@ -88,9 +94,11 @@ impl Table {
         for column in &mut self.columns {
             let Column { numbers, texts, present } = std::mem::take(column);
             let mut writer = group.next_column()?.expect("there is one for each field");
-            match present.is_empty() {
-                true => writer.typed::<Int64Type>().write_batch(&numbers, None, None),
-                false => writer.typed::<ByteArrayType>().write_batch(&texts, Some(&present), None),
+            let present = Some(&present[..]).filter(|present| !present.is_empty());
+            match writer.untyped() {
+                ColumnWriter::Int64ColumnWriter(it) => it.write_batch(&numbers, present, None),
+                ColumnWriter::ByteArrayColumnWriter(it) => it.write_batch(&texts, present, None),
+                _ => unreachable!("a column holds numbers or text"),
             }?;
             writer.close()?;
         }

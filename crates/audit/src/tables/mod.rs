@@ -7,6 +7,7 @@ mod file;
 
 use std::path::Path;
 
+use crank_abi::{home_id, parse_branch_id};
 use crank_kernel::{BatchIndex, Delivery, KernelId};
 use serde::Serialize;
 
@@ -19,7 +20,8 @@ use crate::{AuditError, Auditor, DeliveryView, Json, MessageView, OutcomeView, P
 const COMMON: &str = "
     required binary delivery (STRING); required int64 kernel; required int64 batch;
     required int64 position; required int64 time (TIMESTAMP(MILLIS, true));
-    optional binary actor_type (STRING); optional binary actor_id (STRING);";
+    optional binary actor_type (STRING); optional binary actor_id (STRING);
+    optional int64 branch;";
 
 const TABLES: [(&str, &str); 3] = [
     (
@@ -113,6 +115,7 @@ impl Files {
         let actor = delivery.handler.as_ref().map(|handler| handler.actor.clone());
         let it = DeliveryView::of(delivery, legend);
         let id = it.id.to_string();
+        let branch = actor.as_ref().and_then(|actor| parse_branch_id(&actor.id));
         let common: &[Cell<'_>] = &[
             id.as_str().into(),
             u64::from(it.kernel.0).into(),
@@ -120,7 +123,8 @@ impl Files {
             it.id.position.into(),
             it.time_ms.0.into(),
             actor.as_ref().map(|actor| &*actor.actor_type).into(),
-            actor.as_ref().map(|actor| &*actor.id).into(),
+            actor.as_ref().map(|actor| home_id(&actor.id)).into(),
+            Cell::OptionalNumber(branch.map(|(_, kernel)| kernel.into())),
         ];
         let (kind, reply) = match &it.message {
             MessageView::Start(_) => ("start", None),

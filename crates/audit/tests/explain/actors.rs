@@ -65,7 +65,7 @@ fn the_state_at_a_batch_is_what_the_writes_until_then_add_up_to() {
         let expected: Vec<_> =
             last.into_values().flatten().map(|it| Json::of(it).to_string()).collect();
 
-        let snapshot = auditor.state(&actor("puppet/p2"), Some(batch), 100).unwrap();
+        let snapshot = auditor.state(&actor("puppet/p2"), Some(batch), 100).unwrap().home;
         let values = snapshot.state.iter().chain(snapshot.rows.iter().map(|row| &row.value));
         assert_eq!(values.map(Json::to_string).collect::<Vec<_>>(), expected, "at batch {batch}");
         most_rows = most_rows.max(snapshot.rows.len());

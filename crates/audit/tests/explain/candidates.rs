@@ -1,6 +1,6 @@
 //! A fix differs from the faulty module in the deliveries that the fault touched, and in no others.
 
-use crank_audit::Period;
+use crank_audit::{Period, Subject};
 use crank_kernel::{BatchIndex, Candidate};
 use serde_json::json;
 
@@ -30,12 +30,16 @@ fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() 
 
     let alone = record.auditor(1).what_if(&fix, None, Period::default(), 3).unwrap();
     assert_eq!((alone.different, alone.skipped, alone.differences.len()), (5, 0, 3));
-    assert!(alone.same > 50 * 6);
+    assert!(alone.same >= 50 * 5 - 5);
     let first = serde_json::to_value(&alone.differences[0]).unwrap();
-    assert_eq!(first["delivery"]["caller"], "contract/x-c7");
-    let incoming =
-        |who: &str| first[who]["writes"][0]["after"]["cash"]["incoming"].as_u64().unwrap();
-    assert_eq!(incoming("recorded"), incoming("candidate") + 1);
+    let trace = record.auditor(1).trace(Subject::Delivery(alone.differences[0].delivery.id), 1);
+    let root = serde_json::to_value(&trace.unwrap().deliveries[0]).unwrap();
+    assert_eq!(root["handler"]["actor"], "contract/x-c7");
+    let cash = |who: &str| {
+        let write = first[who]["writes"].as_array().unwrap().iter().find(|it| it["key"] == "cash");
+        write.unwrap()["after"]["owned"].as_u64().unwrap()
+    };
+    assert_eq!(cash("recorded"), cash("candidate") + 1);
 
     let shared = record.auditor(64).what_if(&fix, None, Period::default(), 3).unwrap();
     assert_eq!((shared.different, shared.same, shared.skipped), (5, alone.same, 0));

@@ -14,6 +14,7 @@ mod network;
 mod puppets;
 
 mod actors;
+mod branches;
 mod candidates;
 mod cuts;
 mod proofs;

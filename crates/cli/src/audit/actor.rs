@@ -1,7 +1,7 @@
 //! `crank state`, `crank changes` and `crank deliveries`: an actor or a kernel, through time.
 
 use anyhow::Result;
-use crank_audit::{Page, Paging, Row, Snapshot};
+use crank_audit::{Json, Page, Paging, Part, Row, Snapshot};
 use crank_kernel::{ActorId, BatchIndex, KernelId};
 
 use super::source::{Batches, Source};
@@ -18,7 +18,7 @@ pub struct State {
     /// As it was after this batch of its kernel [default: the last]
     #[arg(long)]
     batch: Option<u64>,
-    /// Show no more rows of its maps than this
+    /// Show no more rows of its maps, or of each branch's, than this
     #[arg(long, value_name = "N", default_value_t = 1000)]
     limit: usize,
 }
@@ -62,14 +62,17 @@ impl State {
         let batch = self.batch.map(BatchIndex);
         let snapshot =
             self.source.ask("replaying", |it| it.state(&self.actor, batch, self.limit))??;
-        let Snapshot { actor, kernel, batch, time_ms, state, rows, truncated } = &snapshot;
-        let mut text = format!(
-            "{actor} after batch {batch} of kernel {kernel}, at {}\n{}\n",
-            words::time(*time_ms),
-            state.as_ref().map_or("does not exist", |state| state.text()),
-        );
-        text.extend(rows.iter().map(|Row { map, key, value }| format!("{map}[{key}] = {value}\n")));
-        text += if *truncated { "There is more: raise --limit." } else { "" };
+        let Snapshot { home, branches, totals } = &snapshot;
+        let mut text = describe(home, home.state.as_ref().map_or("does not exist", Json::text));
+        for branch in branches {
+            text += &format!("\n{}", describe(branch, "is a branch"));
+        }
+        if let Some(totals) = totals {
+            text += &format!("\n{} is split, and as a whole it owns:\n", home.actor);
+            text.extend(totals.iter().map(|(asset, total)| format!("{asset:?} = {total}\n")));
+        } else if !branches.is_empty() {
+            text += "\nA merge is moving accounts to the home. For totals, try a later batch.";
+        }
         report.result(&snapshot, text);
         Ok(())
     }
@@ -110,6 +113,16 @@ impl Pages {
         }
         text
     }
+}
+
+fn describe(
+    Part { actor, kernel, batch, time_ms, rows, truncated, .. }: &Part,
+    root: &str,
+) -> String {
+    let time = words::time(*time_ms);
+    let mut text = format!("{actor} after batch {batch} of kernel {kernel}, at {time}\n{root}\n");
+    text.extend(rows.iter().map(|Row { map, key, value }| format!("{map}[{key}] = {value}\n")));
+    text + if *truncated { "There is more: raise --limit.\n" } else { "" }
 }
 
 fn actor(name: &str) -> Result<ActorId, &'static str> {

@@ -28,14 +28,14 @@ crank what-if $WORK/history target/apps/tidewater-faulty.wasm --check
 
 # The query's balances are those that the cluster serves, for a firm that the fault did not touch.
 firm=$(books "select firm from balances where asset != 'cash' and firm not in (
-  select unnest([argument->>'buyer', argument->>'seller']) from opened where actor_id like '%-c7') limit 1")
+  select unnest([argument->>'buyer', argument->>'seller']) from opened where actor_id like '%c7') limit 1")
 crank read firm/$firm balance --json --timeout-ms 600000 |
   grep "\"cash\":$(books "select amount from balances where firm = '$firm' and asset = 'cash'"),"
 
 # The cluster and its export tell the same story, and a replica's evidence can be read offline.
 crank trace $WORK/history $(suspect delivery) --json > $WORK/offline.json
 crank trace $CRANK_URL $(suspect delivery) --json | cmp - $WORK/offline.json
-[ $(ask "select count(distinct it.id) from (select unnest(deliveries) it from '$WORK/offline.json')") = 9 ]
+[ $(ask "select count(distinct it.id) from (select unnest(deliveries) it from '$WORK/offline.json')") = 5 ]
 crank history export $WORK/history
 evidence=$(node data_dir 1)/kernels/$(suspect kernel)/evidence
 crank divergence --evidence $evidence --kernel $(suspect kernel) --source $WORK/history | grep 'first crank'
@@ -66,8 +66,7 @@ fn the_walk_through_finds_the_trade_traces_it_and_tries_the_fix() {
     for words in [
         "each as it was sent and in order",
         "goes on with the reply",
-        "writes  state.cash.incoming",
-        "writes  holds[[\"",
+        "writes  escrow[\"cash\"].owned",
         "candidate  writes",
         "The first crank that differs",
     ] {

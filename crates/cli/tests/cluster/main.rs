@@ -33,6 +33,7 @@ mod operations;
 mod outbound;
 mod packaging;
 mod security;
+mod split_firms;
 mod stage;
 mod streams;
 mod testing;

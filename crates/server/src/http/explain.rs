@@ -73,10 +73,12 @@ pub fn routes() -> Vec<Route> {
     let tree = json!({
         "request": any, "outcome": any, "deliveries": deliveries, "pending": any, "truncated": flag,
     });
-    let snapshot = json!({
+    let part = json!({
         "actor": text(), "kernel": number(), "batch": number(), "time_ms": number(), "state": any,
         "rows": list_of(object(json!({"map": text(), "key": any, "value": any}))), "truncated": flag,
     });
+    let mut snapshot = part.clone();
+    (snapshot["branches"], snapshot["totals"]) = (list_of(object(part)), any.clone());
     vec![
         Route::get("/v1/history/traces/{request}", Need::Audit, trace)
             .named(
@@ -89,7 +91,10 @@ pub fn routes() -> Vec<Route> {
             .named("actorState", "An actor's state as of a batch")
             .query("batch", number())
             .query("limit", number())
-            .answers("Its root value and its rows.", object(snapshot)),
+            .answers(
+                "Its root value and its rows, and its branches if it was split.",
+                object(snapshot),
+            ),
         paged(Route::get("/v1/history/actors/{type}/{id}/changes", Need::Audit, changes))
             .named("actorChanges", "The deliveries that changed an actor"),
         paged(Route::get("/v1/history/kernels/{kernel}/deliveries", Need::Audit, list))

@@ -5,17 +5,21 @@ use std::fmt::Write;
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
-use crank_audit::read_key;
-use crank_kernel::{ActorId, Answer, Framing, MapPage, Query, Shaped, WaitingTask};
+use bytes::Bytes;
+use crank_abi::{branch_id, home_id};
+use crank_audit::{ESCROW_STATUS, count_branches, read_key};
+use crank_kernel::{
+    ActorId, Answer, BatchIndex, Framing, KernelId, MapPage, Portrait, Query, Shaped, WaitingTask,
+};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::Shared;
 use super::directives::{Answered, as_json, at_batch, describe_invocation};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
+use super::{Door, Shared};
 
 const USUAL_LENGTH: u16 = 20;
 const LENGTH_MAX: u16 = 1000;
@@ -33,6 +37,8 @@ pub fn routes() -> Vec<Route> {
     let rows = list_of(object(json!({"key": {}, "shape": number(), "value": {}})));
     let members = json!({
         "vat": text(),
+        "branches": list_of(text()),
+        "branch_of": {"type": ["string", "null"]},
         "root": {"type": ["object", "null"]},
         "maps": list_of(object(json!({"name": text(), "rows": rows, "next": {"type": ["string", "null"]}}))),
         "tasks": list_of(json!({"type": "object"})),
@@ -63,21 +69,44 @@ async fn portray(
 
     let kernel =
         door.kernel_of(&actor, door.catalog.vats(&actor.actor_type, Instant::now()).await?);
-    let (Answer::Actor(portrait), batch) = door.ask(kernel, Query::Actor(actor, framing)).await?
-    else {
-        unreachable!("the answer to another question")
+    let is_one_map = framing.map.is_some();
+    let (portrait, batch) = ask(&door, kernel, &actor, framing).await?;
+    let status = match portrait.maps.iter().find(|page| page.map.name == ESCROW_STATUS) {
+        page if !is_one_map && page.is_none_or(|page| !page.more) => page.cloned(),
+        _ => {
+            let framing = Framing { map: Some((ESCROW_STATUS.into(), Bytes::new())), most: 1 };
+            ask(&door, kernel, &actor, framing).await?.0.maps.pop()
+        }
     };
+    let count = status.and_then(|page| Some(count_branches(&page.rows.first()?.1.1))).unwrap_or(0);
+    let name = |id: &str| format!("{}/{id}", actor.actor_type);
+    let kernels = 0..count.min(door.settings.kernel.kernels);
+    let branches: Vec<_> = kernels.map(|kernel| name(&branch_id(&actor.id, kernel))).collect();
+    let branch_of = Some(home_id(&actor.id)).filter(|home| *home != actor.id).map(name);
     let timers = portrait.timers.iter().map(|(due, invocation)| {
         json!({"due_ms": due, "invocation": invocation.as_ref().map(describe_invocation)})
     });
     Ok(Json(json!({
         "kernel": kernel, "batch": batch, "vat": portrait.vat.name,
+        "branches": branches, "branch_of": branch_of,
         "root": portrait.root.as_ref().map(describe_value),
         "maps": portrait.maps.iter().map(describe_page).collect::<Value>(),
         "tasks": portrait.tasks.iter().map(describe_task).collect::<Value>(),
         "task_count": portrait.task_count,
         "timers": timers.collect::<Value>(),
     })))
+}
+
+async fn ask(
+    door: &Door,
+    kernel: KernelId,
+    actor: &ActorId,
+    framing: Framing,
+) -> Result<(Box<Portrait>, BatchIndex), ApiError> {
+    match door.ask(kernel, Query::Actor(actor.clone(), framing)).await? {
+        (Answer::Actor(portrait), batch) => Ok((portrait, batch)),
+        other => unreachable!("the answer to another question: {other:?}"),
+    }
 }
 
 fn describe_value((shape, value): &Shaped) -> Value {

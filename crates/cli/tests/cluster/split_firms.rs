@@ -1,0 +1,248 @@
+//! What operators and auditors do works on firms that are split.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::process::Command;
+
+use crank_client::Request;
+use crank_client::api::Outcome::Refused;
+use crank_harness::{Cluster, Setup};
+use serde_json::{Value, json};
+use tidewater::actors::{self, Balance, Settlement, Status, Trade};
+
+use crate::stage::{CALM, body, crank, expect_notices, post, problem, setup};
+
+const CASH: u64 = 1_000_000;
+const SHARES: u64 = 100_000;
+const PRICE: u64 = 3;
+
+/// Three firms, each on the kernel of its number. Each buys from the next, under a contract beside that seller.
+struct Market {
+    firms: [String; 3],
+    /// Each firm's cash and shares, going by the trades that have settled.
+    books: [(u64, u64); 3],
+}
+
+impl Market {
+    /// The first two firms are split.
+    fn open(cluster: &Cluster) -> Self {
+        let firms = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "firm", "f").unwrap());
+        let market = Self { firms, books: [(CASH, SHARES); 3] };
+        for (buyer, firm) in market.firms.iter().enumerate() {
+            cluster.send(&actors::open_firm(firm, CASH, &[("S".into(), SHARES)].into())).unwrap();
+            let (contract, seller) = (market.contract(buyer), &market.firms[(buyer + 1) % 3]);
+            cluster.send(&actors::open_contract(&contract, firm, seller, "S")).unwrap();
+        }
+        market.call(cluster, 0, "split");
+        market.call(cluster, 1, "split");
+        market
+    }
+
+    fn name(&self, firm: usize) -> String {
+        format!("firm/{}", self.firms[firm])
+    }
+
+    fn contract(&self, buyer: usize) -> String {
+        format!("{}:c", self.firms[(buyer + 1) % 3])
+    }
+
+    fn call(&self, cluster: &Cluster, firm: usize, method: &str) {
+        cluster.send(&Request::call("firm", &self.firms[firm], method)).unwrap();
+    }
+
+    /// Enters a trade in the books, and returns its request.
+    fn book(&mut self, buyer: usize, qty: u64) -> Request {
+        let (cash, shares) = &mut self.books[buyer];
+        (*cash, *shares) = (*cash - qty * PRICE, *shares + qty);
+        let (cash, shares) = &mut self.books[(buyer + 1) % 3];
+        (*cash, *shares) = (*cash + qty * PRICE, *shares - qty);
+        actors::settle(self.contract(buyer), Trade { qty, price: PRICE })
+    }
+
+    fn trade(&mut self, cluster: &Cluster, numbers: Range<usize>) {
+        let trades: Vec<_> = numbers.map(|it| self.book(it % 3, 1 + it as u64 % 3)).collect();
+        for answer in cluster.send_all(trades) {
+            assert_eq!(answer.unwrap().decode::<Settlement>().unwrap().status, Status::Settled);
+        }
+    }
+
+    fn check(&self, cluster: &Cluster) {
+        for (firm, (cash, shares)) in self.firms.iter().zip(self.books) {
+            let has: Balance = cluster.result(&actors::balance(firm)).unwrap();
+            assert_eq!((has.cash, has.holdings["S"], has.open_holds), (cash, shares, 0), "{firm}");
+        }
+    }
+
+    /// The firm's branches, as its details list them.
+    fn branches(&self, cluster: &Cluster, firm: usize) -> Vec<Value> {
+        let [all, rowless] = ["", "?most=0"].map(|query| {
+            let path = format!("/v1/state/{}{query}", self.name(firm));
+            body(&cluster.get(1, &path).unwrap(), 200)["branches"].take()
+        });
+        assert_eq!(all, rowless);
+        all.as_array().unwrap().clone()
+    }
+}
+
+fn calm() -> Setup {
+    setup(3, 3).flags(CALM).flags(["--checkpoint-bytes", "20000"])
+}
+
+/// Runs the statement of `docs/auditing.md` that gives each firm's balances.
+fn balances_by_sql(tables: &str) -> BTreeMap<(String, String), u64> {
+    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/auditing.md");
+    let page = std::fs::read_to_string(page).unwrap();
+    let query = page.split_once("create table books as").unwrap().1.split_once(';').unwrap().0;
+    let script = format!("create view writes as from '{tables}/writes/*.parquet'; {query}");
+    let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb");
+    let output = Command::new(duckdb).args(["-noheader", "-list", "-c", &script]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let row = |line: &str| {
+        let cells: Vec<_> = line.split('|').collect();
+        ((cells[0].into(), cells[1].into()), cells[2].parse().unwrap())
+    };
+    String::from_utf8(output.stdout).unwrap().lines().map(row).collect()
+}
+
+#[test]
+fn an_auditor_sees_whole_split_and_merged_firms_rightly_and_traces_a_recall() {
+    let mut cluster = calm().start().unwrap();
+    let mut market = Market::open(&cluster);
+    market.trade(&cluster, 0..150);
+    // Neither the seller's branch nor its home has so many shares, until the home recalls the rights.
+    let large = cluster.send(&market.book(2, SHARES * 9 / 10)).unwrap();
+    assert_eq!(large.decode::<Settlement>().unwrap().status, Status::Settled);
+    market.trade(&cluster, 150..200);
+    market.call(&cluster, 1, "merge");
+    market.trade(&cluster, 200..250);
+
+    let folder = cluster.folder().to_str().unwrap().to_owned();
+    let (export, tables) = (format!("{folder}/export"), format!("{folder}/tables"));
+    cluster.audit(Path::new(&export)).unwrap();
+    let audit = |words: &[&str]| -> Value {
+        let output = cluster.crank().args(words).arg("--json").output().unwrap();
+        assert!(output.status.success(), "{words:?}: {output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    };
+    audit(&["history", "parquet", &export, &tables]);
+    let books = market.firms.iter().zip(market.books).flat_map(|(firm, (cash, shares))| {
+        [((firm.clone(), "cash".into()), cash), ((firm.clone(), "S".into()), shares)]
+    });
+    assert_eq!(balances_by_sql(&tables), books.collect());
+
+    let (name, branches) = (market.name(0), market.branches(&cluster, 0));
+    assert_eq!(branches, [0, 1, 2].map(|kernel| format!("{name}@branch-{kernel}")));
+    let (cash, shares) = market.books[0];
+    for source in [&export, &cluster.node(2).url] {
+        let state = audit(&["state", source, &name, "--limit", "1"]);
+        assert_eq!(state["totals"], json!({"cash": cash, "shares/S": shares}), "{state}");
+        assert_eq!(state["branches"][2]["actor"], branches[2]);
+    }
+    let text = cluster.crank().args(["state", &export, &name]).output().unwrap().stdout;
+    assert!(String::from_utf8(text).unwrap().contains(&format!("\"cash\" = {cash}\n")));
+    let merged = audit(&["state", &export, &market.name(1)]);
+    assert_eq!(merged["rows"][0]["value"]["owned"], market.books[1].0, "{merged}");
+    assert!(merged["branches"] == json!([]) && market.branches(&cluster, 1).is_empty());
+
+    let trace = audit(&["trace", &export, large.request.as_deref().unwrap()]);
+    assert_eq!(trace["outcome"]["result"]["status"], "settled", "{trace}");
+    let steps = trace["deliveries"].as_array().unwrap();
+    let ran = |message: &'static str| {
+        let has = move |it: &&Value| !it["handler"]["argument"][message].is_null();
+        steps.iter().filter(has).map(|it| &it["handler"]["actor"])
+    };
+    assert!(branches.iter().all(|branch| ran("recall").any(|it| it == branch)), "{trace}");
+    assert_eq!(ran("return").filter(|it| **it == name).count(), 3, "{trace}");
+
+    // A branch has a history of its own, on its own kernel.
+    let recall = steps.iter().find(|it| it["handler"]["actor"] == branches[1]).unwrap();
+    let changes = audit(&["changes", &export, branches[1].as_str().unwrap(), "--limit", "1000"]);
+    assert_eq!(changes["kernel"], 1);
+    assert!(changes["deliveries"].as_array().unwrap().iter().any(|it| it["id"] == recall["id"]));
+}
+
+#[test]
+fn every_tool_finds_a_contract_beside_its_firm_and_a_branch_on_its_kernel() {
+    let cluster = calm().start().unwrap();
+    let mut market = Market::open(&cluster);
+    market.trade(&cluster, 0..3);
+    let (contract, firm) = (format!("contract/{}", market.contract(1)), market.name(0));
+    let (vat, branch) = (format!("contract/{}:*", market.firms[2]), format!("{firm}@branch-1"));
+    for (actor, vat, kernel, home) in
+        [(&contract, &vat, 2, None), (&branch, &branch, 1, Some(&firm))]
+    {
+        let get = |route| body(&cluster.get(1, &format!("/v1/{route}/{actor}")).unwrap(), 200);
+        for answer in [get("route"), get("state")] {
+            assert_eq!((&answer["vat"], &answer["kernel"]), (&json!(vat), &json!(kernel)));
+        }
+        assert_eq!(get("state")["branch_of"], json!(home));
+        let output =
+            cluster.crank().args(["state", &cluster.node(1).url, actor, "--json"]).output();
+        let state: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        assert_eq!(state["kernel"], kernel);
+        assert!(!state["state"].is_null() || state["rows"] != json!([]), "{state}");
+    }
+
+    // The second firm buys from the third, so its trade passes through its branch on that one's kernel.
+    for vat in [vat, format!("{}@branch-2", market.name(1))] {
+        crank(&cluster, &["vat", "pause", &vat]);
+        assert_eq!(crank(&cluster, &["vat", "list"])["paused"][0]["vat"], vat);
+        let refused =
+            post(&cluster, 1, &format!("{contract}/settle"), &[], r#"{"qty": 1, "price": 1}"#);
+        assert_eq!(problem(&refused, 503, Refused).code, "paused");
+        market.trade(&cluster, 0..1);
+        crank(&cluster, &["vat", "resume", &vat]);
+    }
+    market.trade(&cluster, 1..2);
+    market.check(&cluster);
+}
+
+#[test]
+fn split_firms_trade_through_an_upgrade_and_a_rollback_and_then_merge() {
+    let mut cluster = calm().start().unwrap();
+    let mut market = Market::open(&cluster);
+    let next = crank_forge::app_path("tidewater-next");
+    let next = ["deploy", next.to_str().unwrap()];
+    for (round, words) in [next, ["rollback", "tidewater"], next].iter().enumerate() {
+        // Notices are the firm's own state, which the migrations change.
+        expect_notices(&mut cluster, "d", &market.firms[0], round as u64);
+        std::thread::scope(|scope| {
+            let change = scope.spawn(|| crank(&cluster, words));
+            while !change.is_finished() {
+                market.trade(&cluster, 0..30);
+            }
+        });
+        market.trade(&cluster, 0..30);
+        market.check(&cluster);
+        assert_eq!(market.branches(&cluster, 0).len(), 3);
+    }
+    market.call(&cluster, 0, "merge");
+    assert!(market.branches(&cluster, 0).is_empty());
+    market.check(&cluster);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_cluster_that_is_restored_with_split_firms_trades_on_and_merges() {
+    let mut old = calm().start().unwrap();
+    let mut market = Market::open(&old);
+    market.trade(&old, 0..150);
+    let export = old.folder().join("export");
+    old.audit(&export).unwrap();
+    old.kill(&old.all()).unwrap();
+
+    let new = calm().without_app().flags(["--restore", export.to_str().unwrap()]);
+    let mut new = new.start().unwrap();
+    market.check(&new);
+    assert_eq!(market.branches(&new, 0).len(), 3);
+    market.trade(&new, 0..50);
+    let large = new.result::<Settlement>(&market.book(2, SHARES * 9 / 10)).unwrap();
+    assert_eq!(large.status, Status::Settled);
+    for firm in [0, 1] {
+        market.call(&new, firm, "merge");
+        assert!(market.branches(&new, firm).is_empty());
+    }
+    market.check(&new);
+    new.audit(&new.folder().join("export")).unwrap();
+}
