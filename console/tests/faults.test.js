@@ -61,7 +61,7 @@ test("a replica diverges, the alarm is on every page, and a repair ends it", asy
     await page.getByRole("link", { name: "Apps" }).click();
     await shows(page.locator(".types h3"), "contract");
     await alarm.getByRole("link", { name: "Inspect" }).click();
-    await shows(panel(page, "Hottest vats").locator("td"), /firm\/|contract#/);
+    await shows(panel(page, "Hottest vats").locator("td"), /firm\/|contract[#/]/);
     await page.locator("tr", { hasText: "Node 2" }).getByRole("button", { name: "Repair" }).click();
     await page.getByRole("dialog").getByRole("button", { name: "Repair" }).click();
 

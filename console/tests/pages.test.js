@@ -17,12 +17,10 @@ async function follow(page) {
   const rows = deliveries.getByRole("option");
   await rows.first().waitFor();
   await shows(page.locator(".strip"), /"settled".*on 3 kernels/);
-  for (const [place, actor] of [buyer, seller, contract].entries()) {
-    for (const method of actor === contract ? ["settle"] : ["hold", "commit"]) {
-      await shows(rows, `kernel ${kernels[place]}${actor} ${method}`);
-    }
-  }
-  const commit = (await rows.allTextContents()).findIndex((it) => it.includes(`${buyer} commit`));
+  const steps = [`${buyer} exchange`, `${seller} decide`, `${contract} settle`];
+  for (const [place, step] of steps.entries()) await shows(rows, `kernel ${kernels[place]}${step}`);
+  const texts = await rows.allTextContents();
+  const commit = texts.findLastIndex((it) => it.includes(`${buyer} exchange`));
   for (let step = 0; step < commit; step++) {
     await deliveries.press("ArrowDown");
     await rows
@@ -30,22 +28,22 @@ async function follow(page) {
       .and(page.locator("[aria-selected=true]"))
       .waitFor();
   }
-  await shows(page.locator(".crank tr"), /cash\.owned1000000998750 −1250/);
+  await shows(page.locator(".crank tr"), /escrow\["cash"\]\.owned1000000998750 −1250/);
 
   await page.getByRole("link", { name: "Step through this actor" }).click();
   const [changes, chosen] = [
     page.getByRole("listbox", { name: "Changes" }),
     panel(page, "Chosen delivery"),
   ];
-  await shows(chosen, /State after it.*owned: 998750/);
+  await shows(chosen, /owned1000000998750/);
   await changes.press("ArrowLeft");
-  await shows(chosen, /hold.*State after it.*owned: 1000000/);
+  await shows(chosen, /exchange.*escrow\["cash"\]\.outgoing.*1250/);
   await changes.press("ArrowRight");
   await chosen
-    .filter({ hasText: /owned: 998750/ })
+    .filter({ hasText: /owned1000000998750/ })
     .getByRole("button", { name: "Show its maps" })
     .click();
-  await shows(chosen.locator("tr"), /^shares"ACME".*owned: 50\b/);
+  await shows(chosen.locator("tr"), /^escrow"shares\/ACME".*owned: 50\b/);
 }
 
 test("a settlement is made from a form, and followed across three kernels, live and offline", async () => {
@@ -75,6 +73,25 @@ test("a settlement is made from a form, and followed across three kernels, live 
   });
   const headers = { Origin: "http://elsewhere.example" };
   assert.equal((await fetch(`${offline}v1/token`, { headers })).status, 403);
+});
+
+test("a split firm's page says so, and leads to its branches and back", async () => {
+  await cluster.call("firm/wide", "open", { cash: 8000, holdings: {} });
+  await visit(browser, `${cluster.url(1)}/#/actors/firm/wide`, async (page) => {
+    await shows(panel(page, "State").locator("tr"), /"cash".*owned: 8000/);
+    assert.equal(await panel(page, "Split").count(), 0);
+    await cluster.call("firm/wide", "split", null);
+    await page.reload();
+    await page.getByRole("button", { name: "Show its maps" }).click();
+    await shows(panel(page, "Chosen delivery"), /With its branches it owned.*cash: 8000/);
+    assert.equal(await panel(page, "Split").getByRole("link").count(), 4);
+
+    await panel(page, "Split").getByRole("link", { name: "Branch on kernel 2" }).click();
+    await shows(page.locator(".heading"), /firm\/wide@branch-2.*on kernel 2.*a branch of/);
+    await shows(panel(page, "State").locator("tr"), /^"cash"/);
+    await page.locator(".heading").getByRole("link", { name: "firm/wide" }).click();
+    await panel(page, "Split").waitFor();
+  });
 });
 
 test("an actor's data is only ever text, and its integers keep every digit", async () => {

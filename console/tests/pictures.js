@@ -38,7 +38,7 @@ const large = await tab(cluster.url(1), {
 });
 
 await cluster.crank(["deploy", app("probe")]);
-const { buyer, contract } = await cluster.openMarket();
+const { buyer, seller, contract } = await cluster.openMarket();
 await cluster.trade("--firms 300 --contracts 3000 --rate 1000");
 const [front, page] = [await tab(cluster.url(3), dark), await tab(cluster.url(3))];
 await take(page, "no-incidents", "#/incidents");
@@ -52,13 +52,17 @@ await cluster.call("puppet/a", "perform", [{ Call: ["b", [{ Add: -5 }]] }, "Pani
 await take(page, "request", `#/requests/${request}`);
 await page
   .getByRole("option")
-  .filter({ hasText: `${buyer} commit` })
+  .filter({ hasText: `${buyer} exchange` })
+  .last()
   .click();
 await page.setViewportSize({ width: 1440, height: 720 });
 await take(page, "request");
 await take(page, "actor", `#/actors/${buyer}`);
 await page.getByLabel("Method").selectOption("open");
 await take(page, "actor");
+await cluster.call(seller, "split", null);
+await take(page, "split-actor", `#/actors/${seller}`);
+await take(page, "branch", `#/actors/${seller}@branch-1`);
 await take(page, "actor-with-timer", "#/actors/puppet/a");
 await take(page, "no-actor", "#/actors/nothing/here");
 await take(page, "incidents", "#/incidents");

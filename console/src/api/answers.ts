@@ -100,6 +100,9 @@ export interface Portrait {
   kernel: number;
   batch: number;
   vat: string;
+  /** None unless it is split. Each one is on the kernel of its place in this list. */
+  branches: string[];
+  branch_of: string | null;
   root: { value: Json } | null;
   maps: { name: string; rows: { key: Json; value: Json }[]; next: string | null }[];
   tasks: { invocation: Invocation; calls: number; wakes_ms: number | null; undos: number }[];
@@ -136,6 +139,7 @@ export interface ActorType {
   name: string;
   docs: string;
   vats: "OneEach" | { Pool: number };
+  beside?: string | null;
   methods: Method[];
 }
 
@@ -226,4 +230,6 @@ export interface Snapshot {
   state: Json;
   rows: { map: string; key: Json; value: Json }[];
   truncated: boolean;
+  branches: { actor: string }[];
+  totals: Record<string, Json> | null;
 }

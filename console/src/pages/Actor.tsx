@@ -4,6 +4,7 @@ import { useState } from "preact/hooks";
 import type { Portrait } from "../api/answers";
 import { path } from "../api/client";
 import { useGet } from "../api/query";
+import { Branches } from "../parts/Branches";
 import { Empty, Heading, Loaded, Needs, Panel, Table } from "../parts/Panel";
 import { Line, Value } from "../parts/Value";
 import { to } from "../places";
@@ -25,6 +26,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
   const state = path`/v1/state/${type}/${id}?most=${ROWS}`;
   // To find an actor's tasks, its kernel passes over all of them. So this is never polled.
   const portrait = useGet<Portrait>(useMay("audit") && isLive ? state : null);
+  const home = portrait.data?.branch_of;
   const past = (
     <Panel title="History" aside="Each delivery that changed it. ↑ ↓ step">
       <Needs need="audit">
@@ -41,7 +43,23 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
             <a href={to.kernel(portrait.data.kernel)}>kernel {portrait.data.kernel}</a>
           </span>
         )}
+        {home && (
+          <span class="quiet">
+            a branch of{" "}
+            <a class="name" href={to.actor(home)}>
+              {plain(home)}
+            </a>
+          </span>
+        )}
       </Heading>
+      {portrait.data?.branches[0] && (
+        <Panel
+          title="Split"
+          aside="This page shows the home. Each branch has its own state and history"
+        >
+          <Branches names={portrait.data.branches} />
+        </Panel>
+      )}
       {at && past}
       {isLive && (
         <div class="columns">
@@ -61,7 +79,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
             </Needs>
           </Panel>
           <div class="stack">
-            <CallForm type={type} id={id} done={portrait.again} />
+            {!home && <CallForm type={type} id={id} done={portrait.again} />}
             {portrait.data && <Waiting of={portrait.data} />}
           </div>
         </div>
@@ -77,9 +95,11 @@ function Stored({ of, from }: { of: Portrait; from: string }) {
   }
   return (
     <>
-      <div class="padded">
-        <Value of={of.root?.value} />
-      </div>
+      {!of.branch_of && (
+        <div class="padded">
+          <Value of={of.root?.value} />
+        </div>
+      )}
       {of.maps.map((map) => (
         <Rows key={map.name} first={map} from={from} />
       ))}

@@ -116,7 +116,7 @@ function One({ app, kernels, versions }: { app: App; kernels: number; versions: 
   );
 }
 
-function Type({ of: { name, docs, vats, methods } }: { of: ActorType }) {
+function Type({ of: { name, docs, vats, beside, methods } }: { of: ActorType }) {
   const who = ({ access }: Method) =>
     typeof access === "string" ? access.toLowerCase() : `only ${plain(access.Only.join(", "))}`;
   return (
@@ -124,6 +124,7 @@ function Type({ of: { name, docs, vats, methods } }: { of: ActorType }) {
       <h3>
         <span class="name">{plain(name)}</span>
         <span class="quiet">{vats === "OneEach" ? "a vat each" : `${count(vats.Pool)} vats`}</span>
+        {beside && <span class="quiet">an id PREFIX:NAME lives beside {plain(beside)}/PREFIX</span>}
       </h3>
       <p class="quiet docs">{docs.split("\n\n")[0]}</p>
       <ul>

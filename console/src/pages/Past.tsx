@@ -7,6 +7,7 @@ import { useState } from "preact/hooks";
 import type { Delivery, Page, Snapshot } from "../api/answers";
 import { get, path, type Problem } from "../api/client";
 import { useGet } from "../api/query";
+import { Branches } from "../parts/Branches";
 import { gist } from "../parts/changes";
 import { Crank, Stepper } from "../parts/Delivery";
 import { Empty, Loaded, Table, Trouble } from "../parts/Panel";
@@ -135,8 +136,14 @@ function Maps({ actor, batch }: { actor: string; batch: number }) {
   }
   return (
     <Loaded query={snapshot} doing="Replaying">
-      {({ rows, truncated }) => (
+      {({ rows, truncated, branches, totals }) => (
         <>
+          {branches[0] && <Branches names={branches.map((branch) => branch.actor)} />}
+          {totals && (
+            <div class="padded">
+              With its branches it owned <Value of={totals} />
+            </div>
+          )}
           <Table
             columns={["Map", "Key", `Value after batch ${count(batch)}`]}
             rows={rows}

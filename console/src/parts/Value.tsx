@@ -44,7 +44,12 @@ export function Line({ of }: { of: Json | undefined }) {
 /** An actor or a vat. A pooled vat has no page. */
 export function Actor({ name, at }: { name: string; at?: string }) {
   const text = <bdi class="name">{plain(name)}</bdi>;
-  return /^[^/\s]+\/./.test(name) ? <a href={to.actor(name, at)}>{text}</a> : text;
+  // A name such as `contract/ada:*` is that of a vat of many actors.
+  return /^[^/\s]+\/./.test(name) && !name.endsWith(":*") ? (
+    <a href={to.actor(name, at)}>{text}</a>
+  ) : (
+    text
+  );
 }
 
 export function Invoked({ of }: { of: Invocation }) {
