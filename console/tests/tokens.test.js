@@ -32,6 +32,7 @@ test("it asks for a token, keeps to its role, and lets go when it is revoked", a
     await page.getByRole("button", { name: "Read balance" }).waitFor();
     assert.deepEqual(await page.getByLabel("Method").locator("option").allTextContents(), [
       "balance (view)",
+      "cash (view)",
     ]);
     assert.deepEqual(await page.context().cookies(), []);
     assert(!page.asked.some((url) => url.includes(auditor.token) || url.includes(operator.token)));
