@@ -174,6 +174,7 @@ fn oversized_output() {
         Ask::SetTimer { at_ms: 0, method: "act", argument: b"" },
         Ask::Emit { topic: "topic", data: b"" },
         Ask::Return(b""),
+        Ask::Undone(""),
     ] {
         let mut head = postcard(&ask);
         head.pop();
@@ -190,6 +191,8 @@ fn oversized_output() {
         Ask::Put { map: &long, key: b"", value: Some(b"") },
         Ask::Put { map: "rows", key: long.as_bytes(), value: Some(b"") },
         Ask::Emit { topic: &long, data: b"" },
+        Ask::Locate(to),
+        Ask::Locate(Address { actor_type: &long, ..VICTIM }),
     ] {
         assert_fails(&mut cluster, FailureKind::Violation, &[say(&ask), answer(b"")]);
     }
@@ -247,6 +250,102 @@ fn a_guest_cannot_have_effects_and_then_be_refused() {
 }
 
 #[test]
+fn a_handler_cannot_call_undone_what_it_does_not_know_of() {
+    let mut cluster = mimics();
+    let (undone, telltale) = (say(&Ask::Undone("all is undone")), telltale());
+    let call = say(&Ask::Call { message: to_victim(&telltale), timeout_ms: None });
+    for misdeed in [
+        [call, undone.clone()],
+        [answer(b""), undone.clone()],
+        [undone.clone(), answer(b"")],
+        [undone.clone(), undone.clone()],
+    ] {
+        assert_fails(&mut cluster, FailureKind::Violation, &misdeed);
+    }
+    let forward = say(&Ask::Forward(to_victim(&moves(std::slice::from_ref(&undone)))));
+    act(&mut cluster, &[effects(), vec![forward]].concat()).stall();
+
+    // Nor does a call that is made afterwards leave its caller with `failed` and an effect.
+    let mut cluster = mimics();
+    let call = say(&Ask::Call { message: to_victim(&telltale), timeout_ms: None });
+    assert_fails(&mut cluster, FailureKind::Violation, &[undone, call, Move::Exit(WAITING)]);
+}
+
+#[test]
+fn bookkeeping_excuses_only_what_is_done_while_it_is_on() {
+    let [on, off] = [true, false].map(|is_on| say(&Ask::Bookkeeping(is_on)));
+    let wait = [say(&Ask::Sleep { duration_ms: 1 }), Move::Exit(WAITING)];
+    let mut cluster = mimics();
+    let mut value = 0;
+    // `w` writes, `s` sends, `t` sets a timer, `e` emits, brackets switch it, and `.` ends a crank.
+    for (script, is_excused) in [
+        ("[wst].", true),
+        ("[wst.", true),
+        ("[[w]][w].", true),
+        ("w[w].", false),
+        ("[w]w.", false),
+        ("w[.", false),
+        ("[w]s.", false),
+        ("[w]t.", false),
+        ("[.w.", false),
+        ("[e].", false),
+    ] {
+        let mut moves = Vec::new();
+        for letter in script.chars() {
+            value += 1;
+            match letter {
+                'w' => {
+                    moves.push(say(&Ask::Put { map: "rows", key: b"key", value: Some(&[value]) }))
+                }
+                's' => moves.push(effects().remove(2)),
+                't' => moves.push(effects().remove(3)),
+                'e' => moves.push(effects().remove(4)),
+                '[' => moves.push(on.clone()),
+                ']' => moves.push(off.clone()),
+                _ => moves.extend(wait.clone()),
+            }
+        }
+        println!("{script}");
+        let fate = act(&mut cluster, &[moves, vec![Move::Stray]].concat());
+        _ = if is_excused { fate.failure() } else { fate.stall() };
+    }
+}
+
+#[test]
+fn branches_are_read_only_by_a_clients_view_and_only_those_that_can_exist() {
+    let mut cluster = mimics();
+    let read = |branches, view, argument| {
+        say(&Ask::ReadBranches { branches, view, argument, again: false })
+    };
+    let branch = Address { id: "victim@branch-1", ..VICTIM };
+    for ask in [read(2, "look", b""), say(&Ask::BranchResult(0)), say(&Ask::Locate(branch))] {
+        assert_fails(&mut cluster, FailureKind::Violation, &[ask, answer(b"")]);
+    }
+    let long = "x".repeat(100_000);
+    for ask in [
+        read(3, "look", b""),
+        read(2, &long, b""),
+        read(2, "look", long.as_bytes()),
+        say(&Ask::BranchResult(u32::MAX)),
+    ] {
+        let viewed = cluster.view_bytes("mimic/m", "look", moves(&[ask, answer(b"")]));
+        assert!(matches!(viewed, Answer::View(Err(_))), "{viewed:?}");
+    }
+
+    let script = moves(&[read(2, "look", b""), answer(b"")]);
+    let viewed = cluster.view_bytes("mimic/m", "look", script.clone());
+    assert!(matches!(viewed, Answer::NeedsBranches(_)), "{viewed:?}");
+    let of_branch = |view: &str| {
+        let (actor, argument) = (actor("mimic/m"), script.clone());
+        cluster.query(1, &Query::Branch { actor, view: view.into(), argument })
+    };
+    assert!(matches!(of_branch("look"), Answer::View(Err(_))), "a branch has no branches");
+    assert!(matches!(of_branch("act"), Answer::Refused(_)));
+    act(&mut cluster, &[say(&Ask::Forward(Envelope { method: "look", ..to_victim(&script) }))])
+        .failure();
+}
+
+#[test]
 fn a_write_from_a_view() {
     let mut cluster = mimics();
     let telltale = telltale();
@@ -257,6 +356,8 @@ fn a_write_from_a_view() {
         Ask::Undo(to_victim(&telltale)),
         Ask::Forward(to_victim(&telltale)),
         Ask::CancelTimer(crank_abi::TimerId(0)),
+        Ask::Undone("undone"),
+        Ask::Bookkeeping(true),
     ];
     for effect in effects().into_iter().chain(others.iter().map(say)).chain([Move::Exit(WAITING)]) {
         let script = moves(&[effect.clone(), answer(b"")]);
@@ -352,6 +453,13 @@ fn garbled_asks_never_harm_the_host() {
         Ask::ClearUndo,
         Ask::Destroy,
         Ask::Random,
+        Ask::Undone("undone"),
+        Ask::Bookkeeping(true),
+        Ask::Bookkeeping(false),
+        Ask::Locate(VICTIM),
+        Ask::Kernels,
+        Ask::ReadBranches { branches: 2, view: "look", argument: b"", again: false },
+        Ask::BranchResult(0),
     ];
     let mut repertoire = effects();
     repertoire.extend(others.iter().map(say).chain([Move::Exit(WAITING), Move::Exit(WAITING)]));

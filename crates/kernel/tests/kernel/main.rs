@@ -2,6 +2,8 @@
 
 mod bad_input;
 mod cluster;
+mod escrow;
+mod exchange;
 mod fairness;
 mod fate;
 mod features;
@@ -15,10 +17,13 @@ mod mimic;
 mod network;
 mod observers;
 mod operator;
+mod outages;
+mod placement;
 mod puppets;
 mod remedies;
 mod replay;
 mod settlement;
+mod trades;
 mod traffic;
 mod typescript;
 mod undo;

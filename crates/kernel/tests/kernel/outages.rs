@@ -1,0 +1,88 @@
+//! A kernel that is down delays only the trades that need it, and those do not pile up without limit.
+
+use crank_kernel::KernelId;
+
+use crate::cluster::{Cluster, cramped};
+use crate::exchange::verdict;
+use crate::network::Weather::Calm;
+
+const DOWN: usize = 2;
+
+fn cut_off(cluster: &mut Cluster) {
+    cluster.drain();
+    cluster.network.cut_off = Some(KernelId(DOWN as u32));
+}
+
+/// Offers one trade after another while the kernel is down, and counts those that were taken on.
+/// All of those must settle once it is back.
+fn offer_until_refused(cluster: &mut Cluster, contract: &str, most: usize) -> usize {
+    cut_off(cluster);
+    let mut tickets = Vec::new();
+    for _ in 0..most / 10 {
+        tickets.extend((0..10).map(|_| cluster.offer(contract, 1, 1)));
+        (0..6).for_each(|_| cluster.step());
+    }
+    tickets.retain(|ticket| !cluster.fate(*ticket).is_overloaded());
+    tickets.retain(|ticket| cluster.fate(*ticket).is_open());
+    cluster.network.cut_off = None;
+    assert!(tickets.iter().all(|ticket| verdict(&cluster.wait(*ticket)) == "settled"));
+    cluster.drain();
+    assert_eq!(cluster.trade(contract, 1, 1), "settled", "requests are taken again");
+    tickets.len()
+}
+
+#[test]
+fn only_a_trade_that_needs_the_rights_of_a_branch_that_is_down_waits() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    // Each branch gets 100.
+    let buyer = cluster.open_firm(0, (600, 0), true);
+    let seller = cluster.open_firm(1, (0, 10), false);
+    let contract = cluster.open_contract(1, &buyer, &seller);
+    cut_off(&mut cluster);
+
+    // The branch pays, then the home, and then the rights that the others return.
+    for price in [50, 200, 200] {
+        assert_eq!(cluster.trade(&contract, 1, price), "settled");
+    }
+    let [payable, too_dear] = [100, 151].map(|price| cluster.offer(&contract, 1, price));
+    let merge = cluster.start(&format!("firm/{buyer}"), "merge", &());
+    assert_eq!(cluster.trade(&contract, 1, 50), "settled");
+    for _ in 0..300 {
+        cluster.time.0 += 100;
+        cluster.step();
+    }
+    assert!([payable, too_dear, merge].iter().all(|ticket| cluster.fate(*ticket).is_open()));
+
+    cluster.network.cut_off = None;
+    assert_eq!(verdict(&cluster.wait(payable)), "settled");
+    assert!(verdict(&cluster.wait(too_dear)).contains("short of cash"));
+    cluster.wait(merge).bytes();
+    assert_eq!([&buyer, &seller].map(|firm| cluster.books(firm)), [(0, 5, 0), (600, 5, 0)]);
+}
+
+#[test]
+fn a_branch_goes_on_trading_while_its_home_is_down() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let buyer = cluster.open_firm(DOWN, (600, 0), true);
+    let seller = cluster.open_firm(1, (0, 10), false);
+    let contract = cluster.open_contract(1, &buyer, &seller);
+    cut_off(&mut cluster);
+    let waiting = cluster.offer(&contract, 1, 101);
+    assert_eq!(cluster.trade(&contract, 1, 100), "settled");
+    assert!(cluster.fate(waiting).is_open());
+    cluster.network.cut_off = None;
+    assert_eq!(verdict(&cluster.wait(waiting)), "settled");
+}
+
+#[test]
+fn trades_are_refused_while_the_second_firms_kernel_stays_down() {
+    let settings = cramped(3);
+    let mut cluster = Cluster::with_settings(&settings, &["tidewater"], Calm, 0);
+    let [buyer, seller] = [1, DOWN].map(|it| cluster.open_firm(it, (10_000, 10_000), false));
+    let limit = (settings.quotas.window_messages + 2 * settings.quotas.vat_backlog) as usize;
+    for kernel in [1, 0] {
+        let contract = cluster.open_contract(kernel, &buyer, &seller);
+        let waiting = offer_until_refused(&mut cluster, &contract, 450);
+        assert!((1..limit).contains(&waiting), "{waiting} waited, with the contract on {kernel}");
+    }
+}

@@ -1,0 +1,66 @@
+//! Tidewater with a trap in each delivery, and a small split actor, for the kernel's tests.
+
+use crankworks::{Answer, Context, Error, Result};
+
+include!(concat!(env!("OUT_DIR"), "/lib.rs"));
+
+/// Each low bit of a trade's price sets off one trap.
+fn trap(price: i64, bit: u32) {
+    assert!(price.abs() >> bit & 1 == 0, "trap {bit}");
+}
+
+/// Items that can be taken.
+#[crankworks::state]
+pub struct Stock {}
+
+/// Splits above 80 changes a second, and so merges at 10.
+#[crankworks::actor(split_above = 80)]
+impl Stock {
+    /// Begins with so many items.
+    #[public]
+    fn open(ctx: Context<Self>, items: u64) -> Result<Self> {
+        ctx.escrow().deposit([("items", items)])?;
+        Ok(Self {})
+    }
+
+    /// Splits by hand.
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().split()
+    }
+
+    /// Takes items, and passes a refusal on as an error.
+    #[public]
+    async fn take(ctx: Context<Self>, items: i64) -> Result<()> {
+        Ok(ctx.escrow().apply([("items", -items)]).await?)
+    }
+
+    /// Takes items from the nearest part of another stock.
+    #[public]
+    async fn order(ctx: Context<Self>, (stock, items): (String, i64)) -> Result<()> {
+        ctx.nearest::<Self>(&stock).take(items).await
+    }
+
+    /// Holds items, waits, releases them and fails, saying that all is undone if it is to.
+    #[public]
+    async fn waver(ctx: Context<Self>, says_undone: bool) -> Result<Answer<()>> {
+        let hold = ctx.escrow().hold([("items", -1)]).await?;
+        ctx.yield_now().await;
+        hold.release().await;
+        let error = Error::new("no, after all");
+        if says_undone { Ok(Answer::Undone(error)) } else { Err(error) }
+    }
+
+    /// Two assets, each read by itself.
+    #[view]
+    fn items_and_others(&self, ctx: Context<Self>) -> (u64, u64) {
+        (ctx.escrow().total("items"), ctx.escrow().total("others"))
+    }
+
+    /// The items, and the open holds.
+    #[view]
+    fn totals(&self, ctx: Context<Self>) -> (u64, u64) {
+        let totals = ctx.escrow().totals();
+        (totals.amounts.values().sum(), totals.holds)
+    }
+}

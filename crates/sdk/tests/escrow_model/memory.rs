@@ -1,0 +1,88 @@
+//! A [`Store`] in memory, for one part and one crank.
+
+use std::ops::Range;
+
+use crate::account::Account;
+use crate::message::Message;
+use crate::status::Status;
+use crate::store::Store;
+
+/// The parts are the branches, by their numbers, and then the home.
+pub const BRANCHES: usize = 2;
+pub const HOME: usize = BRANCHES;
+pub const ASSETS: [&str; 2] = ["a", "b"];
+
+pub fn place_of(asset: &str) -> usize {
+    usize::from(asset != ASSETS[0])
+}
+
+/// What one part has stored.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Rows {
+    pub status: Option<Status>,
+    pub accounts: [Account; 2],
+}
+
+#[derive(Default)]
+pub struct Memory<const PAGE_BYTES: usize> {
+    pub rows: Rows,
+    pub now_ms: u64,
+    /// Each message with the part that it is for.
+    pub sent: Vec<(usize, Message)>,
+    pub timers: Vec<(u64, Message)>,
+    /// Whether anything was written or sent that is not bookkeeping.
+    pub has_effects: bool,
+    pub is_bookkeeping: bool,
+}
+
+impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
+    const PAGE_BYTES: usize = PAGE_BYTES;
+
+    fn status(&self) -> Option<Status> {
+        self.rows.status
+    }
+
+    fn set_status(&mut self, status: Option<&Status>) {
+        self.has_effects |= !self.is_bookkeeping;
+        self.rows.status = status.copied();
+    }
+
+    fn account(&self, asset: &str) -> Account {
+        self.rows.accounts[place_of(asset)]
+    }
+
+    fn set_account(&mut self, asset: &str, account: &Account) {
+        self.has_effects |= !self.is_bookkeeping;
+        self.rows.accounts[place_of(asset)] = *account;
+    }
+
+    fn accounts(&self) -> impl Iterator<Item = (String, Account)> {
+        let all = ASSETS.into_iter().zip(self.rows.accounts);
+        all.filter(|(_, it)| *it != Account::default()).map(|(asset, it)| (asset.into(), it))
+    }
+
+    fn send_home(&mut self, message: &Message) {
+        self.send_branches(HOME as u32..HOME as u32 + 1, message);
+    }
+
+    fn send_branches(&mut self, branches: Range<u32>, message: &Message) {
+        self.has_effects |= !self.is_bookkeeping;
+        self.sent.extend(branches.map(|number| (number as usize, message.clone())));
+    }
+
+    fn set_timer(&mut self, at_ms: u64, message: &Message) {
+        self.timers.push((at_ms, message.clone()));
+    }
+
+    fn set_bookkeeping(&mut self, is_on: bool) {
+        self.is_bookkeeping = is_on;
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    fn kernels(&self) -> u32 {
+        BRANCHES as u32
+    }
+}

@@ -1,0 +1,155 @@
+//! What must hold, judged from the model's own record of the changes and in numbers that cannot wrap.
+
+use crate::account::Rights;
+use crate::memory::{ASSETS, BRANCHES, HOME, place_of};
+use crate::message::{Message, Refusal};
+use crate::status::Stage;
+use crate::world::{Amounts, Task, World, amounts_of};
+
+const MAX: i128 = i64::MAX as i128;
+
+/// A rule that was broken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Broken {
+    Panic,
+    /// An amount, or a part's right, is negative or too large.
+    Range,
+    /// The parts and the messages do not own what the changes add up to.
+    Ownership,
+    /// Rights were made or lost.
+    Rights,
+    /// The count of holds is not the number that are open.
+    Holds,
+    /// A closed branch has an account, or a merge has stopped halfway.
+    LeftOver,
+    WrongRefusal,
+    RefusalHadEffects,
+    /// A change waits for nothing, or for a branch whose rights it does not need.
+    NeedlessWait,
+    WrongRead,
+}
+
+pub fn require(holds: bool, otherwise: Broken) -> Result<(), Broken> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+/// The right to spend, and room.
+fn total(rights: impl Iterator<Item = Rights>) -> (i128, i128) {
+    rights.fold((0, 0), |sum, it| (sum.0 + i128::from(it.spend), sum.1 + i128::from(it.room)))
+}
+
+fn suffices((spend, room): (i128, i128), change: i64) -> bool {
+    change == 0 || if change < 0 { spend >= -i128::from(change) } else { room >= change.into() }
+}
+
+impl World {
+    /// A hold is open until the part that ends it has done so.
+    pub fn holds(&self) -> impl Iterator<Item = Amounts> {
+        let held = self.tasks.iter().filter_map(|task| match task {
+            Task::Held { amounts, .. } => Some(*amounts),
+            Task::Waiting { .. } => None,
+        });
+        held.chain(self.messages().filter_map(|message| match message {
+            Message::EndHold { changes, .. } => Some(amounts_of(changes)),
+            _ => None,
+        }))
+    }
+
+    pub fn check_sums(&self) -> Result<(), Broken> {
+        let home = self.parts[HOME].status.unwrap_or_default();
+        for asset in 0..ASSETS.len() {
+            let (spend, room) = self.free(asset);
+            require(spend >= 0 && room >= 0, Broken::Range)?;
+
+            let moving = self.messages().flat_map(|message| match message {
+                Message::Absorb { accounts, .. } => &accounts[..],
+                _ => &[],
+            });
+            let moving = moving.filter(|(name, _)| place_of(name) == asset).map(|(_, it)| it.owned);
+            let owned = self.parts.iter().map(|part| part.accounts[asset].owned).chain(moving);
+            let owned = i128::from(owned.fold(0, i64::wrapping_add));
+            require(owned == self.truth[asset], Broken::Ownership)?;
+
+            let at_parts = (0..=HOME).map(|part| self.rights_at(part, asset));
+            let in_mail = self.messages().map(|message| self.rights_in(message, asset));
+            require(total(at_parts.chain(in_mail)) == (spend, room), Broken::Rights)?;
+            for part in 0..=HOME {
+                // A closing branch's first room comes with its last page, after what it has used of that.
+                let owed =
+                    if part == HOME && home.stage == Stage::Moving { home.branch_room } else { 0 };
+                let rights = self.rights_at(part, asset);
+                require(rights.spend >= 0 && rights.room >= -owed, Broken::Range)?;
+            }
+        }
+        let moving = self.messages().map(|message| match message {
+            Message::Absorb { holds, .. } => holds.unwrap_or(0),
+            _ => 0,
+        });
+        let counted = self.parts.iter().map(|part| part.status.unwrap_or_default().holds);
+        require(counted.chain(moving).sum::<i64>() == self.holds().count() as i64, Broken::Holds)?;
+
+        let mut closed = self.parts[..BRANCHES].iter().filter(|part| part.status.is_none());
+        require(closed.all(|part| *part == Default::default()), Broken::LeftOver)?;
+        require(!self.mail.is_empty() || home.stage == Stage::Steady, Broken::LeftOver)
+    }
+
+    pub fn check_refusal(&self, refusal: &Refusal, amounts: Amounts) -> Result<(), Broken> {
+        let (Refusal::Short(asset) | Refusal::Overflow(asset)) = refusal;
+        let (free, change) = (self.free(place_of(asset)), amounts[place_of(asset)]);
+        let has_right_kind = matches!(refusal, Refusal::Short(_)) == (change < 0);
+        require(has_right_kind && !suffices(free, change), Broken::WrongRefusal)
+    }
+
+    /// Judges a change that the home would leave waiting without asking for anything more.
+    pub fn check_wait(&self, amounts: Amounts) -> Result<(), Broken> {
+        require(!self.mail.is_empty(), Broken::NeedlessWait)?;
+        for silent in 0..BRANCHES {
+            if self.mail.iter().all(|(from, to, _)| *from == silent || *to == silent) {
+                let others = |asset| {
+                    total((0..=HOME).filter(|it| *it != silent).map(|it| self.rights_at(it, asset)))
+                };
+                let has_enough = (0..ASSETS.len()).all(|it| suffices(others(it), amounts[it]));
+                require(!has_enough, Broken::NeedlessWait)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What the actor as a whole may spend and take in, counting open holds.
+    fn free(&self, asset: usize) -> (i128, i128) {
+        let needed = |it: Amounts| Rights { spend: -it[asset].min(0), room: it[asset].max(0) };
+        let (spend, room) = total(self.holds().map(needed));
+        (self.truth[asset] - spend, MAX - self.truth[asset] - room)
+    }
+
+    fn rights_at(&self, part: usize, asset: usize) -> Rights {
+        let status = self.parts[part].status.unwrap_or_default();
+        let room = if part == HOME { status.home_room() } else { status.branch_room };
+        self.parts[part].accounts[asset].rights(room)
+    }
+
+    fn rights_in(&self, message: &Message, asset: usize) -> Rights {
+        match message {
+            Message::Open { room, spend, recalled, .. } => Rights {
+                spend: amounts_of(spend)[asset],
+                room: if recalled.iter().any(|it| place_of(it) == asset) { 0 } else { *room },
+            },
+            Message::Grant { asset: name, rights }
+            | Message::Return { asset: name, rights, .. }
+                if place_of(name) == asset =>
+            {
+                *rights
+            }
+            Message::Absorb { accounts, holds } => {
+                let room = holds.and(self.parts[HOME].status).map_or(0, |it| it.branch_room);
+                let account = accounts.iter().find(|(name, _)| place_of(name) == asset);
+                account.map(|(_, it)| *it).unwrap_or_default().rights(room)
+            }
+            _ => Rights::default(),
+        }
+    }
+
+    fn messages(&self) -> impl Iterator<Item = &Message> {
+        self.mail.iter().map(|(.., message)| message)
+    }
+}
