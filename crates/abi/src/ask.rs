@@ -99,7 +99,7 @@ pub enum Ask<'a> {
     /// this crank turns out to have had an effect.
     AttachUndo(#[serde(borrow)] Envelope<'a>),
     /// Spend the reply handle on an error with this message, but commit the crank. The handler declares
-    /// that it has itself taken back all its effects, so its caller hears `failed`.
+    /// that it has itself taken back all its effects, so its caller hears `failed`. It must then end.
     Undone(&'a str),
     /// Say whether the writes, sends and timers that follow in this crank are only bookkeeping. They are
     /// committed like any others, but are not effects: a task that fails need not undo them.
@@ -112,7 +112,8 @@ pub enum Ask<'a> {
     Kernels,
     /// In a view that a client reads: get the results of a view of this actor's branches on the kernels
     /// below `branches`. If the host has none, or is to read them `again`, it does not return from this.
-    /// It reads them, and then runs this view anew.
+    /// It reads them, and then runs this view anew. A view that asks with two different arguments is given
+    /// the results for the argument null instead, so those must contain what any other would give.
     ReadBranches {
         branches: u32,
         view: &'a str,

@@ -24,6 +24,8 @@ use crate::{Answer, Code, Fault, NAME_BYTES_MAX, Problem};
 
 /// The largest argument for the view of a branch. It is sent to every kernel.
 const ARGUMENT_BYTES_MAX: usize = 4 << 10;
+/// CBOR's null, the argument whose results serve for any other.
+const EVERYTHING: &[u8] = &[0xf6];
 
 /// What a view wants to read from its actor's branches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,10 +72,14 @@ impl<'a> Branches<'a> {
         if branches > self.kernels {
             return Err(Halt::violation("an actor has at most one branch on each kernel"));
         }
+        let given = self.given.filter(|given| !again && given.read.view == view);
+        let is_other = given.is_some_and(|given| given.read.argument != argument);
+        // A view that asks for two things would otherwise have them read in turn for ever.
+        let argument = if is_other { EVERYTHING } else { argument };
         let suffices = |BranchResults { read, results }: &BranchResults| {
-            read.view == view && read.argument == argument && results.len() >= branches as usize
+            read.argument == argument && results.len() >= branches as usize
         };
-        if branches == 0 || (!again && self.given.is_some_and(suffices)) {
+        if branches == 0 || given.is_some_and(suffices) {
             return Ok(());
         }
         let (view, argument) = (view.into(), Bytes::copy_from_slice(argument));

@@ -76,7 +76,11 @@ impl Crank<'_> {
         // The request's own vat had room when it came in, and it is part of that backlog itself.
         let mut others = vats.filter(|vat| *vat != self.vat);
         let mail = &self.state.mail;
-        Ok(others.find_map(|vat| Some(mail.turn_away(vat, mail.overload(vat)?))))
+        // A vat that was looked for but not sent to is probably to be reached by way of one that was.
+        let is_stuck = |vat| messages.iter().any(|sent| mail.is_stuck_between(sent.lane.to, vat));
+        let stuck = || located.iter().find(|vat| is_stuck(**vat)).map(|vat| (*vat, "vat"));
+        let overloaded = others.find_map(|vat| Some((vat, mail.overload(vat)?))).or_else(stuck);
+        Ok(overloaded.map(|(vat, what)| mail.turn_away(vat, what)))
     }
 
     pub fn roll_back(&mut self) {
@@ -229,7 +233,7 @@ impl Writer<'_, '_> {
     }
 }
 
-/// Refuses the two ends that would leave a caller waiting for ever.
+/// Refuses the two ends that would leave a caller waiting for ever, and one that would belie its `failed`.
 fn check_end(
     task: &Task,
     effects: &Effects,
@@ -237,7 +241,9 @@ fn check_end(
 ) -> Result<Option<Image>, Failure> {
     let awaited = task.calls.iter().chain(&effects.calls).any(|call| call.wait != Wait::LateReply);
     let answered = task.answered || !effects.answer.is_empty();
+    let goes_on = || image.is_some() || effects.calls.iter().any(|call| call.wait != Wait::Sleep);
     let message = match image {
+        _ if effects.is_undone && goes_on() => "the handler says that all is undone, but goes on",
         Some(_) if !awaited => "the handler waits, but for no call or sleep",
         None if !answered => "the handler ended without answering",
         _ => return Ok(image),

@@ -3,6 +3,9 @@
 //! The news travels as frames of the stream, so it is logged, ordered and never lost. There are two
 //! levels, because a busy vat must close the door on every kernel, but may hold back only the
 //! traffic that is swamping it: others' settlements are halfway through, and need their turn.
+//!
+//! A kernel also warns of a third kernel's vat, when the calls that it is sent make its own messages to that
+//! vat pile up. The caller's kernel may send nothing there itself, and would not learn that it is down.
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -30,10 +33,10 @@ struct Warning {
 }
 
 pub(crate) struct Congestion {
-    /// What peers were told of our vats. Only a busy vat costs any bookkeeping.
+    /// What peers were told of our vats, and of those that our messages wait for. Only a busy vat costs any bookkeeping.
     warnings: Table<(VatId, KernelId), Warning>,
-    /// What we were told of theirs.
-    busy: Table<VatId, ()>,
+    /// What we were told, and by whom.
+    busy: Table<(VatId, KernelId), ()>,
 }
 
 impl Congestion {
@@ -89,19 +92,37 @@ impl Congestion {
         (load != before.load).then_some((from, load)).into_iter().collect()
     }
 
-    /// A peer has told us of one of its vats.
-    pub fn heard(&mut self, vat: VatId, load: Load) {
-        self.busy.set(&vat, (load != Load::Clear).then_some(()));
+    /// A peer's message has added to what waits here for a third kernel's vat. Says whether to tell that peer.
+    pub fn passed_on(&mut self, vat: VatId, peer: KernelId) -> bool {
+        let is_news = !self.warnings.contains(&(vat, peer));
+        if is_news {
+            self.warnings.insert((vat, peer), Warning { load: Load::Busy, grown: 0 });
+        }
+        is_news
     }
 
-    /// The other kernels' vats that were busy when we last heard.
-    pub fn busy(&self) -> impl Iterator<Item = VatId> {
-        self.busy.range(..).map(|(vat, ())| *vat)
+    /// Forgets the warnings about vats that are clear. Returns whom to tell of which.
+    pub fn withdraw(&mut self, is_clear: impl Fn(VatId) -> bool) -> Vec<(VatId, KernelId)> {
+        let warned = self.warnings.range(..).map(|(key, _)| *key);
+        let cleared: Vec<_> = warned.filter(|(vat, _)| is_clear(*vat)).collect();
+        cleared.iter().for_each(|key| _ = self.warnings.remove(key));
+        cleared
     }
 
-    /// Whether another kernel's vat was busy when we last heard.
-    pub fn is_busy(&self, vat: VatId) -> bool {
-        self.busy.contains(&vat)
+    /// A peer has told us of a vat.
+    pub fn heard(&mut self, vat: VatId, peer: KernelId, load: Load) {
+        self.busy.set(&(vat, peer), (load != Load::Clear).then_some(()));
+    }
+
+    /// The vats that were busy when a peer last told us of them.
+    pub fn busy(&self, peer: KernelId) -> Vec<VatId> {
+        let told = self.busy.range(..).map(|(key, ())| *key);
+        told.filter(|(_, teller)| *teller == peer).map(|(vat, _)| vat).collect()
+    }
+
+    /// Whether a vat was busy when a peer last told us of it.
+    pub fn is_busy(&self, vat: VatId, peer: KernelId) -> bool {
+        self.busy.contains(&(vat, peer))
     }
 }
 

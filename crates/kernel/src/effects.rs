@@ -23,6 +23,8 @@ pub(crate) struct Effects {
     pub undos: Vec<(Receiver, Undo)>,
     pub clear_undo: bool,
     pub sent_one_way: bool,
+    /// Whether the answer is `Undone`.
+    pub is_undone: bool,
     pub bookkeeping: Bookkeeping,
     /// The vats that the handler has looked for, and so will probably cause messages to.
     pub located: Vec<VatId>,
@@ -47,7 +49,7 @@ impl Effects {
         self.answer.clear();
         self.located.clear();
         self.bookkeeping = Bookkeeping::default();
-        (self.clear_undo, self.sent_one_way) = (false, false);
+        (self.clear_undo, self.sent_one_way, self.is_undone) = (false, false, false);
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }
 }

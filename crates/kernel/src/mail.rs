@@ -144,7 +144,7 @@ impl Mail {
                 }
                 Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Load(vat, load) => {
-                    self.congestion.heard(vat, load);
+                    self.congestion.heard(vat, peer, load);
                     match load {
                         Load::Full => self.queue(peer).suspend(vat),
                         Load::Busy | Load::Clear => self.queue(peer).resume(vat),
@@ -169,9 +169,8 @@ impl Mail {
 
     /// Takes a peer's vats to be clear, since the news that they are may have been lost.
     pub fn forget_loads_of(&mut self, peer: KernelId) {
-        let busy = self.congestion.busy().filter(|&vat| self.slots.owner(vat) == peer);
-        for vat in busy.collect::<Vec<_>>() {
-            self.congestion.heard(vat, Load::Clear);
+        for vat in self.congestion.busy(peer) {
+            self.congestion.heard(vat, peer, Load::Clear);
             self.queue(peer).resume(vat);
         }
     }
@@ -228,6 +227,9 @@ impl Mail {
         for (peer, load) in self.congestion.delivered(vat, from, message.weight(), fill) {
             self.streams.send(peer, Frame::Load(vat, load));
         }
+        if self.posted.0 > 0 && from != self.id {
+            self.warn_of_third_kernel(from, self.posted.1);
+        }
         if self.posted.0 > FLOOD_BURST {
             return Some([vat, self.posted.1]);
         }
@@ -241,6 +243,14 @@ impl Mail {
         let waiting = self.outboxes.iter().filter(|(_, outbox)| outbox.vats_in_line() > 0);
         for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.fill_window(peer);
+        }
+        let is_clear = |vat| {
+            let outbox = self.outboxes.get(&self.slots.owner(vat));
+            self.slots.owner(vat) != self.id
+                && outbox.is_none_or(|it| it.backlog(vat) <= self.quotas.vat_backlog / 2)
+        };
+        for (vat, peer) in self.congestion.withdraw(is_clear) {
+            self.streams.send(peer, Frame::Load(vat, Load::Clear));
         }
         self.outboxes.values_mut().chain([&mut self.run_queue]).for_each(Queue::adopt_young);
         self.run_queue.make_room(0);
@@ -262,11 +272,16 @@ impl Mail {
         let outbox = self.outboxes.get(&kernel);
         let (for_vat, for_kernel) =
             outbox.map_or((0, 0), |outbox| (outbox.backlog(vat), outbox.spread_backlog()));
-        if self.congestion.is_busy(vat) || for_vat >= self.quotas.vat_backlog {
+        if self.congestion.is_busy(vat, kernel) || for_vat >= self.quotas.vat_backlog {
             return Some("vat");
         }
         let backlog = for_kernel + self.streams.unacknowledged_by(kernel);
         (backlog >= self.quotas.kernel_backlog).then_some("kernel")
+    }
+
+    /// Whether the kernel of the vat `by` has said that its messages to `vat` pile up.
+    pub fn is_stuck_between(&self, by: VatId, vat: VatId) -> bool {
+        self.congestion.is_busy(vat, self.slots.owner(by))
     }
 
     /// Why this kernel should queue no more requests at all, if it should not.
@@ -315,6 +330,18 @@ impl Mail {
             return &mut self.run_queue;
         }
         self.outboxes.entry(kernel).or_insert_with(|| Queue::new(kernel, self.quotas.vat_backlog))
+    }
+
+    /// Tells a peer, whose message has just caused one to `vat`, if those pile up here.
+    fn warn_of_third_kernel(&mut self, peer: KernelId, vat: VatId) {
+        let kernel = self.slots.owner(vat);
+        let is_full = |outbox: &Queue| outbox.backlog(vat) >= self.quotas.vat_backlog.max(1);
+        if kernel != peer
+            && self.outboxes.get(&kernel).is_some_and(is_full)
+            && self.congestion.passed_on(vat, peer)
+        {
+            self.streams.send(peer, Frame::Load(vat, Load::Busy));
+        }
     }
 
     /// Numbers waiting messages, lane by lane in turn. A flood on its own gets only half of the

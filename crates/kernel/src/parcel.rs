@@ -13,7 +13,7 @@ use crate::{Fault, KernelId, PACKET_BYTES_MAX, Release};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Message(Message),
-    /// News of one of the sender's vats.
+    /// News of one of the sender's vats, or of a third kernel's for which the sender's messages pile up.
     Load(VatId, Load),
     /// The sender has lost batches that some kernel had heard from.
     Loss,

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::congestion::Load;
 use crate::encoding::{encode, take};
 use crate::era::Tally;
 use crate::lookahead::Needs;
@@ -340,7 +341,8 @@ impl Streams {
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
-            Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
+            Frame::Load(vat, Load::Full) => return self.slots.owner(*vat) == peer,
+            Frame::Load(vat, _) => return self.slots.owner(*vat) != self.id,
             Frame::Loss => return true,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
             Frame::Message(message) => message,

@@ -269,6 +269,7 @@ impl Writer<'_, '_> {
                 "{message}; the handler says that all is undone, but it has a call open, or was forwarded to after effects"
             )));
         }
+        self.effects.is_undone = true;
         self.spend_handle(question)
     }
 

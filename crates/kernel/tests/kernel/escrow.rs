@@ -110,13 +110,15 @@ fn a_view_may_read_several_totals() {
     let mut cluster = stocked(3, 60);
     cluster.call(STOCK, "split", &()).bytes();
     cluster.drain();
+    let shop = cluster.id_on(1, "stock", "shop");
+    cluster.call(&format!("stock/{shop}"), "order", &("s", 1)).bytes();
     let mut answer = cluster.view_bytes(STOCK, "items_and_others", encode(&()));
     for _ in 0..3 {
         let Answer::NeedsBranches(read) = answer else { break };
         let results = (0..3).map(|kernel| cluster.read_branch(STOCK, &read, kernel)).collect();
         answer = cluster.combine(STOCK, "items_and_others", BranchResults { results, read });
     }
-    assert_eq!(answer, Answer::View(Ok(encode(&(60, 0)))));
+    assert_eq!(answer, Answer::View(Ok(encode(&(59, 0)))));
 }
 
 #[test]

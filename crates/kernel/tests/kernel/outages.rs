@@ -86,3 +86,20 @@ fn trades_are_refused_while_the_second_firms_kernel_stays_down() {
         assert!((1..limit).contains(&waiting), "{waiting} waited, with the contract on {kernel}");
     }
 }
+
+/// Its warning may never be withdrawn, so it must count only for the trades that go through it.
+#[test]
+fn a_first_firms_kernel_that_warned_of_the_second_and_then_went_down_delays_no_others() {
+    let mut cluster = Cluster::with_settings(&cramped(3), &["tidewater"], Calm, 0);
+    let [near, far, seller] = [0, 1, DOWN].map(|it| cluster.open_firm(it, (1000, 1000), false));
+    let [direct, roundabout] = [near, far].map(|buyer| cluster.open_contract(0, &buyer, &seller));
+    cut_off(&mut cluster);
+    let is_refused = |_| {
+        let ticket = cluster.offer(&roundabout, 1, 1);
+        (0..3).for_each(|_| cluster.step());
+        cluster.fate(ticket).is_overloaded()
+    };
+    assert!((0..300).any(is_refused));
+    cluster.network.cut_off = Some(KernelId(1));
+    assert_eq!(cluster.trade(&direct, 1, 1), "settled");
+}

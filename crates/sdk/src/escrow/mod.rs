@@ -219,7 +219,13 @@ impl<A: Splits> Escrow<A> {
             host::tell(&Ask::ReadBranches { branches, view, argument, again });
         };
         read(false);
-        let branch = |number| decode_stored(&host::ask(&Ask::BranchResult(number)), methods::VIEW);
+        let branch = |number| {
+            let mut part: Part =
+                decode_stored(&host::ask(&Ask::BranchResult(number)), methods::VIEW);
+            // A view that reads several totals is given all assets.
+            part.owned.retain(|(asset, _)| only.is_none_or(|only| only == asset));
+            part
+        };
         Part::read(&rows, &status, only).combine(&status, branch).unwrap_or_else(|| {
             read(true);
             unreachable!("the host does not return when it is to read again")
