@@ -299,6 +299,19 @@ Suspected from reading, and not reproduced:
 - A seed that was away while a node was removed may renew that node's certificate before it hears of the removal.
 - A principal's allowance counts the bytes of requests and not of answers, so a view with a large result lets it hold much memory.
 
+## Found by an independent check of placing and splitting
+
+**Trades piled up at the first firm while the second firm's kernel was down.** With the contract on a third kernel, that kernel
+sent nothing to the one that was down, and admitted all 450 of 450 trades against a limit of 40. Each left a hold, and in the end the first
+firm would have been parked. The first firm's kernel now warns the contract's, which refuses only the requests that would take that way.
+Failing the trade at the first firm would have spent its key, and refusing all trades of either firm would have outlasted the outage.
+
+**A view that read two totals never had an answer once its actor was split.** Each run had the results for one asset and asked for the
+other's. The kernel now has such a view's branches read for all assets.
+
+**A handler could make a call after `Undone`**, so that its caller heard `failed` of a request that went on to have effects. The Rust SDK never
+did. The handler must now end in that crank, with no call open.
+
 ## Found by the simulator's operator and heavier clients
 
 **A whole group loaded its kernel again and again** (seed 879). After a long replay the gate released many checkpoints at once, and the

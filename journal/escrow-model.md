@@ -1,0 +1,51 @@
+# The escrow's model
+
+The escrow's protocol goes wrong, if at all, in rare orders of events: a hold that ends while its branch closes, or a recall that
+crosses a merge. Random tests meet few of those. `crates/sdk/tests/escrow_model` explores all of them at a small size, with Stateright.
+
+It compiles the library's own `Home`, `Branch`, `Lifecycle` and `Part::combine` over a store in memory, so there is no second
+description of the protocol to drift from the first. There are a home, two branches and two assets, with an ordered channel
+between each pair of parts. A change may begin at any part, open or closed, and a hold may commit or release at any time.
+
+## What is checked
+
+After every step, against the model's own record of the changes in 128-bit numbers:
+
+- No amount is negative or above 2^63 - 1. Ownership, rights to spend, room and the count of holds are conserved, counting messages.
+- A refusal comes only while the actor as a whole is short, counting open holds. A refusal or a wait writes only bookkeeping.
+- A change never waits when no message is under way, nor for a silent branch whose rights it does not need.
+- An accepted read is the sum of all changes made before it began and of some whole ones made since. With no message under way
+  it is accepted at once, and is exact.
+- Nothing panics, a closed branch keeps no row, and no merge stops halfway.
+
+Each size must also reach the rare paths that it is there for.
+
+## Sizes
+
+Each allows up to three splits and merges by hand, unless it says otherwise. The larger run is the ignored test `larger`.
+
+| Size | States, with 2 changes | With 3 changes |
+|---|---|---|
+| A thin actor, one account to a page | 708,844 | 47,511,657 |
+| Amounts near 2^63 | 218,310 | 15,648,060 |
+| The automatic rule (two commands by hand in the smaller) | 1,265,185 | 112,884,320 |
+| Combined reads, without holds | 334,828 | 4,592,023 |
+| Combined reads with holds, near 2^63, two commands | 703,294 | not run |
+
+The larger run took 27 minutes of CPU time. No rule was broken at any size.
+
+## Knowing that it can fail
+
+The suite plants eight mistakes in the rows and messages, and requires the expected rule to break for each. Among them are a branch
+that forgets a recall, an answer that overtakes other messages, accounts that are merged twice, and a read that takes the home first.
+
+One wrong guess: a closed branch that ignores a recall does no harm here, since the merge that closed it also ends the wait.
+
+## What it leaves out
+
+- More than two branches, two assets or three changes.
+- `escrow/mod.rs` and `methods.rs`, whose few steps the model repeats, and the TypeScript library. The kernel's tests
+  (`escrow.rs`, `trades.rs`, `outages.rs`, `placement.rs`) run the real Rust guest on several kernels.
+- Fairness. With finitely many changes nothing starves, so the model cannot show that a recalled asset stays at the home for long enough.
+- Limits. Changes that wait at the home for a branch that is down are not counted or refused, and a branch whose home is down
+  is stopped only when it is parked.
