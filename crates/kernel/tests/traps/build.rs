@@ -1,5 +1,7 @@
 //! Copies Tidewater's actors and puts traps in them, so that the real ones need none.
 
+#![allow(clippy::disallowed_methods, reason = "a build script is no part of the kernel")]
+
 use std::path::Path;
 use std::{env, fs, io};
 

@@ -1,6 +1,6 @@
 //! Explores every order of events for a small split actor, with the escrow library's own protocol code.
 //!
-//! `world` has the steps, `rules` has what must hold after each, and this file has the sizes.
+//! `explorer` has the steps, `rules` has what must hold after each, and this file has the sizes.
 //! `journal/escrow-model.md` says what is left out.
 
 #![allow(dead_code, reason = "the protocol's files have a few items that only a guest uses")]
@@ -22,14 +22,16 @@ mod store;
 #[path = "../../src/escrow/totals.rs"]
 mod totals;
 
+mod explorer;
 mod memory;
 mod rules;
 mod world;
 
 use stateright::{Checker, Model};
 
+use crate::explorer::Explorer;
 use crate::rules::Broken;
-use crate::world::{Explorer, Mistake, Reached, Size};
+use crate::world::{Mistake, Reached, Size};
 
 /// A page that holds one account, and one that holds them all.
 const SMALL_PAGE: usize = 1;
