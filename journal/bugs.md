@@ -322,3 +322,10 @@ gives up only if it is still over that budget two ticks later. The seed had a bu
 
 **A branch's events carried the branch's name.** A token scoped to `sale/shoes/*` did not hear them, nor did a reader that asked for that id,
 and a token scoped to `sale/shoes@*/*` did. The kernel now gives an event the id of the actor as a whole.
+**A timely repeat ran a second time** (seed 1799107652000998, with a key window of 0.6 s). It had waited at its node for longer than half the window, so the leader
+answered that it was too old. The door took that for a wrong clock, dated the call anew and sent it again, by when the first request's key was
+forgotten. The door now corrects its clock but keeps the time that the call has waited, and gives up at a second such answer. The judge had excused this, and found it once it was tightened.
+
+**Not fixed: a split actor may never work again after a forced recovery** (seeds 1673 and 1799107652000649). The escrow protocol assumes that no message is lost
+and that no part goes back in time. After `crank vouch --accept-loss`, reads of such an actor can time out for ever, or its kernels never come to rest.
+The simulator still demands that the cluster work again, so these seeds fail. [recovery.md](../docs/recovery.md) states the limit.

@@ -193,7 +193,7 @@ Checked by someone who wrote none of them, by reading unless a run is named.
 
 | Change | Verdict |
 |---|---|
-| A key of text may be admitted again if it is logged more than a window after its first request ended | *Too loose.* That also excused a timely repeat that a node had held up, which the guarantees forbid. The attempt must now also have reached its node more than a quarter of the window after that end. Half is promised, and the rest is slack for clocks |
+| A key of text may be admitted again if it is logged more than a window after its first request ended | *Too loose, and it hid a real bug* (run, [bugs.md](bugs.md)). It also excused a timely repeat that a node had held up, which the guarantees forbid. The attempt must now also have reached its node more than a quarter of the window after that end. Half is promised, and the rest is slack for clocks |
 | A key of text may be refused as expired | *Sound*: the kernel refuses a request that has waited for a whole window, and the judge demands that wait. Its 3 s of slack, the same as for a UUID, leave it no force in seeds whose window is shorter than that |
 | A release may be refused as `BadModule` after an absence | *Too loose, and not needed* (run): it excused any such refusal after any absence, even one shorter than the hour for which a module is kept. The excuse is gone, and no seed has missed it |
 | A halt is not recorded while `LookBeyond` is pending | *Sound*: it delays only the first record of a halt, until the archive has answered. A halt that was recorded earlier still binds |

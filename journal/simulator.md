@@ -134,3 +134,36 @@ All but one are too rare for CI's 300 seeds to be relied on, and the last may es
   the node that the operator needs. The simulated operator therefore tries a full node again.
 
 The new workloads found one more bug, seed 879 in [bugs.md](bugs.md).
+
+## Split firms
+
+The replay runs the same escrow library as the cluster, so it cannot see that library's mistakes. The market therefore judges from the trades alone.
+
+| Option | Built? | |
+|---|---|---|
+| Follow each leg through the replay's deliveries | no | Exact, but it would have to know the library's rows and messages, and would share its mistakes |
+| **Bound each firm by the trades that had ended and those that were open** | yes | It needs only the outcomes, and when batches were cut. It is weaker while many trades are open |
+
+Exact funding needs no check of its own: if a firm has all that its trades will take, no set of open trades explains a rejection. The replay is
+still watched for probes, and each combined read is computed again at the batches that it names, which takes up to three more replays of the logs.
+
+A burst of 1,000 changes a second would make seeds many times longer, so the simulator's Tidewater splits above 16. Of 1,500 seeds from 1,000, 1,049 split a
+firm by hand and 315 by the rule, 74 merged by the rule, 172 merged with open holds, 473 recalled rights, 275 topped a branch up, 288 ended a hold at the home,
+968 answered a combined read and 94 read the branches again.
+
+These rates are from seed 0, in the dev profile.
+
+| Planted bug | Seeds to the first failure | Failed / run | Caught by |
+|---|---|---|---|
+| `recalled-rights-counted-twice` | 4 | 20 / 168 | a settlement that the firm could not afford |
+| `refusal-before-rights-return` | 3 | 20 / 219 | a rejection that nothing explains, 6 of them with exact funding |
+| `read-counts-merged-branch-twice` | 41 | 3 / 400 | a read that no set of trades gives |
+| `held-up-call-is-logged` | 37 | 8 / 793 | a timely repeat that ran again |
+
+The earlier planted bugs still apply, but their rates were not measured again with this workload.
+
+| Sweep | Failed |
+|---|---|
+| 2,500 from 1799107652000000 | **Six**: three repeats that ran twice, since fixed, and three clusters that did not work or rest after a forced recovery |
+
+Both are in [bugs.md](bugs.md). The second is not fixed.

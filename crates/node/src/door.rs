@@ -46,8 +46,10 @@ struct Pending {
     waiter: Waiter,
     operation: Arc<Operation>,
     deadline: Instant,
-    /// For a call: the kernel's time before any try that may take effect.
+    /// For a call: the kernel's time when it arrived here. It may repeat one that ran at about that time.
     first_sent: Option<Time>,
+    /// When it arrived, until a leader has corrected `first_sent`.
+    uncorrected_since: Option<Instant>,
     /// The latest try, while it is unanswered.
     sent: Option<Sent>,
     /// An earlier try went unanswered, so it may yet take effect.
@@ -126,6 +128,7 @@ impl Door {
         let mut pending = Pending {
             waiter,
             first_sent: matches!(operation, Operation::Call(..)).then_some(time),
+            uncorrected_since: Some(cx.now.steady),
             operation: Arc::new(operation),
             deadline,
             sent: None,
@@ -157,9 +160,16 @@ impl Door {
             Response::TooOld(time) => {
                 self.corrections.insert(kernel, (time, cx.now.steady));
                 // If an earlier try may have taken effect, only its answer can end the wait.
-                !latest || pending.maybe_saved || {
-                    (pending.first_sent, pending.sent) = (Some(time), None);
+                if !latest || pending.maybe_saved {
+                    true
+                } else if let Some(arrived) = pending.uncorrected_since.take() {
+                    let waited_ms = cx.since(arrived).as_millis() as u64;
+                    pending.first_sent = Some(Time(time.0.saturating_sub(waited_ms)));
+                    pending.sent = None;
                     pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
+                } else {
+                    let detail = "this call has waited for half the time that keys are kept";
+                    pending.give_up(cx, kernel, Problem::new(Code::Timeout, detail))
                 }
             }
             // The earlier try may still answer, or a later one get through.

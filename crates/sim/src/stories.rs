@@ -288,3 +288,33 @@ fn a_node_that_was_suspended_does_not_repeat_a_call_whose_key_is_forgotten() {
     assert!(matches!(answer, Some((_, Some(Reply::Unknown(_))))), "{answer:?}");
     stage.world.audit();
 }
+
+#[test]
+fn a_repeat_that_waited_at_its_node_until_its_key_was_forgotten_is_refused() {
+    let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
+    let mut shape = Shape::new(4, 1, 3);
+    shape.settings.key_window_ms = 300;
+    let world = world(&app, Shape::new(1, 1, 1));
+    let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
+    stage.found(shape);
+    let (member, door) = (Node(NodeId(1)), NodeId(4));
+    let links = (1..=3).flat_map(|node| [(NodeId(node), door), (door, NodeId(node))]).collect();
+    stage.world.cut(&links);
+    stage.wait(ms(3_000));
+
+    let open = |firm: &str| call(firm, "open", serde_json::json!({"cash": 100}));
+    assert_eq!(stage.call(member, open("firm/a"), Some("once".into())), "firm/a open: done");
+    let (Call { actor, method, argument }, key) = (open("firm/a"), Key::Text("once".into()));
+    let argument = encode(&argument);
+    let request = Request { principal: String::new(), key, actor, method, argument };
+    stage.world.ask(door, KernelId(0), Operation::Call(request, Until::Finished), PATIENCE);
+    // Keys age only while their kernel is in use.
+    let until = stage.world.now() + ms(700);
+    while stage.world.now() < until {
+        stage.call(member, open(&format!("firm/c{}", stage.keys)), None);
+    }
+    stage.world.mend(&links);
+    let answer = stage.world.advance(stage.world.now() + PATIENCE * 2);
+    assert!(matches!(answer, Some((_, Some(Reply::Refused(_))))), "{answer:?}");
+    stage.world.audit();
+}

@@ -62,10 +62,11 @@ impl Rig {
 
     fn replies(&mut self) -> Vec<(u64, Reply)> {
         let reply = |effect| match effect {
-            Effect::Reply(Ticket(ticket), reply) => (ticket, reply),
+            Effect::Reply(Ticket(ticket), reply) => Some((ticket, reply)),
+            Effect::Remark(_, crate::Remark::BranchesReadAgain) => None,
             other => panic!("{other:?}"),
         };
-        self.cx.effects.drain(..).map(reply).collect()
+        self.cx.effects.drain(..).filter_map(reply).collect()
     }
 
     fn refusals(&mut self) -> Vec<(u64, Code)> {
