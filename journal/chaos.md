@@ -79,6 +79,15 @@ Each of the three planted bugs got one shortest run, of the size that CI has: 3 
 | `no-before-last-return`, a wrong rejection | rejected only if short: 13 of 205 rejections, in exact and in thin rounds; right answers; saved is never lost |
 | `recall-stops-the-home`, a needless wait | the rest go on, and no other check |
 
+Three runs without a planted bug passed, with six kernels and debug builds on a very busy machine. At `--rate 5000` the largest firms of `tidewater load`
+also split by themselves, as the branches on the last run's disks showed. No long run has been made with split firms.
+
+| Group, seed | Length | Attempts | Combined reads | Rejections explained | Splits, merges | Alongside |
+|---|---|---|---|---|---|---|
+| 3, 1 | 80 s | 44,282 | 2,519 | 782 | 684, 427 | 15,887 |
+| 3, 2, `--moves --rate 5000` | 200 s | 133,244 | 9,239 | 2,348 | 2,360, 1,505 | 958,655 |
+| 5, 4, `--rate 5000` | every fault once | 49,806 | 3,011 | 792 | 809, 494 | 407,648 |
+
 ## Runs on one machine
 
 Six kernels, on 5 nodes for groups of three and 7 for groups of five. *Attempts* are recorded and judged one by one. *Alongside* is
