@@ -33,12 +33,15 @@ Each allows up to three splits and merges by hand, unless it says otherwise. The
 | Combined reads with holds, near 2^63, two commands | 703,294 | not run |
 | A recall that ends, one command | not run | 1,418,799 |
 
-The suite's part, which includes the last row, takes 14 s on two cores. The larger run took 27 minutes of CPU time. No rule was broken at any size.
+The suite's part, which includes the last row, takes about 15 s on two cores. The larger run took 27 minutes of CPU time. No rule was broken at any size.
 
 ## Knowing that it can fail
 
 The suite plants eight mistakes in the rows and messages, and requires the expected rule to break for each. Among them are a branch
 that forgets a recall, an answer that overtakes other messages, accounts that are merged twice, and a read that takes the home first.
+
+Six changes to the library's own source were also tried, once. Five were found. The sixth let the home refuse while a branch's
+accounts were moving, and was found only after a size was added in which a branch opens with room and closes in two pages.
 
 One wrong guess: a closed branch that ignores a recall does no harm here, since the merge that closed it also ends the wait.
 

@@ -108,6 +108,10 @@ fn a_thin_actor_splits_merges_and_splits_again() {
 fn room_is_recalled_like_any_other_right() {
     assert_holds::<LARGE_PAGE>(FULL, &[Reached::Overflow, Reached::RoomReturned]);
     assert_holds::<SMALL_PAGE>(Size { commands: 2, ..FULL }, &[Reached::Overflow, Reached::Page]);
+    // With one account it opens with room, and with two it closes in pages, the last of which brings that room.
+    let growing =
+        Size { opening: [1 << 62, 0], menu: &[[-1, 1], [1 << 62, 0]], commands: 2, ..THIN };
+    assert_holds::<SMALL_PAGE>(growing, &[Reached::Overflow, Reached::Page]);
 }
 
 #[test]
