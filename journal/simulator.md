@@ -165,5 +165,6 @@ The earlier planted bugs still apply, but their rates were not measured again wi
 | Sweep | Failed |
 |---|---|
 | 2,500 from 1799107652000000 | **Six**: three repeats that ran twice, since fixed, and three clusters that did not work or rest after a forced recovery |
+| With that fix, 3,000 from 1799107887000000 | **Three**, all after a forced recovery. Every probe was reached |
 
 Both are in [bugs.md](bugs.md). The second is not fixed.
