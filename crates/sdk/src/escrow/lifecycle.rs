@@ -131,7 +131,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         self.store.set_timer(now_ms + COOL_WINDOW_MS, &Message::CheckLoad { generation });
     }
 
-    /// Hands out no right to spend: a branch gets those only when it lacks them.
+    /// Hands out half of every asset, evenly and in one message to each branch.
     ///
     /// Every branch also gets room for the assets that the actor does not own yet. That is safe only if all
     /// accounts were looked at. An actor with too many gives room only when a branch asks for it.
@@ -140,7 +140,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let (accounts, is_all) = self.store.first_page();
         let (count, room) =
             (i64::from(branches), if is_all { branch_net_max(branches) } else { 0 });
-        let (spend, mut recalled) = (Vec::new(), Vec::new());
+        let (mut spend, mut recalled) = (Vec::new(), Vec::new());
         for (asset, mut account) in accounts {
             let rights = account.rights(i64::MAX);
             if rights.room < count * room {
@@ -149,6 +149,10 @@ impl<'a, S: Store> Lifecycle<'a, S> {
                 account.recall = Some(Recall { generation, ..Recall::default() });
                 self.store.set_account(&asset, &account);
                 recalled.push(asset);
+            } else if let share @ 1.. = rights.spend / (2 * count) {
+                account.give(Rights { spend: count * share, room: 0 });
+                self.store.set_account(&asset, &account);
+                spend.push((asset, share));
             }
         }
         self.store.send_branches(0..branches, &Message::Open { generation, room, spend, recalled });
