@@ -256,6 +256,10 @@ impl Writer<'_, '_> {
         }
         let (location, vat) = self.crank.state.nearest(actor);
         self.effects.located.extend(vat);
+        if let Location::Branch(_) = location {
+            // A branch passes on what it cannot decide, so a backlog for the home must hold requests back too.
+            self.effects.located.extend(self.crank.state.apps.vat_of(actor));
+        }
         Ok(location)
     }
 

@@ -61,6 +61,19 @@ fn only_a_trade_that_needs_the_rights_of_a_branch_that_is_down_waits() {
 }
 
 #[test]
+fn an_asset_that_is_nearly_gone_is_not_handed_out_and_so_needs_no_recall() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let buyer = cluster.open_firm(0, (30, 0), false);
+    let seller = cluster.open_firm(1, (0, 1_000_000), false);
+    let contract = cluster.open_contract(1, &buyer, &seller);
+    let free: Vec<_> = (0..1100).map(|_| cluster.offer(&contract, 100, 0)).collect();
+    assert!(free.into_iter().all(|ticket| verdict(&cluster.wait(ticket)) == "settled"));
+    assert!(cluster.has_branches(&format!("firm/{buyer}"), "cash"));
+    cut_off(&mut cluster);
+    assert!(cluster.trade(&contract, 1, 31).contains("short of cash"));
+}
+
+#[test]
 fn a_branch_goes_on_trading_while_its_home_is_down() {
     let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
     let buyer = cluster.open_firm(DOWN, (600, 0), true);
@@ -72,6 +85,22 @@ fn a_branch_goes_on_trading_while_its_home_is_down() {
     assert!(cluster.fate(waiting).is_open());
     cluster.network.cut_off = None;
     assert_eq!(verdict(&cluster.wait(waiting)), "settled");
+}
+
+#[test]
+fn trades_are_refused_once_a_branchs_calls_to_its_home_pile_up() {
+    let settings = cramped(3);
+    let mut cluster = Cluster::with_settings(&settings, &["tidewater"], Calm, 0);
+    let buyer = cluster.open_firm(DOWN, (10_000, 0), true);
+    let other = cluster.open_firm(1, (0, 1), false);
+    // A trade that is too dear has the cash recalled, so that only the home can pay.
+    let dear = cluster.open_contract(1, &buyer, &other);
+    assert!(cluster.trade(&dear, 1, 10_001).contains("short of cash"));
+    let seller = cluster.open_firm(1, (0, 10_000), false);
+    let contract = cluster.open_contract(1, &buyer, &seller);
+    let limit = (settings.quotas.window_messages + 2 * settings.quotas.vat_backlog) as usize;
+    let waiting = offer_until_refused(&mut cluster, &contract, 450);
+    assert!((1..limit).contains(&waiting), "{waiting} waited");
 }
 
 #[test]

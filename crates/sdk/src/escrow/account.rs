@@ -101,6 +101,11 @@ impl Rights {
     }
 }
 
+/// The largest of the recent sizes, after one more. An unusually large one is forgotten over the next few dozen.
+pub fn recent_max(before: i64, size: i64) -> i64 {
+    (before - before / 16).max(size)
+}
+
 pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }

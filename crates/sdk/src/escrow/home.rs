@@ -1,6 +1,6 @@
 //! The home: it keeps a reserve, hands rights out, recalls them, and alone may say no.
 
-use super::account::{Account, Recall, Rights};
+use super::account::{Account, Recall, Rights, recent_max};
 use super::lifecycle::Lifecycle;
 use super::message::{Action, Changes, Message, Refusal};
 use super::status::{Stage, Status, branch_net_max};
@@ -74,7 +74,7 @@ impl<'a, S: Store> Home<'a, S> {
             self.store.set_account(asset, account);
         }
         self.status.holds += i64::from(action == Action::Hold);
-        self.lifecycle().count_change();
+        self.lifecycle().count_change(changes);
         Decision::Done
     }
 
@@ -225,9 +225,7 @@ impl<'a, S: Store> Home<'a, S> {
 }
 
 impl Recall {
-    /// An unusually large change is forgotten over the next few dozen.
     fn note(&mut self, change: i64) {
-        let faded = self.large_change - self.large_change / 16;
-        self.large_change = faded.max(change.saturating_abs());
+        self.large_change = recent_max(self.large_change, change.saturating_abs());
     }
 }

@@ -4,8 +4,8 @@
 //! An actor splits within half a second of passing its rate. It merges after ten seconds at an eighth of that
 //! rate, so one whose load hovers near either limit stays as it is.
 
-use super::account::{Recall, Rights};
-use super::message::Message;
+use super::account::{Recall, Rights, recent_max};
+use super::message::{Changes, Message};
 use super::status::{Stage, Status, branch_net_max};
 use super::store::Store;
 
@@ -51,12 +51,17 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     }
 
     /// Counts a change, and splits the actor if it is hot.
-    pub(super) fn count_change(mut self) {
+    pub(super) fn count_change(mut self, changes: &Changes) {
         self.count();
-        let is_hot = self.status.changes * (1000 / HOT_WINDOW_MS) > self.split_above;
-        if self.status.branches == 0 && is_hot && self.store.kernels() > 1 {
-            self.open_branches();
-            self.check_later();
+        let rate = self.status.changes * (1000 / HOT_WINDOW_MS);
+        if self.status.branches == 0 && rate > self.split_above / 2 {
+            // Assets have different units, so only the smallest amount of a change says anything of them all.
+            let least = changes.iter().map(|(_, change)| change.saturating_abs()).min();
+            self.status.useful_share = recent_max(self.status.useful_share, least.unwrap_or(0));
+            if rate > self.split_above && self.store.kernels() > 1 {
+                self.open_branches();
+                self.check_later();
+            }
         }
         self.save();
     }
@@ -115,7 +120,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     fn count(&mut self) {
         let now_ms = self.store.now_ms();
         if self.status.branches == 0 && now_ms - self.status.since_ms >= HOT_WINDOW_MS {
-            (self.status.since_ms, self.status.changes) = (now_ms, 0);
+            self.status = Status { since_ms: now_ms, changes: 0, useful_share: 0, ..self.status };
         }
         self.status.changes += 1;
     }
@@ -131,7 +136,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         self.store.set_timer(now_ms + COOL_WINDOW_MS, &Message::CheckLoad { generation });
     }
 
-    /// Hands out half of every asset, evenly and in one message to each branch.
+    /// Hands out half of every asset, evenly and in one message to each branch. An asset that is nearly gone
+    /// or nearly full stays at the home, since it would soon have to be recalled.
     ///
     /// Every branch also gets room for the assets that the actor does not own yet. That is safe only if all
     /// accounts were looked at. An actor with too many gives room only when a branch asks for it.
@@ -143,20 +149,22 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let (mut spend, mut recalled) = (Vec::new(), Vec::new());
         for (asset, mut account) in accounts {
             let rights = account.rights(i64::MAX);
-            if rights.room < count * room {
+            let share = rights.spend / (2 * count);
+            if rights.room < count * room || share < self.status.useful_share {
                 // It is as if the branches had been given their room, and had returned it.
                 account.receive(Rights { spend: 0, room: count * room });
                 account.recall = Some(Recall { generation, ..Recall::default() });
                 self.store.set_account(&asset, &account);
                 recalled.push(asset);
-            } else if let share @ 1.. = rights.spend / (2 * count) {
+            } else if share > 0 {
                 account.give(Rights { spend: count * share, room: 0 });
                 self.store.set_account(&asset, &account);
                 spend.push((asset, share));
             }
         }
         self.store.send_branches(0..branches, &Message::Open { generation, room, spend, recalled });
-        self.status = Status { generation, branches, branch_room: room, ..self.status };
+        self.status =
+            Status { generation, branches, branch_room: room, useful_share: 0, ..self.status };
     }
 
     /// One at a time, so that the home's kernel has time for other work in between.

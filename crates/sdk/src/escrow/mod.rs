@@ -39,7 +39,7 @@ use crate::{Actor, Error, Result, crank, ensure, host};
 /// The longest id that the kernel allows.
 const ID_BYTES_MAX: usize = 255;
 /// The shortest and the longest pause between two looks at whether a wait is over.
-const PAUSE_MS: (u64, u64) = (2, 1000);
+const PAUSE_MS: (u64, u64) = (8, 1000);
 
 /// A type of actor that has an [`Escrow`]. `#[actor(split)]` implements it.
 #[diagnostic::on_unimplemented(
@@ -286,9 +286,9 @@ fn require_home(what: &str) -> Result<()> {
     Ok(())
 }
 
-/// A quarter of the time waited so far, so that a long wait for a kernel that is down costs few cranks.
+/// Half of the time waited so far, so that a long wait for a kernel that is down costs few cranks.
 fn pause_ms(began_ms: u64) -> u64 {
-    ((crank::with(|crank| crank.now_ms) - began_ms) / 4).clamp(PAUSE_MS.0, PAUSE_MS.1)
+    ((crank::with(|crank| crank.now_ms) - began_ms) / 2).clamp(PAUSE_MS.0, PAUSE_MS.1)
 }
 
 fn checked<N: Into<String>>(changes: impl IntoIterator<Item = (N, i64)>) -> Changes {

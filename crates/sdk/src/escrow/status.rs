@@ -36,6 +36,9 @@ pub struct Status {
     /// At the home: how many branches have yet to say how busy they are.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,
+    /// At a home that is about to split: how much an asset must have for each branch to be worth handing out.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub useful_share: i64,
 }
 
 /// How far a merge has got. Branches are merged one at a time, the highest first.

@@ -84,3 +84,15 @@ export function receive(account: Account, { spend, room }: Rights): void {
 function neededFor(change: bigint): Rights {
   return change < 0n ? { spend: -change, room: 0n } : { spend: 0n, room: change };
 }
+
+/** How large a change is, in either direction. */
+export function sizeOf(change: bigint): bigint {
+  const size = change < 0n ? -change : change;
+  return size < AMOUNT_MAX ? size : AMOUNT_MAX;
+}
+
+/** The largest of the recent sizes, after one more. An unusually large one is forgotten over the next few dozen. */
+export function recentMax(before: bigint, size: bigint): bigint {
+  const faded = before - before / 16n;
+  return faded > size ? faded : size;
+}

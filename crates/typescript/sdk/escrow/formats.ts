@@ -68,7 +68,7 @@ const messages = someOf({
 
 export const ACCOUNT = compile(account);
 export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, awaited_counts: count }),
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, awaited_counts: count, useful_share: amount }),
 );
 export const MESSAGE = compile({ anyOf: [text, messages] });
 export const VERDICT = compile(nullable(someOf({ short: text, overflow: text })));
@@ -92,5 +92,6 @@ export function shortStatus(status: Status): Partial<Status> {
     branches: status.branches || undefined,
     stage: status.stage === "steady" ? undefined : status.stage,
     awaited_counts: status.awaited_counts || undefined,
+    useful_share: status.useful_share || undefined,
   };
 }

@@ -14,6 +14,8 @@ import {
   type Recall,
   receive,
   type Rights,
+  recentMax,
+  sizeOf,
 } from "./account.ts";
 import type { Action, Changes, ToHome, Verdict } from "./formats.ts";
 import { Lifecycle } from "./lifecycle.ts";
@@ -50,7 +52,7 @@ export class Home {
       store.setAccount(asset, account);
     });
     if (action === "hold") this.status.holds++;
-    new Lifecycle(this.status).countChange();
+    new Lifecycle(this.status).countChange(changes);
     return null;
   }
 
@@ -138,7 +140,7 @@ export class Home {
     if (account.recall === undefined) store.sendBranches(0, branches, { recall: { generation, asset } });
     const recall = (account.recall ??= newRecall(generation, branches));
     recall.until_ms = Math.max(recall.until_ms, scene.nowMs + pauseMs + STAY_HOME_MS);
-    note(recall, change);
+    recall.large_change = recentMax(recall.large_change, sizeOf(change));
     store.setAccount(asset, account);
   }
 
@@ -163,18 +165,12 @@ export class Home {
   private handOutIfPlentiful(asset: string, account: Account, recall: Recall, change: bigint): void {
     const [rights, { branches }] = [this.share(account), this.status];
     if (rights === undefined) return;
-    note(recall, change);
+    recall.large_change = recentMax(recall.large_change, sizeOf(change));
     if (least(rights.spend, rights.room) < recall.large_change || recall.awaited > 0 || scene.nowMs < recall.until_ms) return;
     account.recall = undefined;
     give(account, { spend: BigInt(branches) * rights.spend, room: BigInt(branches) * rights.room });
     store.sendBranches(0, branches, { grant: { asset, rights } });
   }
-}
-
-/** An unusually large change is forgotten over the next few dozen. */
-function note(recall: Recall, change: bigint): void {
-  const [faded, size] = [recall.large_change - recall.large_change / 16n, least(change < 0n ? -change : change, AMOUNT_MAX)];
-  recall.large_change = faded > size ? faded : size;
 }
 
 function least(one: bigint, other: bigint): bigint {

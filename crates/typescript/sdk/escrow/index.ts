@@ -20,7 +20,7 @@ import * as store from "./store.ts";
 import { combine, readPart, VIEW } from "./totals.ts";
 
 /** The shortest and the longest pause between two looks at whether a wait is over. */
-const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [2, 1000];
+const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [8, 1000];
 
 /** Gives a type that was just registered its escrow. */
 export function addEscrow(actorType: string): void {
@@ -165,9 +165,9 @@ function refuseIf(verdict: Verdict): void {
   if (verdict !== null) throw "short" in verdict ? new Refusal("short", verdict.short) : new Refusal("overflow", verdict.overflow);
 }
 
-/** A quarter of the time waited so far, so that a long wait for a kernel that is down costs few cranks. */
+/** Half of the time waited so far, so that a long wait for a kernel that is down costs few cranks. */
 function pauseMs(beganMs: number): number {
-  return Math.min(Math.max(Math.floor((scene.nowMs - beganMs) / 4), PAUSE_MS_MIN), PAUSE_MS_MAX);
+  return Math.min(Math.max(Math.floor((scene.nowMs - beganMs) / 2), PAUSE_MS_MIN), PAUSE_MS_MAX);
 }
 
 /** Everything is checked before the first write, since a handler may catch the exception and go on. */

@@ -2,7 +2,8 @@
 
 import { BRANCH_SUFFIX_BYTES_MAX } from "../runtime/branch.ts";
 import { scene } from "../runtime/scene.ts";
-import { AMOUNT_MAX, freeRights, give, newRecall, receive } from "./account.ts";
+import { AMOUNT_MAX, freeRights, give, newRecall, receive, recentMax, sizeOf } from "./account.ts";
+import type { Changes } from "./formats.ts";
 import { branchNetMax, newStatus, type Status } from "./status.ts";
 import * as store from "./store.ts";
 
@@ -37,13 +38,18 @@ export class Lifecycle {
   }
 
   /** Counts a change, and splits the actor if it is hot. */
-  countChange(): void {
+  countChange(changes: Changes): void {
     const { status } = this;
     if (status.branches === 0 && scene.nowMs - status.since_ms >= HOT_WINDOW_MS) this.countFromNow();
-    const isHot = ++status.changes * (1000 / HOT_WINDOW_MS) > scene.type.splitAbove!;
-    if (status.branches === 0 && isHot && canNameBranches() && store.kernels() > 1) {
-      this.openBranches();
-      this.checkLater();
+    const rate = ++status.changes * (1000 / HOT_WINDOW_MS), splitAbove = scene.type.splitAbove!;
+    if (status.branches === 0 && rate > Math.floor(splitAbove / 2) && canNameBranches()) {
+      // Assets have different units, so only the smallest amount of a change says anything of them all.
+      const sizes = changes.map((change) => sizeOf(change[1]));
+      status.useful_share = recentMax(status.useful_share, sizes.reduce((least, size) => (size < least ? size : least), sizes[0] ?? 0n));
+      if (rate > splitAbove && store.kernels() > 1) {
+        this.openBranches();
+        this.checkLater();
+      }
     }
     store.setStatus(status);
   }
@@ -94,6 +100,7 @@ export class Lifecycle {
   private countFromNow(): void {
     this.status.since_ms = scene.nowMs;
     this.status.changes = 0;
+    this.status.useful_share = 0n;
   }
 
   private checkLater(): void {
@@ -111,7 +118,7 @@ export class Lifecycle {
     const spend: [string, bigint][] = [], recalled: string[] = [];
     for (const [asset, account] of accounts) {
       const rights = freeRights(account, AMOUNT_MAX), share = rights.spend / (2n * count);
-      if (rights.room < count * room) {
+      if (rights.room < count * room || share < this.status.useful_share) {
         // It is as if the branches had been given their room, and had returned it.
         receive(account, { spend: 0n, room: count * room });
         account.recall = newRecall(generation);
@@ -124,7 +131,7 @@ export class Lifecycle {
       }
     }
     store.sendBranches(0, branches, { open: { generation, room, spend, recalled } });
-    Object.assign(this.status, { generation, branches, branch_room: room });
+    Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n });
   }
 
   /** One at a time, so that the home's kernel has time for other work in between. */

@@ -18,10 +18,12 @@ export interface Status {
   stage: "steady" | "merging" | "moving";
   /** At the home: how many branches have yet to say how busy they are. */
   awaited_counts: number;
+  /** At a home that is about to split: how much an asset must have for each branch to be worth handing out. */
+  useful_share: bigint;
 }
 
 export function newStatus(): Status {
-  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", awaited_counts: 0 };
+  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", awaited_counts: 0, useful_share: 0n };
 }
 
 /** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^61. */
