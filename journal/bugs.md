@@ -329,3 +329,19 @@ forgotten. The door now corrects its clock but keeps the time that the call has 
 **Not fixed: a split actor may never work again after a forced recovery** (seeds 1673 and 1799107652000649). The escrow protocol assumes that no message is lost
 and that no part goes back in time. After `crank vouch --accept-loss`, reads of such an actor can time out for ever, or its kernels never come to rest.
 The simulator still demands that the cluster work again, so these seeds fail. [recovery.md](../docs/recovery.md) states the limit.
+
+## Found by an independent review of split actors
+
+**A firm with long symbols failed its trades when it became hot.** A split sends the names of up to 512 KiB of accounts to every kernel. With 128 kernels and
+symbols of 1,000 bytes, or 256 and 40, that took more than a crank's fuel, so the trade that should have split the firm failed. A split now also
+limits what it sends to all kernels together.
+
+**`balance` ran out of fuel with 2,000 symbols on 256 kernels,** and the branches' results, at 9.7 MB, were over their limit too. The sum copied each name
+and compared it three times. It now borrows the name and usually compares it once, which raises the most that it adds from under 384,000 amounts to over 570,000.
+The limit on results is 14 MiB. The cost still grows with assets times kernels, and [splitting.md](../docs/splitting.md#limits) says where it ends.
+
+**Not fixed: readers of a very large balance slow the home's kernel.** With 11 MB of results for each read and 32 readers, the median of a trade on that
+kernel went from 2 ms to 78 ms, and the worst took 1.1 s (a debug build on a busy machine). Passes are spaced by their branches, not by their bytes.
+
+Nothing was found in these, all on real nodes: about 6,000 trades near 2^63 with splits and merges between them, checked against a model, on 1, 4 and 64 kernels;
+20,000 symbols; the longest ids; a TypeScript actor that sold out exactly; and three restores from exports taken while thin firms traded, split and merged.

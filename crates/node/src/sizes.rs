@@ -50,7 +50,7 @@ pub const BATCH_BYTES_MAX: usize = 16 << 20;
 pub const ANSWER_BYTES_MAX: usize = FRAME_BYTES_MAX - HEADROOM_BYTES;
 
 /// The most that the results of an actor's branches may have together. They go to its home in one operation.
-pub const BRANCH_RESULTS_BYTES_MAX: usize = 8 << 20;
+pub const BRANCH_RESULTS_BYTES_MAX: usize = 14 << 20;
 
 /// A driver takes no further [`Write`](crate::Write) into one sync once it has this much.
 pub const LOG_WRITE_BYTES_MAX: usize = 256 << 20;
@@ -78,7 +78,7 @@ const _: () = {
     assert!(APPEND_BYTES as usize <= ENTRY_BYTES_MAX);
     assert!(ENTRY_BYTES_MAX + HEADROOM_BYTES <= FRAME_BYTES_MAX);
     assert!(LOG_WRITE_BYTES_MAX + APPENDS_IN_FLIGHT * ENTRY_BYTES_MAX <= ENGINE_WRITE_BYTES_MAX);
-    assert!(BRANCH_RESULTS_BYTES_MAX + CALL_BYTES_MAX + HEADROOM_BYTES <= FRAME_BYTES_MAX);
+    assert!(BRANCH_RESULTS_BYTES_MAX + CALL_BYTES_MAX + HEADROOM_BYTES <= INPUT_BYTES_MAX);
     assert!(VALUE_BYTES_MAX + HEADROOM_BYTES <= ANSWER_BYTES_MAX);
 };
 

@@ -1,8 +1,8 @@
 //! Arguments, results and state as CBOR.
 
 use schemars::JsonSchema;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::cbor;
 pub use crate::cbor::decode;
@@ -23,6 +23,6 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Decodes what this actor stored, which only a change to its types can make fail.
-pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8], what: &str) -> T {
+pub fn decode_stored<'a, T: Deserialize<'a>>(bytes: &'a [u8], what: &str) -> T {
     decode(bytes).unwrap_or_else(|error| panic!("the stored {what} does not fit its type: {error}"))
 }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode, encode};
-use crate::exchange::verdict;
+use crate::exchange::{terms, verdict};
 use crate::network::Weather::{Calm, Stormy};
 
 const STOCK: &str = "stock/s";
@@ -185,6 +185,44 @@ fn a_firm_with_very_many_symbols_splits_and_merges() {
         cluster.assert_no_incidents();
         assert!(cluster.combined::<Value>("firm/f", "balance") == before);
     }
+}
+
+/// The change that makes a firm hot also pays for sending the names of its assets to every kernel.
+#[test]
+fn a_firm_with_long_symbols_splits_on_many_kernels_and_fails_no_trade() {
+    let mut cluster = Cluster::new(128, &["tidewater"], Calm, 0);
+    let mut holdings: BTreeMap<_, _> = (0..600).map(|it| (format!("Z{it:0999}"), 9999)).collect();
+    holdings.insert("ACME".into(), 9999);
+    cluster.call("firm/f", "open", &json!({"cash": 9999, "holdings": holdings})).bytes();
+    cluster.call("contract/f:c", "open", &terms("f", "f")).bytes();
+    // One window has more than half of them, wherever it begins.
+    let tickets: Vec<_> = (0..1100).map(|_| cluster.offer("contract/f:c", 1, 1)).collect();
+    tickets.into_iter().for_each(|ticket| assert_eq!(verdict(&cluster.wait(ticket)), "settled"));
+    assert!(cluster.has_branches("firm/f", "cash"));
+    assert_eq!(cluster.books("f"), (9999, 9999, 0));
+    cluster.assert_no_incidents();
+}
+
+/// The branches' results are written here, since half a million trades would take too long.
+#[test]
+fn a_balance_adds_up_2000_symbols_from_each_of_256_branches() {
+    let mut cluster = Cluster::new(256, &["tidewater"], Calm, 0);
+    let name = format!("firm/{}", cluster.open_firm(0, (7, 0), true));
+    let Answer::NeedsBranches(read) = cluster.view_bytes(&name, "balance", encode(&())) else {
+        panic!("{name} is not split")
+    };
+    let part = |branch| {
+        // Each lacks a few, and not the same ones.
+        let symbols = (0..2000).filter(|symbol| symbol % 256 != branch);
+        let owned: Vec<_> = symbols.map(|it| (format!("shares/SYM{it:04}"), 300 + it)).collect();
+        encode(&json!({"generation": 1, "is_moving": false, "holds": 0, "owned": owned}))
+    };
+    let results = (0..256).map(part).collect();
+    let answer = cluster.combine(&name, "balance", BranchResults { read, results });
+    let Answer::View(Ok(balance)) = answer else { panic!("{answer:?}") };
+    let expected: BTreeMap<_, _> =
+        (0..2000).map(|it| (format!("SYM{it:04}"), 255 * (300 + it))).collect();
+    assert!(decode::<Value>(&balance)["holdings"] == json!(expected));
 }
 
 /// Every trade swaps one share for one unit of cash, so a read of whole legs always has the same sum.

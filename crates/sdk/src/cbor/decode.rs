@@ -3,13 +3,13 @@
 //! Each typed method checks for the one form that it expects, which keeps the code made for each
 //! type small. Everything else goes to the slow [`Decoder::item`], which knows every form.
 
-use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Unexpected, Visitor};
+use serde::de::{self, Deserialize, DeserializeSeed, IntoDeserializer, Unexpected, Visitor};
 
 use super::{Error, MAX_DEPTH, Result, major, marker};
 use crate::bytes::is_ascii;
 
 /// Decodes exactly one value.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Result<T> {
     let mut decoder = Decoder { rest: bytes, depth: 0, key_at: usize::MAX };
     let value = T::deserialize(&mut decoder)?;
     if decoder.rest.is_empty() { Ok(value) } else { Err(Error::new("bytes follow the value")) }

@@ -132,7 +132,7 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Holds that are still open go to the home with the accounts, so this waits for nothing.
     fn close(self) {
         let status = self.status.expect("the home closes a branch once, after it has opened it");
-        let (mut accounts, is_last) = self.store.first_page();
+        let (mut accounts, is_last) = self.store.first_page(1);
         for (asset, account) in &mut accounts {
             self.store.set_account(asset, &Account::default());
             account.recall = None;

@@ -143,7 +143,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     /// accounts were looked at. An actor with too many gives room only when a branch asks for it.
     fn open_branches(&mut self) {
         let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
-        let (accounts, is_all) = self.store.first_page();
+        let (accounts, is_all) = self.store.first_page(branches);
         let (count, room) =
             (i64::from(branches), if is_all { branch_net_max(branches) } else { 0 });
         let (mut spend, mut recalled) = (Vec::new(), Vec::new());

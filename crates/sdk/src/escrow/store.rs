@@ -34,14 +34,15 @@ pub trait Store {
     /// How many kernels there are.
     fn kernels(&self) -> u32;
 
-    /// As many of its first accounts as fit in one message, and whether those are all.
-    fn first_page(&self) -> (Vec<(String, Account)>, bool) {
-        let (mut page, mut bytes) = (Vec::new(), 0);
+    /// As many of its first accounts as fit in one message to so many receivers, and whether those are all.
+    fn first_page(&self, receivers: u32) -> (Vec<(String, Account)>, bool) {
+        let (mut page, mut bytes, mut sent) = (Vec::new(), 0, 0);
         for (asset, account) in self.accounts() {
-            if bytes >= Self::PAGE_BYTES {
+            if bytes >= Self::PAGE_BYTES || sent >= SENT_BYTES_MAX {
                 return (page, false);
             }
             bytes += asset.len() + ACCOUNT_BYTES;
+            sent += (asset.len() + SHARE_BYTES) * receivers as usize;
             page.push((asset, account));
         }
         (page, true)
@@ -50,3 +51,7 @@ pub trait Store {
 
 /// The most that an account takes in a message, apart from its name.
 pub const ACCOUNT_BYTES: usize = 64;
+/// The same for a branch's share of it, in a split.
+const SHARE_BYTES: usize = 13;
+/// What the messages of a split may have together. Sending that takes two fifths of a crank's fuel.
+const SENT_BYTES_MAX: usize = 24 << 20;

@@ -13,10 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use super::status::{Stage, Status};
 use super::store::Store;
+use crate::bytes::equal;
 
-/// What one part owns.
+/// What one part owns. A branch's names are borrowed from its result, since copies would cost too much fuel.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
-pub struct Part {
+#[schemars(rename = "Part")]
+pub struct Part<Name = String> {
     /// The split that it belongs to, or 0 for a branch that is not open.
     pub generation: u64,
     /// Whether some of its accounts are on their way to the home.
@@ -24,7 +26,7 @@ pub struct Part {
     /// Holds that were taken there, less those that were ended there.
     pub holds: i64,
     /// In the order of the names.
-    pub owned: Vec<(String, i64)>,
+    pub owned: Vec<(Name, i64)>,
 }
 
 impl Part {
@@ -40,7 +42,11 @@ impl Part {
     }
 
     /// Adds the branches to the home's own part. Gives nothing if they must be read again.
-    pub fn combine(mut self, home: &Status, mut branch: impl FnMut(u32) -> Self) -> Option<Self> {
+    pub fn combine<Name: AsRef<str>>(
+        mut self,
+        home: &Status,
+        mut branch: impl FnMut(u32) -> Part<Name>,
+    ) -> Option<Self> {
         for number in 0..home.branches {
             let part = branch(number);
             let is_closing = home.stage != Stage::Steady && number + 1 == home.branches;
@@ -52,21 +58,26 @@ impl Part {
                 return None;
             }
             self.holds += part.holds;
-            self.add(part.owned);
+            self.add(&part.owned);
         }
         self.owned.iter().all(|(_, amount)| *amount >= 0).then_some(self)
     }
 
     /// Walks both lists once, since a large actor has thousands of assets at each of its branches.
-    fn add(&mut self, other: Vec<(String, i64)>) {
+    fn add(&mut self, other: &[(impl AsRef<str>, i64)]) {
         let (known, mut place) = (self.owned.len(), 0);
         for (asset, amount) in other {
-            while place < known && self.owned[place].0 < asset {
-                place += 1;
-            }
-            match self.owned[..known].get_mut(place) {
-                Some((name, sum)) if *name == asset => *sum = sum.wrapping_add(amount),
-                _ => self.owned.push((asset, amount)),
+            let asset = asset.as_ref();
+            loop {
+                // Equality comes first, since it is the usual case and the cheaper test.
+                match self.owned[..known].get_mut(place) {
+                    Some((name, sum)) if equal(name.as_bytes(), asset.as_bytes()) => {
+                        (*sum, place) = (sum.wrapping_add(*amount), place + 1);
+                        break;
+                    }
+                    Some((name, _)) if name.as_str() < asset => place += 1,
+                    _ => break self.owned.push((asset.to_owned(), *amount)),
+                }
             }
         }
         if self.owned.len() > known {

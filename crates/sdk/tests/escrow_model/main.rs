@@ -9,6 +9,8 @@
 mod account;
 #[path = "../../src/escrow/branch.rs"]
 mod branch;
+#[path = "../../src/bytes.rs"]
+mod bytes;
 #[path = "../../src/escrow/home.rs"]
 mod home;
 #[path = "../../src/escrow/lifecycle.rs"]

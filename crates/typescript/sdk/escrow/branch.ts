@@ -93,7 +93,7 @@ function giveUp(asset: string): Rights {
 
 /** Holds that are still open go to the home with the accounts, so this waits for nothing. */
 function close(number: number): void {
-  const [status, [page, isLast]] = [store.status()!, store.firstPage()];
+  const [status, [page, isLast]] = [store.status()!, store.firstPage(1)];
   const accounts = page.map(([asset, account]): [string, Partial<Account>] => {
     store.setAccount(asset, newAccount());
     account.recall = undefined;

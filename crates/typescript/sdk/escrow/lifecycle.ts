@@ -113,7 +113,8 @@ export class Lifecycle {
    * that the actor does not own yet. That is safe only if all accounts were looked at.
    */
   private openBranches(): void {
-    const [branches, generation, [accounts, isAll]] = [store.kernels(), this.status.generation + 1, store.firstPage()];
+    const [branches, generation] = [store.kernels(), this.status.generation + 1];
+    const [accounts, isAll] = store.firstPage(branches);
     const [count, room] = [BigInt(branches), isAll ? branchNetMax(branches) : 0n];
     const spend: [string, bigint][] = [], recalled: string[] = [];
     for (const [asset, account] of accounts) {

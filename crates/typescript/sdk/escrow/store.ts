@@ -21,6 +21,10 @@ export const METHOD = "escrow";
  */
 const PAGE_BYTES = 32 << 10;
 const ACCOUNT_BYTES = 64;
+/** The most that a branch's share of an account takes in a split, apart from its name. */
+const SHARE_BYTES = 13;
+/** What the messages of a split may have together. Sending that takes two fifths of a crank's fuel. */
+const SENT_BYTES_MAX = 24 << 20;
 
 interface Rows {
   name: string;
@@ -58,13 +62,15 @@ export function accounts(): IteratorObject<[string, Account]> {
   return table.entries().map(([asset, account]) => [asset, Object.assign(newAccount(), account)]);
 }
 
-/** As many of the first accounts as fit in one message, and whether those are all. */
-export function firstPage(): [page: [string, Account][], isAll: boolean] {
+/** As many of the first accounts as fit in one message to so many receivers, and whether those are all. */
+export function firstPage(receivers: number): [page: [string, Account][], isAll: boolean] {
   const page: [string, Account][] = [];
-  let bytes = 0;
+  let [bytes, sent] = [0, 0];
   for (const row of accounts()) {
-    if (bytes >= PAGE_BYTES) return [page, false];
-    bytes += byteLength(row[0]) + ACCOUNT_BYTES;
+    if (bytes >= PAGE_BYTES || sent >= SENT_BYTES_MAX) return [page, false];
+    const nameBytes = byteLength(row[0]);
+    bytes += nameBytes + ACCOUNT_BYTES;
+    sent += (nameBytes + SHARE_BYTES) * receivers;
     page.push(row);
   }
   return [page, true];
