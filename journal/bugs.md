@@ -345,3 +345,6 @@ kernel went from 2 ms to 78 ms, and the worst took 1.1 s (a debug build on a bus
 
 Nothing was found in these, all on real nodes: about 6,000 trades near 2^63 with splits and merges between them, checked against a model, on 1, 4 and 64 kernels;
 20,000 symbols; the longest ids; a TypeScript actor that sold out exactly; and three restores from exports taken while thin firms traded, split and merged.
+**A split actor might never work again after a forced recovery** (seeds 1673 and 1799107652000649). The escrow protocol assumes that no message is lost
+and that no part goes back in time. After `crank vouch --accept-loss`, reads of such an actor could time out for ever or leave out new trades, or its kernels never
+came to rest. Kernels now tell the parts of a loss, and the home merges and corrects itself: see [escrow-recovery.md](escrow-recovery.md).

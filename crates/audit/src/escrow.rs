@@ -28,6 +28,7 @@ enum Stage {
     Steady,
     Merging,
     Moving,
+    Recovering,
 }
 
 #[derive(Default, Deserialize)]
@@ -67,7 +68,8 @@ impl Escrow {
     /// have left a closing branch and not reached the home.
     pub fn totals(&self, branches: &[Self]) -> Option<BTreeMap<String, u64>> {
         let highest_is_open = branches.last().is_some_and(Self::is_steady);
-        if !self.is_steady() && !highest_is_open {
+        let is_recovering = self.status.as_ref().is_some_and(|it| it.stage == Stage::Recovering);
+        if is_recovering || (!self.is_steady() && !highest_is_open) {
             return None;
         }
         let mut totals = BTreeMap::<String, u64>::new();

@@ -103,6 +103,11 @@ impl Actors {
         Ok(found)
     }
 
+    /// All actors that have this row, in no fixed order. It takes a look at every actor.
+    pub fn with_row(&self, row: RowName) -> Vec<ActorName> {
+        self.store.holders(&Place::Row(row))
+    }
+
     /// Where an actor has rows and timers.
     pub fn places(&self, actor: &ActorName) -> impl Iterator<Item = Place> {
         let places = self.store.range(actor, Place::Root, None).map(|(path, _)| path.place());

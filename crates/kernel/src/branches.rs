@@ -1,4 +1,5 @@
-//! What the kernel does for split actors: it finds the nearest part, and runs the steps of a combined read.
+//! What the kernel does for split actors: it finds the nearest part, runs the steps of a combined read, and
+//! tells the parts when batches were lost.
 //!
 //! All else is ordinary messages between ordinary actors, which the SDK's escrow library sends.
 //!
@@ -12,20 +13,27 @@
 //! relies on that to tell whether a branch has meanwhile been merged.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_abi::{Address, Caller, Envelope, Location, MethodKind, VatId, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
-use crate::actors::ActorName;
+use crate::actors::{ActorName, RowName};
+use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::{Halt, check_size};
 use crate::state::State;
-use crate::{Answer, Code, Fault, NAME_BYTES_MAX, Problem};
+use crate::work::Work;
+use crate::{Answer, Attempt, Code, Fault, NAME_BYTES_MAX, Problem, Source};
 
 /// The largest argument for the view of a branch. It is sent to every kernel.
 const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 /// CBOR's null, the argument whose results serve for any other.
 const EVERYTHING: &[u8] = &[0xf6];
+/// The escrow library's method, the map and key of a part's status, and the message `"lost"` as CBOR.
+const ESCROW: &str = "escrow";
+const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
+const LOST: &[u8] = b"\x64lost";
 
 /// What a view wants to read from its actor's branches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,6 +125,31 @@ impl State {
             true => Location::Absent,
         };
         (location, Some(vat))
+    }
+
+    /// Tells every part of an actor with an escrow that batches were lost, so that the actor can recover.
+    ///
+    /// That includes a branch that has nothing stored, but has a message or a task waiting: it may be about to open.
+    pub fn tell_parts_of_loss(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
+        let mut parts = BTreeSet::from_iter(self.actors.with_row(RowName::new(STATUS.0, STATUS.1)));
+        for message in self.mail.queued().chain(self.tasks.sorted().map(|(_, task)| &task.start)) {
+            if let Body::Start(Start { envelope: Envelope { to, .. }, .. }) = message.open()?.body
+                && home_id(to.id) != to.id
+                && self.apps.resolve(None, to, ESCROW).is_ok()
+            {
+                parts.insert(ActorName::new(message.lane.to, to));
+            }
+        }
+        for to in parts.iter().filter_map(ActorName::address) {
+            let Ok(target) = self.apps.resolve(None, to, ESCROW) else { continue };
+            let (caller, envelope) =
+                (Caller::Actor(to), Envelope { to, method: ESCROW, argument: LOST });
+            let start = Start { caller, envelope, manner: Manner::OneWay, after_effects: false };
+            let letter = Letter { source: Source::Request(at), body: Body::Start(start) };
+            let lane = Lane { to: target.vat, from: Sender::Clock };
+            self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+        }
+        Ok(())
     }
 
     /// Runs a view of an actor's branch on this kernel, with that actor as the caller.

@@ -317,6 +317,11 @@ impl Mail {
         self.outboxes.values().chain([&self.run_queue]).flat_map(Queue::lanes)
     }
 
+    /// Every message that waits for a crank here, in no fixed order.
+    pub fn queued(&self) -> impl Iterator<Item = &Message> {
+        self.run_queue.messages()
+    }
+
     pub fn is_runnable(&self) -> bool {
         self.run_queue.vats_in_line() > 0
     }

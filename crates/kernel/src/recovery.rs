@@ -69,6 +69,7 @@ impl State {
             news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             if news.has_lost_batches {
                 self.limit_waits(peer, at, work);
+                self.tell_parts_of_loss(at, work)?;
             }
         } else if packet.probe {
             let mut tally = Vec::new();
@@ -132,7 +133,7 @@ impl State {
             self.eras.recovery().written_off = self.write_off(work)?;
         }
         self.limit_waits(self.id, at, work);
-        Ok(())
+        self.tell_parts_of_loss(at, work)
     }
 
     /// The control kernel has none.

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, KernelId, Key, Outcome, Problem, Query, Request,
+    ActorId, Answer, BatchIndex, Code, Finished, KernelId, Key, Outcome, Problem, Query, Request,
     RequestState,
 };
 use crank_node::{Combined, Freshness, NodeId, Operation, Reply, Ticket, Until};
+use serde_json::Value;
 
 use crate::agenda::Agenda;
 use crate::judge::Replay;
@@ -44,6 +45,8 @@ pub(crate) struct Clients {
     pub operator: Operator,
     /// The odds that a call comes with a burst of oversized ones.
     oversized_odds: f64,
+    /// The result of the last [`check`](Self::begin_check), unless it failed.
+    pub checked: Option<Value>,
 }
 
 /// A workload, with every call that it has made and every read that was answered.
@@ -79,6 +82,8 @@ enum Purpose {
     Operator,
     /// It must be refused.
     Oversized,
+    /// Its result is wanted at once.
+    Check,
 }
 
 impl Clients {
@@ -91,6 +96,7 @@ impl Clients {
         Self {
             operator: Operator::new(chance.fork(), faults.clone()),
             oversized_odds: if faults.contains(&Fault::Oversized) { 0.05 } else { 0.0 },
+            checked: None,
             chance,
             workloads,
             agenda: Agenda::new(),
@@ -153,6 +159,29 @@ impl Clients {
         (0..actions).for_each(|n| self.agenda.add(world.now() + span * n / actions, Errand::Begin));
     }
 
+    /// Takes the workloads away, once nothing more is planned.
+    pub fn take_workloads(&mut self) -> Vec<Box<dyn Workload>> {
+        self.workloads.drain(..).map(|activity| activity.workload).collect()
+    }
+
+    /// Does one thing, and puts its result in `checked`.
+    pub fn begin_check(&mut self, world: &World, action: Action) {
+        let job = match action {
+            Action::Read(view) => Job::new(
+                world.home(&view.actor),
+                Operation::Read(view.view(), Freshness::Linearizable),
+            ),
+            Action::Call(Call { actor, method, argument }) => {
+                let (kernel, key, argument) =
+                    (world.home(&actor), self.text_key(), encode(&argument));
+                let request = Request { principal: String::new(), key, actor, method, argument };
+                Job::new(kernel, Operation::Call(request, Until::Finished))
+            }
+        };
+        self.checked = None;
+        self.agenda.add(world.now(), Errand::Send(Job { purpose: Purpose::Check, ..job }));
+    }
+
     /// Gives up on all that is planned or under way.
     pub fn abandon(&mut self) {
         (self.agenda, self.rollout) = (Agenda::new(), Rollout::default());
@@ -210,6 +239,13 @@ impl Clients {
             });
         }
         match reply {
+            Some(
+                Reply::Read(Answer::View(Ok(result)), _)
+                | Reply::Combined(Combined { result: Ok(result), .. })
+                | Reply::Finished(Finished { outcome: Outcome::Returned(result), .. }),
+            ) if job.purpose == Purpose::Check => self.checked = Some(decode(&result)),
+            // It has yet to end, and its key makes a repeat harmless.
+            Some(Reply::Saved(..)) if job.purpose == Purpose::Check => self.retry(world, job),
             None | Some(Reply::Unknown(_)) => self.retry(world, job),
             Some(Reply::Read(answer, _)) if job.purpose == Purpose::Operator => {
                 self.operator.hear(world, job.kernel, answer);

@@ -218,6 +218,13 @@ impl Run {
         self.demand("come to rest after it was reopened", |run| {
             run.world.now() >= run.world.last_write + QUIET && run.world.agrees()
         });
+        for workload in self.clients.take_workloads() {
+            workload.check_after_loss(&mut |action| {
+                self.clients.begin_check(&self.world, action);
+                self.demand("do new work after it was reopened", |run| run.clients.are_done());
+                self.clients.checked.take()
+            });
+        }
         self.world.assert_histories_replay();
     }
 

@@ -32,6 +32,10 @@ pub trait Workload {
 
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
+
+    /// Panics unless new work has its effect, after batches were given up and the cluster has come to rest.
+    /// `perform` does one thing and gives its result, unless it failed.
+    fn check_after_loss(&self, _perform: &mut dyn FnMut(Action) -> Option<Value>) {}
 }
 
 /// A method or view of an actor, with its argument.

@@ -41,6 +41,12 @@ impl ActorName {
         Self(Name::of([bytes]))
     }
 
+    pub fn address(&self) -> Option<Address<'_>> {
+        let (length, names) = self.bytes().get(2..)?.split_first()?;
+        let (actor_type, id) = names.split_at_checked(usize::from(*length))?;
+        Some(Address { actor_type: str::from_utf8(actor_type).ok()?, id: str::from_utf8(id).ok()? })
+    }
+
     pub fn bytes(&self) -> &[u8] {
         self.0.bytes()
     }

@@ -155,6 +155,13 @@ impl Store {
         })
     }
 
+    /// Looks at every page for the actors that have a value in this place. They come in no fixed order.
+    pub fn holders(&self, place: &Place) -> Vec<ActorName> {
+        let pages = self.shelf.pages(0).map(|(_, page)| page);
+        let pages = pages.filter(|page| page.find(place.path(&mut [0; 8])).is_ok());
+        pages.map(|page| ActorName::of(page.actor)).collect()
+    }
+
     /// Checks further pages while the budget lasts. Returns whether it came to the end.
     pub fn scrub_pages(&mut self, budget: &mut usize) -> Result<bool, Fault> {
         for (number, page) in self.shelf.pages(self.scrubbed) {

@@ -13,6 +13,7 @@ mod joins;
 mod keys;
 mod levers;
 mod lost_batches;
+mod lost_splits;
 mod mimic;
 mod network;
 mod observers;

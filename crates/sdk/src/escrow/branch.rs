@@ -2,6 +2,7 @@
 
 use super::account::{Account, Recall, Rights};
 use super::message::{Action, Changes, Message};
+use super::recovery;
 use super::status::{Stage, Status, branch_net_max};
 use super::store::Store;
 
@@ -23,6 +24,11 @@ impl<'a, S: Store> Branch<'a, S> {
     /// The branch on this kernel.
     pub fn load(store: &'a mut S, number: u32) -> Self {
         Self { status: store.status(), store, number }
+    }
+
+    /// The number of the last recovery before it opened.
+    pub fn recovery(&self) -> u64 {
+        self.status.map_or(0, |status| status.recovery)
     }
 
     /// Applies or holds all of the changes, or writes nothing.
@@ -67,8 +73,17 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Acts on a one-way message from the home.
     pub fn receive(mut self, message: Message) {
         match message {
-            Message::Open { generation, room, spend, recalled } => {
-                let status = Status { generation, branch_room: room, ..Status::default() };
+            Message::Lost => self.store.send_home(&Message::Recover),
+            // Only lost batches can have an open branch opened again.
+            Message::Open { .. } if self.status.is_some() => {
+                self.store.send_home(&Message::Recover)
+            }
+            Message::Surrender { recovery } => {
+                recovery::surrender(self.store, self.number, recovery)
+            }
+            Message::Open { generation, room, spend, recalled, recovery } => {
+                let status =
+                    Status { generation, recovery, branch_room: room, ..Status::default() };
                 self.store.set_status(Some(&status));
                 for (asset, spend) in spend {
                     let account = Account { outgoing: -spend, ..Account::default() };
@@ -131,7 +146,7 @@ impl<'a, S: Store> Branch<'a, S> {
 
     /// Holds that are still open go to the home with the accounts, so this waits for nothing.
     fn close(self) {
-        let status = self.status.expect("the home closes a branch once, after it has opened it");
+        let Some(status) = self.status else { return };
         let (mut accounts, is_last) = self.store.first_page(1);
         for (asset, account) in &mut accounts {
             self.store.set_account(asset, &Account::default());

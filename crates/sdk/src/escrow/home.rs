@@ -3,6 +3,7 @@
 use super::account::{Account, Recall, Rights, recent_max};
 use super::lifecycle::Lifecycle;
 use super::message::{Action, Changes, Message, Refusal};
+use super::recovery;
 use super::status::{Stage, Status, branch_net_max};
 use super::store::Store;
 
@@ -38,7 +39,7 @@ pub enum Decision {
     Done,
     /// The actor as a whole cannot afford them.
     Refused(Refusal),
-    /// Rights are on their way back from the branches, so try again.
+    /// Rights are on their way back from the branches, or a recovery is under way, so try again.
     Wait,
 }
 
@@ -48,8 +49,16 @@ impl<'a, S: Store> Home<'a, S> {
         Self { status: store.status().unwrap_or_default(), store, split_above }
     }
 
+    /// The number of its last recovery.
+    pub fn recovery(&self) -> u64 {
+        self.status.recovery
+    }
+
     /// Applies or holds all of the changes, or none.
     pub fn attempt(mut self, request: Request<'_>) -> Decision {
+        if self.status.stage == Stage::Recovering {
+            return Decision::Wait;
+        }
         let Request { action, changes, lacking, .. } = request;
         let mut accounts: Vec<_> = changes.iter().map(|(asset, _)| self.account(asset)).collect();
         let mut pairs = changes.iter().zip(&accounts);
@@ -109,7 +118,7 @@ impl<'a, S: Store> Home<'a, S> {
                 if let Some(recall) =
                     account.recall.as_mut().filter(|it| it.generation == generation)
                 {
-                    recall.awaited -= 1;
+                    recall.awaited = recall.awaited.saturating_sub(1);
                 }
                 self.store.set_account(&asset, &account);
             }
@@ -119,7 +128,20 @@ impl<'a, S: Store> Home<'a, S> {
                     account.absorb(&theirs);
                     self.store.set_account(&asset, &account);
                 }
-                self.lifecycle().absorbed(holds);
+                match self.status.stage {
+                    Stage::Merging | Stage::Moving => self.lifecycle().absorbed(holds),
+                    Stage::Recovering => {}
+                    // It was asked for in lost batches.
+                    Stage::Steady => recovery::begin(self.store, self.status),
+                }
+            }
+            Message::Lost => recovery::hear_of_loss(self.store, self.status),
+            Message::Recover => recovery::begin(self.store, self.status),
+            Message::Surrendered { recovery } => {
+                recovery::surrendered(self.store, self.status, recovery)
+            }
+            Message::Correct { recovery, from } => {
+                recovery::correct(self.store, self.status, recovery, &from)
             }
             Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
             Message::Counted { generation, changes } => {

@@ -88,7 +88,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             return;
         }
         self.status.changes += changes;
-        self.status.awaited_counts -= 1;
+        self.status.awaited_counts = self.status.awaited_counts.saturating_sub(1);
         if self.status.awaited_counts == 0 {
             let elapsed_ms = self.store.now_ms() - self.status.since_ms;
             let cool = self.split_above.saturating_mul(elapsed_ms) / (1000 * COOL_RATIO);
@@ -110,8 +110,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             if self.status.branches > 0 {
                 self.close_highest_branch();
             } else {
-                let Status { holds, generation, .. } = self.status;
-                self.status = Status { holds, generation, ..Status::default() };
+                let Status { holds, generation, recovery, .. } = self.status;
+                self.status = Status { holds, generation, recovery, ..Status::default() };
             }
         }
         self.save();
@@ -162,7 +162,10 @@ impl<'a, S: Store> Lifecycle<'a, S> {
                 spend.push((asset, share));
             }
         }
-        self.store.send_branches(0..branches, &Message::Open { generation, room, spend, recalled });
+        self.store.send_branches(
+            0..branches,
+            &Message::Open { generation, room, spend, recalled, recovery: self.status.recovery },
+        );
         self.status =
             Status { generation, branches, branch_room: room, useful_share: 0, ..self.status };
     }

@@ -31,6 +31,9 @@ pub enum Refusal {
     Overflow(String),
 }
 
+/// What the home answers: the number of its last recovery, which a hold must remember, or why it refuses.
+pub type Verdict = Result<u64, Refusal>;
+
 /// The argument of a split type's method `escrow`. Only `Change` and `EndHold` are answered.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -39,10 +42,16 @@ pub enum Message {
     /// To the home: decide what a branch could not. `lacking` is the place of a change that it had no right to.
     Change { action: Action, changes: Changes, lacking: Option<usize> },
     /// To the home: end a hold that a branch may not.
-    EndHold { changes: Changes, commits: bool },
+    EndHold { changes: Changes, commits: bool, recovery: u64 },
 
     /// To a branch: begin with these rights to spend, and with no rights at all to the `recalled` assets.
-    Open { generation: u64, room: i64, spend: Vec<(String, i64)>, recalled: Vec<String> },
+    Open {
+        generation: u64,
+        room: i64,
+        spend: Vec<(String, i64)>,
+        recalled: Vec<String>,
+        recovery: u64,
+    },
     /// To a branch: take these rights, and use the asset again if it was recalled.
     Grant { asset: String, rights: Rights },
     /// To a branch: return all rights to this asset, and gain none until the next grant.
@@ -61,6 +70,17 @@ pub enum Message {
     Close,
     /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
     Absorb { accounts: Vec<(String, Account)>, holds: Option<i64> },
+
+    /// To any part, from its kernel: some kernel has given up batches.
+    Lost,
+    /// To the home: a branch has heard that.
+    Recover,
+    /// To a branch, open or not: send all accounts to the home, and be gone.
+    Surrender { recovery: u64 },
+    /// To the home: the answer to that, after the accounts.
+    Surrendered { recovery: u64 },
+    /// To the home, from itself: go on correcting the accounts, from this one.
+    Correct { recovery: u64, from: String },
 }
 
 impl std::fmt::Display for Refusal {

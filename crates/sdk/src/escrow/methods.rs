@@ -3,11 +3,11 @@
 use crank_abi::{Access, ActorType, Method, MethodKind, home_id, parse_branch_id};
 
 use super::branch::Branch;
-use super::message::{Message, Refusal};
+use super::message::{Message, Verdict};
 use super::rows::{METHOD, Rows, maps};
 use super::store::Store;
 use super::totals::Part;
-use super::{Escrow, Splits, branch_number};
+use super::{Escrow, Hold, Splits, branch_number};
 use crate::actor::{answer, argument, schema, unknown_method};
 use crate::{Answer, crank, forbid, task};
 
@@ -30,15 +30,18 @@ pub fn start<A: Splits>(method: &str, bytes: &[u8]) {
         (Message::Change { action, changes, lacking }, None) => {
             return task::spawn(async move {
                 let decided = escrow.decide_at_home(action, &changes, asker.zip(lacking)).await;
-                answer(Ok(Answer::Value(decided.err())));
+                answer(Ok(Answer::Value(decided)));
             });
         }
-        (Message::EndHold { changes, commits }, None) => {
-            escrow.home(&mut rows).end_hold(&changes, commits);
+        (Message::EndHold { changes, commits, recovery }, None) => {
+            return task::spawn(async move {
+                Hold { escrow, changes, recovery }.end(commits).await;
+                answer(Ok(Answer::Value(Verdict::Ok(0))));
+            });
         }
         (message, None) => escrow.home(&mut rows).receive(message),
     }
-    answer(Ok(Answer::Value(None::<Refusal>)));
+    answer(Ok(Answer::Value(Verdict::Ok(0))));
 }
 
 /// Adds them and the escrow's maps to a type's part of the manifest.
@@ -53,7 +56,7 @@ pub fn describe(actor_type: &mut ActorType) {
         result_schema,
     };
     let methods = [
-        method(METHOD, MethodKind::Update, schema::<Message>(), schema::<Option<Refusal>>()),
+        method(METHOD, MethodKind::Update, schema::<Message>(), schema::<Verdict>()),
         method(VIEW, MethodKind::View, schema::<Option<String>>(), schema::<Part>()),
     ];
     actor_type.methods.extend(methods);

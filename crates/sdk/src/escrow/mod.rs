@@ -5,8 +5,8 @@
 //! the rights to a change makes it at once. Any other change goes to the home, which recalls the branches'
 //! rights if it must, and refuses only what the actor as a whole cannot afford.
 //!
-//! This file is what an app uses. The protocol is in `home`, `branch`, `lifecycle` and `totals`, which
-//! reach the kernel only through a `Store`. `docs/splitting.md` is the guide.
+//! This file is what an app uses. The protocol is in `home`, `branch`, `lifecycle`, `totals` and
+//! `recovery`, which reach the kernel only through a `Store`. `docs/splitting.md` is the guide.
 
 mod account;
 mod branch;
@@ -14,6 +14,7 @@ mod home;
 mod lifecycle;
 mod message;
 pub mod methods;
+mod recovery;
 mod rows;
 mod status;
 mod store;
@@ -28,7 +29,7 @@ use crank_abi::{Ask, BRANCH_SUFFIX_BYTES_MAX, FailureKind, parse_branch_id};
 use self::branch::{AskHome, Branch};
 use self::home::{Decision, Home, Request};
 pub use self::message::Refusal;
-use self::message::{Action, Changes, Message};
+use self::message::{Action, Changes, Message, Verdict};
 use self::rows::{METHOD, Rows};
 use self::store::Store;
 use self::totals::Part;
@@ -61,6 +62,8 @@ pub struct Escrow<A>(PhantomData<fn() -> A>);
 pub struct Hold<A> {
     escrow: Escrow<A>,
     changes: Changes,
+    /// The number of the actor's last recovery when it was taken.
+    recovery: u64,
 }
 
 /// All that an actor owns, with what is held included.
@@ -89,7 +92,7 @@ impl<A: Splits> Escrow<A> {
         self,
         changes: impl IntoIterator<Item = (N, i64)>,
     ) -> Result<(), Refusal> {
-        self.decide(Action::Apply, &checked(changes)).await
+        self.decide(Action::Apply, &checked(changes)).await.map(drop)
     }
 
     /// Sets aside all that the changes need, so that they can be made later whatever happens meanwhile.
@@ -98,8 +101,8 @@ impl<A: Splits> Escrow<A> {
         changes: impl IntoIterator<Item = (N, i64)>,
     ) -> Result<Hold<A>, Refusal> {
         let changes = checked(changes);
-        self.decide(Action::Hold, &changes).await?;
-        Ok(Hold { escrow: self, changes })
+        let recovery = self.decide(Action::Hold, &changes).await?;
+        Ok(Hold { escrow: self, changes, recovery })
     }
 
     /// Adds to assets without ever waiting, which is how a constructor gives an actor its first.
@@ -175,15 +178,19 @@ impl<A: Splits> Escrow<A> {
         Home::load(rows, if can_name_branches() { A::SPLIT_ABOVE } else { u64::MAX })
     }
 
-    async fn decide(self, action: Action, changes: &Changes) -> Result<(), Refusal> {
+    async fn decide(self, action: Action, changes: &Changes) -> Verdict {
         let Some(number) = branch_number() else {
             return self.decide_at_home(action, changes, None).await;
         };
-        let attempt = Branch::load(&mut Rows(A::NAME), number).attempt(action, changes);
-        let Err(AskHome { lacking }) = attempt else { return Ok(()) };
+        let (recovery, attempt) = {
+            let mut rows = Rows(A::NAME);
+            let branch = Branch::load(&mut rows, number);
+            (branch.recovery(), branch.attempt(action, changes))
+        };
+        let Err(AskHome { lacking }) = attempt else { return Ok(recovery) };
         let message = Message::Change { action, changes: changes.clone(), lacking };
         // Boxed, so that the rare path takes no room in a task that waits for something else.
-        Box::pin(self.call_home(message)).await.map_or(Ok(()), Err)
+        Box::pin(self.call_home(message)).await
     }
 
     async fn decide_at_home(
@@ -191,13 +198,16 @@ impl<A: Splits> Escrow<A> {
         action: Action,
         changes: &Changes,
         lacking: Option<(u32, usize)>,
-    ) -> Result<(), Refusal> {
+    ) -> Verdict {
         let began_ms = context::<A>().now_ms();
         loop {
             let pause_ms = pause_ms(began_ms);
             let request = Request { action, changes, lacking, pause_ms };
-            match self.home(&mut Rows(A::NAME)).attempt(request) {
-                Decision::Done => return Ok(()),
+            let mut rows = Rows(A::NAME);
+            let home = self.home(&mut rows);
+            let recovery = home.recovery();
+            match home.attempt(request) {
+                Decision::Done => return Ok(recovery),
                 Decision::Refused(refusal) => return Err(refusal),
                 Decision::Wait => {}
             }
@@ -205,7 +215,7 @@ impl<A: Splits> Escrow<A> {
         }
     }
 
-    async fn call_home(self, message: Message) -> Option<Refusal> {
+    async fn call_home(self, message: Message) -> Verdict {
         let ctx = context::<A>();
         let call = ctx.call(A::NAME, &ctx.id(), METHOD, &message);
         call.await.unwrap_or_else(|error| host::fail(FailureKind::Error, error.message()))
@@ -250,12 +260,25 @@ impl<A: Splits> Hold<A> {
     }
 
     async fn end(self, commits: bool) {
-        let (Self { escrow, changes }, mut rows) = (self, Rows(A::NAME));
-        let Some(number) = branch_number() else {
-            return escrow.home(&mut rows).end_hold(&changes, commits);
-        };
-        if Branch::load(&mut rows, number).end_hold(&changes, commits).is_err() {
-            Box::pin(escrow.call_home(Message::EndHold { changes, commits })).await;
+        let (Self { escrow, changes, recovery }, mut rows) = (self, Rows(A::NAME));
+        if let Some(number) = branch_number() {
+            let branch = Branch::load(&mut rows, number);
+            if branch.recovery() != recovery || branch.end_hold(&changes, commits).is_err() {
+                let message = Message::EndHold { changes, commits, recovery };
+                _ = Box::pin(escrow.call_home(message)).await;
+            }
+            return;
+        }
+        let home = escrow.home(&mut rows);
+        if home.recovery() == recovery {
+            return home.end_hold(&changes, commits);
+        }
+        // A recovery has freed what was set aside, so this is a change like any other.
+        if commits
+            && let Err(refusal) =
+                Box::pin(escrow.decide_at_home(Action::Apply, &changes, None)).await
+        {
+            rows.warn(&format!("after lost batches, a hold was not committed: {refusal}"));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crank_abi::{Address, Ask, Envelope, branch_id, home_id};
+use crank_abi::{Address, Ask, Envelope, LogLevel, branch_id, home_id};
 
 use super::account::Account;
 use super::message::Message;
@@ -54,8 +54,8 @@ impl Store for Rows {
         put(ACCOUNTS, &key::encode(asset), Some(account).filter(|it| **it != Account::default()));
     }
 
-    fn accounts(&self) -> impl Iterator<Item = (String, Account)> {
-        Scan::new(ACCOUNTS, Some(Vec::new()), None)
+    fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
+        Scan::new(ACCOUNTS, Some(key::encode(first)), None)
     }
 
     fn send_home(&mut self, message: &Message) {
@@ -73,6 +73,10 @@ impl Store for Rows {
 
     fn set_bookkeeping(&mut self, is_on: bool) {
         host::tell(&Ask::Bookkeeping(is_on));
+    }
+
+    fn warn(&mut self, text: &str) {
+        host::tell(&Ask::Log { level: LogLevel::Warn, text });
     }
 
     fn now_ms(&self) -> u64 {

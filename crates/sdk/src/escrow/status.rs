@@ -33,9 +33,12 @@ pub struct Status {
     /// How far a merge has got.
     #[serde(default, skip_serializing_if = "is_default")]
     pub stage: Stage,
-    /// At the home: how many branches have yet to say how busy they are.
+    /// At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,
+    /// The number of the last recovery from lost batches, or 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recovery: u64,
     /// At a home that is about to split: how much an asset must have for each branch to be worth handing out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub useful_share: i64,
@@ -52,6 +55,8 @@ pub enum Stage {
     Merging,
     /// That branch has sent some of its accounts, and not all. A branch that closes is in this stage too.
     Moving,
+    /// Batches were lost, so the home merges all branches at once and then corrects its accounts.
+    Recovering,
 }
 
 impl Status {

@@ -17,8 +17,8 @@ pub trait Store {
     fn account(&self, asset: &str) -> Account;
     /// Writes that. An empty account takes no row.
     fn set_account(&mut self, asset: &str, account: &Account);
-    /// All that are not empty, in the order of their names.
-    fn accounts(&self) -> impl Iterator<Item = (String, Account)>;
+    /// All that are not empty, in the order of their names, from this name on.
+    fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)>;
 
     /// Sends a one-way message to the home.
     fn send_home(&mut self, message: &Message);
@@ -28,16 +28,28 @@ pub trait Store {
     fn set_timer(&mut self, at_ms: u64, message: &Message);
     /// Says whether what follows is only bookkeeping, which a handler that fails need not undo.
     fn set_bookkeeping(&mut self, is_on: bool);
+    /// Leaves a warning in the crank's trace.
+    fn warn(&mut self, text: &str);
 
     /// The batch's time.
     fn now_ms(&self) -> u64;
     /// How many kernels there are.
     fn kernels(&self) -> u32;
 
+    /// All of its accounts that are not empty.
+    fn accounts(&self) -> impl Iterator<Item = (String, Account)> {
+        self.accounts_from("")
+    }
+
     /// As many of its first accounts as fit in one message to so many receivers, and whether those are all.
     fn first_page(&self, receivers: u32) -> (Vec<(String, Account)>, bool) {
+        self.page_from("", receivers)
+    }
+
+    /// The same, from this name on.
+    fn page_from(&self, first: &str, receivers: u32) -> (Vec<(String, Account)>, bool) {
         let (mut page, mut bytes, mut sent) = (Vec::new(), 0, 0);
-        for (asset, account) in self.accounts() {
+        for (asset, account) in self.accounts_from(first) {
             if bytes >= Self::PAGE_BYTES || sent >= SENT_BYTES_MAX {
                 return (page, false);
             }

@@ -47,6 +47,9 @@ impl Part {
         home: &Status,
         mut branch: impl FnMut(u32) -> Part<Name>,
     ) -> Option<Self> {
+        if home.stage == Stage::Recovering {
+            return None;
+        }
         for number in 0..home.branches {
             let part = branch(number);
             let is_closing = home.stage != Stage::Steady && number + 1 == home.branches;

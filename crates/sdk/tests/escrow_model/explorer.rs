@@ -242,7 +242,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             self.at_home(world, |home| home.end_hold(&changes, commits));
         } else if self.crank(world, part, end).0.is_err() {
             self.note(Reached::HoldEndedAtHome, true);
-            return world.post(part, HOME, Message::EndHold { changes, commits });
+            return world.post(part, HOME, Message::EndHold { changes, commits, recovery: 0 });
         }
         if commits {
             world.accept(part, Action::Apply, amounts_of(&changes));
@@ -260,7 +260,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             Message::Change { action, changes, lacking } => {
                 return self.decide(world, from, *action, amounts_of(changes), *lacking);
             }
-            Message::EndHold { changes, commits } => {
+            Message::EndHold { changes, commits, .. } => {
                 self.end_hold(world, HOME, changes.clone(), *commits);
                 return Ok(());
             }

@@ -17,6 +17,8 @@ mod home;
 mod lifecycle;
 #[path = "../../src/escrow/message.rs"]
 mod message;
+#[path = "../../src/escrow/recovery.rs"]
+mod recovery;
 #[path = "../../src/escrow/status.rs"]
 mod status;
 #[path = "../../src/escrow/store.rs"]

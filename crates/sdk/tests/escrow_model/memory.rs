@@ -56,8 +56,8 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
         self.rows.accounts[place_of(asset)] = *account;
     }
 
-    fn accounts(&self) -> impl Iterator<Item = (String, Account)> {
-        let all = ASSETS.into_iter().zip(self.rows.accounts);
+    fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
+        let all = ASSETS.into_iter().zip(self.rows.accounts).filter(move |(it, _)| *it >= first);
         all.filter(|(_, it)| *it != Account::default()).map(|(asset, it)| (asset.into(), it))
     }
 
@@ -76,6 +76,10 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
 
     fn set_bookkeeping(&mut self, is_on: bool) {
         self.is_bookkeeping = is_on;
+    }
+
+    fn warn(&mut self, text: &str) {
+        panic!("no batch is lost here, yet: {text}");
     }
 
     fn now_ms(&self) -> u64 {

@@ -185,6 +185,29 @@ impl Workload for Market {
         }
         self.firms.keys().for_each(|firm| self.check_firm(firm, aftermath));
     }
+
+    /// Each firm sells a share to the next and buys one from it, through contracts on several kernels.
+    fn check_after_loss(&self, perform: &mut dyn FnMut(Action) -> Option<Value>) {
+        let firms: Vec<_> = self.firms.keys().collect();
+        let pairs = firms.windows(2).flat_map(|two| [(two[0], two[1]), (two[1], two[0])]);
+        for (buyer, seller) in pairs {
+            let id = format!("after-loss-{buyer}-{seller}");
+            let terms = json!({"buyer": buyer, "seller": seller, "symbol": SYMBOL});
+            perform(Action::Call(Call::new("contract", &id, "open", terms)));
+            let mut must = |action: Action| {
+                perform(action.clone()).unwrap_or_else(|| panic!("{action:?} fails after a loss"))
+            };
+            let before = [buyer, seller].map(|firm| shown(&must(Action::Read(balance(firm)))));
+            let trade = Call::new("contract", &id, "settle", json!({"qty": 1, "price": 1}));
+            must(Action::Call(trade));
+            let qty = i128::from(amount(&must(Action::Read(summary(&id)))["settled_qty"]));
+            for ((firm, sign), before) in [(buyer, 1), (seller, -1)].into_iter().zip(before) {
+                let expected = [before[CASH] - sign * qty, before[SHARES] + sign * qty];
+                let after = shown(&must(Action::Read(balance(firm))));
+                assert_eq!(after, expected, "firm/{firm} does not show a trade after a loss");
+            }
+        }
+    }
 }
 
 impl Contract {

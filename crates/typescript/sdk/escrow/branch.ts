@@ -3,6 +3,7 @@
 
 import { type Account, allow, apply, endHold, freeRights, give, hold, newAccount, newRecall, receive, type Rights } from "./account.ts";
 import { type Action, type Changes, shortAccount, type ToBranch } from "./formats.ts";
+import { surrender } from "./recovery.ts";
 import { branchNetMax, newStatus, type Status } from "./status.ts";
 import * as store from "./store.ts";
 
@@ -15,8 +16,8 @@ const ASK_HOME: AskHome = { lacking: null };
 /** The limit in the largest cluster. */
 const LEAST_NET_MAX = branchNetMax(1 << 16);
 
-/** Applies or holds all of the changes, or writes nothing. */
-export function attempt(action: Action, changes: Changes): AskHome | undefined {
+/** Applies or holds all of the changes, and gives the number of the last recovery, or writes nothing. */
+export function attempt(action: Action, changes: Changes): AskHome | number {
   const status = store.status(), accounts: Account[] = [];
   if (status?.stage !== "steady") return ASK_HOME;
   for (let place = 0; place < changes.length; place++) {
@@ -27,16 +28,16 @@ export function attempt(action: Action, changes: Changes): AskHome | undefined {
   }
   status.changes++;
   if (action === "hold") status.holds++;
-  return save(status, changes, accounts);
+  return save(status, changes, accounts) ?? status.recovery;
 }
 
 /**
  * Ends a hold, wherever it was taken, or writes nothing. That frees rights, which a branch may not gain to an asset
  * that was recalled: the home would not know of them, and could refuse a change that the actor can afford.
  */
-export function end(changes: Changes, commits: boolean): AskHome | undefined {
+export function end(changes: Changes, commits: boolean, recovery: number): AskHome | undefined {
   const status = store.status(), accounts: Account[] = [];
-  if (status?.stage !== "steady") return ASK_HOME;
+  if (status?.stage !== "steady" || status.recovery !== recovery) return ASK_HOME;
   for (const [asset, change] of changes) {
     const account = store.account(asset);
     if (account.recall !== undefined) return ASK_HOME;
@@ -51,9 +52,15 @@ export function end(changes: Changes, commits: boolean): AskHome | undefined {
 export function hear(number: number, message: ToBranch): void {
   if (message === "close") {
     close(number);
+  } else if (message === "lost") {
+    store.sendHome("recover");
+  } else if ("surrender" in message) {
+    surrender(number, message.surrender.recovery);
   } else if ("open" in message) {
-    const { generation, room, spend, recalled } = message.open;
-    store.setStatus({ ...newStatus(), generation, branch_room: room });
+    // Only lost batches can have an open branch opened again.
+    if (store.status() !== undefined) return store.sendHome("recover");
+    const { generation, room, spend, recalled, recovery } = message.open;
+    store.setStatus({ ...newStatus(), generation, recovery, branch_room: room });
     for (const [asset, share] of spend) store.setAccount(asset, { ...newAccount(), outgoing: -share });
     for (const asset of recalled) store.setAccount(asset, { ...newAccount(), incoming: room, recall: newRecall() });
   } else if ("grant" in message) {
@@ -93,7 +100,9 @@ function giveUp(asset: string): Rights {
 
 /** Holds that are still open go to the home with the accounts, so this waits for nothing. */
 function close(number: number): void {
-  const [status, [page, isLast]] = [store.status()!, store.firstPage(1)];
+  const status = store.status();
+  if (status === undefined) return;
+  const [page, isLast] = store.firstPage(1);
   const accounts = page.map(([asset, account]): [string, Partial<Account>] => {
     store.setAccount(asset, newAccount());
     account.recall = undefined;

@@ -11,26 +11,32 @@ import type { Status } from "./status.ts";
 export type Changes = [asset: string, change: bigint][];
 export type Action = "apply" | "hold";
 
-/** The home's answer to `change`: why it refuses, or null. */
-export type Verdict = { short: string } | { overflow: string } | null;
+/** The home's answer to `change`: the number of its last recovery, which a hold must remember, or why it refuses. */
+export type Verdict = { Ok: number } | { Err: { short: string } | { overflow: string } };
 
 /** The argument of a split type's method `escrow`. `crates/sdk/src/escrow/message.rs` says what each asks for. */
 export type Message = ToHome | ToBranch;
 
 export type ToHome =
   | { change: { action: Action; changes: Changes; lacking: number | null } }
-  | { end_hold: { changes: Changes; commits: boolean } }
+  | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
   | { check_load: { generation: number } }
   | { counted: { generation: number; changes: number } }
-  | { absorb: { accounts: [string, Partial<Account>][]; holds: number | null } };
+  | { absorb: { accounts: [string, Partial<Account>][]; holds: number | null } }
+  | { surrendered: { recovery: number } }
+  | { correct: { recovery: number; from: string } }
+  | "lost"
+  | "recover";
 
 export type ToBranch =
-  | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[] } }
+  | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[]; recovery: number } }
   | { grant: { asset: string; rights: Rights } }
   | { recall: { generation: number; asset: string } }
   | { count: { generation: number } }
-  | "close";
+  | { surrender: { recovery: number } }
+  | "close"
+  | "lost";
 
 /** What one part owns, as its view `escrow_part` gives it. */
 export interface Part {
@@ -49,14 +55,14 @@ const byAsset = (value: Schema): Schema => ({ items: { prefixItems: [text, value
 const allOf = (properties: Record<string, Schema>): Schema => ({ type: "object", properties, required: Object.keys(properties) });
 const someOf = (properties: Record<string, Schema>): Schema => ({ type: "object", properties });
 
-const [generation, asset, changes] = [count, text, byAsset(amount)];
+const [generation, recovery, asset, changes] = [count, count, text, byAsset(amount)];
 const rights = allOf({ spend: amount, room: amount });
 const recall = allOf({ generation, awaited: count, until_ms: count, large_change: amount });
 const account = someOf({ owned: amount, outgoing: amount, incoming: amount, recall });
 const messages = someOf({
   change: allOf({ action: text, changes, lacking: nullable(count) }),
-  end_hold: allOf({ changes, commits: flag }),
-  open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text } }),
+  end_hold: allOf({ changes, commits: flag, recovery }),
+  open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery }),
   grant: allOf({ asset, rights }),
   recall: allOf({ generation, asset }),
   return: allOf({ generation, asset, rights }),
@@ -64,14 +70,17 @@ const messages = someOf({
   count: allOf({ generation }),
   counted: allOf({ generation, changes: count }),
   absorb: allOf({ accounts: byAsset(account), holds: nullable(count) }),
+  surrender: allOf({ recovery }),
+  surrendered: allOf({ recovery }),
+  correct: allOf({ recovery, from: text }),
 });
 
 export const ACCOUNT = compile(account);
 export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, awaited_counts: count, useful_share: amount }),
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, awaited_counts: count, recovery, useful_share: amount }),
 );
 export const MESSAGE = compile({ anyOf: [text, messages] });
-export const VERDICT = compile(nullable(someOf({ short: text, overflow: text })));
+export const VERDICT = compile(someOf({ Ok: count, Err: someOf({ short: text, overflow: text }) }));
 export const PART = compile(allOf({ generation, is_moving: flag, holds: count, owned: byAsset(amount) }));
 /** The argument of `escrow_part`: one asset, or null for all. */
 export const ONLY = compile(nullable(text));
@@ -92,6 +101,7 @@ export function shortStatus(status: Status): Partial<Status> {
     branches: status.branches || undefined,
     stage: status.stage === "steady" ? undefined : status.stage,
     awaited_counts: status.awaited_counts || undefined,
+    recovery: status.recovery || undefined,
     useful_share: status.useful_share || undefined,
   };
 }

@@ -19,6 +19,7 @@ import {
 } from "./account.ts";
 import type { Action, Changes, ToHome, Verdict } from "./formats.ts";
 import { Lifecycle } from "./lifecycle.ts";
+import * as recovery from "./recovery.ts";
 import { branchNetMax, newStatus } from "./status.ts";
 import * as store from "./store.ts";
 
@@ -37,6 +38,7 @@ export class Home {
 
   /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again after `pauseMs`. */
   attempt(action: Action, changes: Changes, lacking: Lacking | undefined, pauseMs: number): Verdict | "wait" {
+    if (this.status.stage === "recovering") return "wait";
     const accounts = changes.map((change) => this.account(change[0]));
     if (!accounts.every((account, place) => allow(this.rights(account), changes[place][1]))) {
       store.setBookkeeping(true);
@@ -53,11 +55,12 @@ export class Home {
     });
     if (action === "hold") this.status.holds++;
     new Lifecycle(this.status).countChange(changes);
-    return null;
+    return { Ok: this.status.recovery };
   }
 
-  /** Ends a hold, wherever it was taken. */
-  end(changes: Changes, commits: boolean): void {
+  /** Ends a hold, wherever it was taken, unless a recovery has freed it since. Says whether it did. */
+  end(changes: Changes, commits: boolean, lastRecovery: number): boolean {
+    if (this.status.recovery !== lastRecovery) return false;
     for (const [asset, change] of changes) {
       const account = this.account(asset);
       endHold(account, change, commits);
@@ -65,6 +68,7 @@ export class Home {
     }
     this.status.holds--;
     store.setStatus(this.status);
+    return true;
   }
 
   /** Adds to assets out of the home's own room, or adds nothing and names one for which that does not suffice. */
@@ -79,13 +83,19 @@ export class Home {
   }
 
   /** Acts on a message from a branch or a timer that needs no waiting. */
-  hear(message: Exclude<ToHome, { change: unknown }>): void {
-    if ("end_hold" in message) {
-      this.end(message.end_hold.changes, message.end_hold.commits);
+  hear(message: Exclude<ToHome, { change: unknown } | { end_hold: unknown }>): void {
+    if (message === "lost") {
+      recovery.hearOfLoss(this.status);
+    } else if (message === "recover") {
+      recovery.begin(this.status);
+    } else if ("surrendered" in message) {
+      recovery.surrendered(this.status, message.surrendered.recovery);
+    } else if ("correct" in message) {
+      recovery.correct(this.status, message.correct.recovery, message.correct.from);
     } else if ("return" in message) {
       const { generation, asset, rights } = message.return, account = this.account(asset);
       receive(account, rights);
-      if (account.recall?.generation === generation) account.recall.awaited--;
+      if (account.recall?.generation === generation && account.recall.awaited > 0) account.recall.awaited--;
       store.setAccount(asset, account);
     } else if ("absorb" in message) {
       for (const [asset, { owned = 0n, outgoing = 0n, incoming = 0n }] of message.absorb.accounts) {
@@ -94,7 +104,9 @@ export class Home {
         give(account, { spend: outgoing, room: incoming });
         store.setAccount(asset, account);
       }
-      new Lifecycle(this.status).absorbed(message.absorb.holds);
+      // Accounts that come outside a merge were asked for in lost batches.
+      if (this.status.stage === "steady") recovery.begin(this.status);
+      else if (this.status.stage !== "recovering") new Lifecycle(this.status).absorbed(message.absorb.holds);
     } else if ("check_load" in message) {
       new Lifecycle(this.status).checkLoad(message.check_load.generation);
     } else {
@@ -131,7 +143,7 @@ export class Home {
     const { asset, account, change } = certain;
     if (account.recall !== undefined) this.keepAtHome(asset, account, change, 0);
     new Lifecycle(this.status).countRefusal();
-    return change < 0n ? { short: asset } : { overflow: asset };
+    return { Err: change < 0n ? { short: asset } : { overflow: asset } };
   }
 
   /** Recalls an asset unless that is done, and keeps it here for the next try. */

@@ -34,13 +34,12 @@ export function addEscrow(actorType: string): void {
 const escrow: Escrow = {
   async apply(amounts) {
     const decided = decide("apply", checked(amounts));
-    refuseIf(decided instanceof Promise ? await decided : decided);
+    accept(decided instanceof Promise ? await decided : decided);
   },
 
   async hold(amounts) {
     const changes = checked(amounts), decided = decide("hold", changes);
-    refuseIf(decided instanceof Promise ? await decided : decided);
-    return new OpenHold(changes);
+    return new OpenHold(changes, accept(decided instanceof Promise ? await decided : decided));
   },
 
   deposit(amounts) {
@@ -80,7 +79,7 @@ const escrow: Escrow = {
 };
 
 class OpenHold implements Hold {
-  constructor(private changes: Changes | undefined) {}
+  constructor(private changes: Changes | undefined, private recovery: number) {}
 
   commit(): Promise<void> {
     return this.end(true);
@@ -91,19 +90,24 @@ class OpenHold implements Hold {
   }
 
   private async end(commits: boolean): Promise<void> {
-    const { changes } = this;
+    const { changes, recovery } = this;
     if (changes === undefined) throw new TypeError("the hold was already committed or released");
     this.changes = undefined;
-    if (!isBranch()) new Home().end(changes, commits);
-    else if (branch.end(changes, commits) !== undefined) await callHome({ end_hold: { changes, commits } });
+    if (isBranch()) {
+      if (branch.end(changes, commits, recovery) !== undefined) await callHome({ end_hold: { changes, commits, recovery } });
+    } else if (!new Home().end(changes, commits, recovery) && commits) {
+      // A recovery has freed what was set aside, so this is a change like any other.
+      const verdict = await decideAtHome("apply", changes, undefined, scene.nowMs);
+      if ("Err" in verdict) console.warn(`after lost batches, a hold was not committed: ${refusalOf(verdict).message}`);
+    }
   }
 }
 
 /** Gives a promise only if it has to wait. */
 function decide(action: Action, changes: Changes): Verdict | Promise<Verdict> {
   if (!isBranch()) return decideAtHome(action, changes, undefined, scene.nowMs);
-  const askHome = branch.attempt(action, changes);
-  return askHome === undefined ? null : callHome({ change: { action, changes, lacking: askHome.lacking } });
+  const done = branch.attempt(action, changes);
+  return typeof done === "number" ? { Ok: done } : callHome({ change: { action, changes, lacking: done.lacking } });
 }
 
 function decideAtHome(action: Action, changes: Changes, lacking: Lacking | undefined, beganMs: number): Verdict | Promise<Verdict> {
@@ -129,13 +133,16 @@ function hear(message: Message): Verdict | Promise<Verdict> {
   const [asker, number] = [callingBranch(), branchOf(scene.id)], toHome = message as ToHome;
   if (number !== undefined) {
     branch.hear(number, message as ToBranch);
-  } else if ("change" in toHome) {
+  } else if (typeof toHome === "object" && "end_hold" in toHome) {
+    const { changes, commits, recovery } = toHome.end_hold, hold = new OpenHold(changes, recovery);
+    return (commits ? hold.commit() : hold.release()).then(() => ({ Ok: 0 }));
+  } else if (typeof toHome === "object" && "change" in toHome) {
     const { action, changes, lacking: place } = toHome.change;
     return decideAtHome(action, changes, asker === undefined || place === null ? undefined : { branch: asker, place }, scene.nowMs);
   } else {
     new Home().hear(toHome);
   }
-  return null;
+  return { Ok: 0 };
 }
 
 function showPart(only: string | null) {
@@ -161,8 +168,14 @@ function objectIf(why: string | undefined): void {
   ensure(why === undefined, `${scene.type.name}/${scene.id} ${why}`);
 }
 
-function refuseIf(verdict: Verdict): void {
-  if (verdict !== null) throw "short" in verdict ? new Refusal("short", verdict.short) : new Refusal("overflow", verdict.overflow);
+/** Gives the number of the last recovery, or throws the refusal. */
+function accept(verdict: Verdict): number {
+  if ("Err" in verdict) throw refusalOf(verdict);
+  return verdict.Ok;
+}
+
+function refusalOf({ Err: why }: Extract<Verdict, { Err: unknown }>): Refusal {
+  return "short" in why ? new Refusal("short", why.short) : new Refusal("overflow", why.overflow);
 }
 
 /** Half of the time waited so far, so that a long wait for a kernel that is down costs few cranks. */

@@ -73,7 +73,8 @@ export class Lifecycle {
     const { status } = this;
     if (!this.isSteadyIn(generation)) return;
     status.changes += changes;
-    if (--status.awaited_counts === 0) {
+    status.awaited_counts = Math.max(status.awaited_counts - 1, 0);
+    if (status.awaited_counts === 0) {
       const cool = (scene.type.splitAbove! * (scene.nowMs - status.since_ms)) / (1000 * COOL_RATIO);
       if (status.changes <= cool) this.closeHighestBranch();
       else this.checkLater();
@@ -88,7 +89,7 @@ export class Lifecycle {
     if (holds !== null) {
       status.holds += holds;
       if (--status.branches > 0) this.closeHighestBranch();
-      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation };
+      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery };
     }
     store.setStatus(this.status);
   }
@@ -131,7 +132,7 @@ export class Lifecycle {
         spend.push([asset, share]);
       }
     }
-    store.sendBranches(0, branches, { open: { generation, room, spend, recalled } });
+    store.sendBranches(0, branches, { open: { generation, room, spend, recalled, recovery: this.status.recovery } });
     Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n });
   }
 

@@ -15,15 +15,17 @@ export interface Status {
   /** At the home: the branches on the kernels below this number are not merged. */
   branches: number;
   /** How far a merge has got: the highest branch was told to close, or has sent some of its accounts and not all. */
-  stage: "steady" | "merging" | "moving";
-  /** At the home: how many branches have yet to say how busy they are. */
+  stage: "steady" | "merging" | "moving" | "recovering";
+  /** At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone. */
   awaited_counts: number;
+  /** The number of the last recovery from lost batches, or 0. */
+  recovery: number;
   /** At a home that is about to split: how much an asset must have for each branch to be worth handing out. */
   useful_share: bigint;
 }
 
 export function newStatus(): Status {
-  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", awaited_counts: 0, useful_share: 0n };
+  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", awaited_counts: 0, recovery: 0, useful_share: 0n };
 }
 
 /** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^61. */

@@ -57,16 +57,16 @@ export function setAccount(asset: string, account: Account): void {
   put(ACCOUNTS, asset, isEmpty ? undefined : shortAccount(account));
 }
 
-/** All that are not empty, in the order of their names. */
-export function accounts(): IteratorObject<[string, Account]> {
-  return table.entries().map(([asset, account]) => [asset, Object.assign(newAccount(), account)]);
+/** All that are not empty, in the order of their names, from this name on. */
+export function accounts(from = ""): IteratorObject<[string, Account]> {
+  return table.entries({ from }).map(([asset, account]) => [asset, Object.assign(newAccount(), account)]);
 }
 
-/** As many of the first accounts as fit in one message to so many receivers, and whether those are all. */
-export function firstPage(receivers: number): [page: [string, Account][], isAll: boolean] {
+/** As many of the accounts from this name on as fit in one message to so many receivers, and whether those are all. */
+export function firstPage(receivers: number, from = ""): [page: [string, Account][], isAll: boolean] {
   const page: [string, Account][] = [];
   let [bytes, sent] = [0, 0];
-  for (const row of accounts()) {
+  for (const row of accounts(from)) {
     if (bytes >= PAGE_BYTES || sent >= SENT_BYTES_MAX) return [page, false];
     const nameBytes = byteLength(row[0]);
     bytes += nameBytes + ACCOUNT_BYTES;

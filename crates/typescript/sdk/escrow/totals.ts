@@ -40,9 +40,10 @@ export function combine(only: string | null): Sum {
 
 /** Gives nothing if they must be read again. */
 function addBranches(home: Status, only: string | null): Sum | undefined {
+  const parts = Array.from({ length: home.branches }, (_, number) => branchResult(number));
+  if (home.stage === "recovering") return undefined;
   const own = readPart(only), sum = { holds: own.holds, owned: new Map(own.owned) };
-  for (let number = 0; number < home.branches; number++) {
-    const part = branchResult(number);
+  for (const [number, part] of parts.entries()) {
     const isClosing = home.stage !== "steady" && number + 1 === home.branches;
     // It had yet to open. Whatever an earlier branch there owned has reached the home.
     if (part.generation !== home.generation && !isClosing) continue;

@@ -41,6 +41,7 @@ enum Mail {
 struct World<'a> {
     modules: &'a [Module; 2],
     now_ms: u64,
+    loses_batches: bool,
     actors: BTreeMap<String, Stored>,
     /// By sender and receiver.
     lanes: BTreeMap<(String, String), VecDeque<Mail>>,
@@ -241,6 +242,14 @@ impl World<'_> {
             }
             2 => self.call("", shop, "deposit", &json!([["full", 20], ["few", 40]])),
             3 => self.call(other, &nearest, "escrow_part", &json!("few")),
+            4 if self.loses_batches => {
+                // A branch forgets all, and every part hears of it.
+                self.actors.remove(&branch_id(shop, kernel));
+                for part in (0..KERNELS).map(|it| branch_id(shop, it)).chain([shop.into()]) {
+                    self.call(&part, &part, "escrow", &json!("lost"));
+                }
+                None
+            }
             4..30 => self.call("", shop, "stock", &Value::Null),
             30..60 => {
                 self.read_branch(shop, kernel);
@@ -263,11 +272,19 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
     let modules = [crank_forge::app("shops"), std::fs::read(script).unwrap()]
         .map(|wasm| Sandbox::new(Optimize::None).unwrap().load(&wasm).unwrap());
     let mut seen = BTreeSet::new();
-    for seed in 0..8 {
+    for seed in 0..11 {
         let mut random = StdRng::seed_from_u64(seed);
         let (actors, lanes, alarms, parts) = Default::default();
-        let mut world =
-            World { modules: &modules, now_ms: 1 << 40, actors, lanes, alarms, parts, seen };
+        let mut world = World {
+            modules: &modules,
+            now_ms: 1 << 40,
+            loses_batches: seed >= 8,
+            actors,
+            lanes,
+            alarms,
+            parts,
+            seen,
+        };
         for shop in SHOPS {
             world.call(
                 "",
@@ -285,7 +302,8 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         }
         seen = world.seen;
     }
-    let messages = "change end_hold open grant recall return check_load count counted close absorb";
+    let messages = "change end_hold open grant recall return check_load count counted close absorb \
+                    recover surrender surrendered";
     let answers = ["there is too little few", "full would overflow", "undone", "read again"];
     for kind in messages.split(' ').chain(answers) {
         assert!(seen.contains(kind), "`{kind}` never came up, among {seen:?}");

@@ -1,0 +1,165 @@
+//! A split actor works again by itself after a kernel has given up batches.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::{Command, LOST_REPLY_PATIENCE_MS};
+use rand::RngExt;
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::exchange::verdict;
+use crate::network::Weather::{self, Calm, Stormy};
+
+/// A firm on kernel 0, and for each kernel a contract in which it buys and one in which it sells.
+struct Market {
+    firm: String,
+    name: String,
+    buys: [String; 3],
+    sells: [String; 3],
+}
+
+fn open(weather: Weather, seed: u64) -> (Cluster, Market) {
+    let mut cluster = Cluster::new(3, &["tidewater"], weather, seed);
+    let firm = cluster.open_firm(0, (60, 60), false);
+    let partner = cluster.open_firm(2, (1_000_000, 1_000_000), false);
+    let buys = [0, 1, 2].map(|kernel| cluster.open_contract(kernel, &firm, &partner));
+    let sells = [0, 1, 2].map(|kernel| cluster.open_contract(kernel, &partner, &firm));
+    cluster.drain();
+    (cluster, Market { name: format!("firm/{firm}"), firm, buys, sells })
+}
+
+/// New trades show in reads, and the firm can spend exactly what it shows, whether it is split or not.
+fn assert_works(cluster: &mut Cluster, Market { firm, name, buys, sells }: &Market) {
+    for method in ["split", "merge", "split"] {
+        let (cash, shares, holds) = cluster.books(firm);
+        assert_eq!(holds, 0);
+        for (buy, sell) in buys.iter().zip(sells) {
+            assert!(cluster.trade(buy, 1, cash + 1).contains("short of cash"));
+            if cash > 0 {
+                assert_eq!(cluster.trade(buy, 1, cash), "settled");
+                assert_eq!(cluster.books(firm), (0, shares + 1, 0));
+                assert_eq!(cluster.trade(sell, 1, cash), "settled");
+            }
+            assert_eq!(cluster.books(firm), (cash, shares, 0));
+        }
+        cluster.call(name, method, &()).bytes();
+        cluster.drain();
+    }
+}
+
+#[test]
+fn branches_that_the_home_has_forgotten_are_merged() {
+    let (mut cluster, market) = open(Calm, 0);
+    let survives = cluster.batch(0);
+    cluster.call(&market.name, "split", &()).bytes();
+    cluster.drain();
+    assert_eq!(cluster.trade(&market.buys[1], 1, 5), "settled");
+    cluster.lose(0, survives);
+    cluster.drain();
+    assert_eq!(cluster.books(&market.firm), (55, 61, 0));
+    assert_works(&mut cluster, &market);
+}
+
+#[test]
+fn a_branch_that_opens_only_after_the_loss_is_merged() {
+    let (mut cluster, market) = open(Calm, 0);
+    let (survives, branch) = (cluster.batch(0), format!("{}@branch-1", market.name));
+    cluster.pull(&branch, Command::Pause);
+    cluster.call(&market.name, "split", &()).bytes();
+    cluster.drain();
+    cluster.lose(0, survives);
+    cluster.drain();
+    cluster.pull(&branch, Command::Resume);
+    cluster.drain();
+    assert_works(&mut cluster, &market);
+}
+
+#[test]
+fn an_amount_that_the_loss_made_negative_becomes_zero() {
+    let (mut cluster, market) = open(Calm, 0);
+    cluster.call(&market.name, "split", &()).bytes();
+    cluster.drain();
+    let payer = cluster.open_firm(1, (1000, 0), false);
+    let sale = cluster.open_contract(1, &payer, &market.firm);
+    cluster.drain();
+    // Branch 1 takes the credit, and then forgets it.
+    let survives = cluster.batch(1);
+    assert_eq!(cluster.trade(&sale, 1, 1000), "settled");
+    assert_eq!(cluster.trade(&market.buys[0], 1, 1050), "settled");
+    cluster.lose(1, survives);
+    cluster.drain();
+    assert_eq!(cluster.books(&market.firm), (0, 61, 0));
+    assert_eq!(cluster.trade(&market.sells[1], 1, 7), "settled");
+    assert_eq!(cluster.books(&market.firm), (7, 60, 0));
+    assert_works(&mut cluster, &market);
+}
+
+#[test]
+fn a_hold_that_was_open_across_the_loss_frees_nothing_a_second_time() {
+    // The seller has too few shares for the second trade, so that hold is released.
+    for (qty, books) in [(5, (55, 65, 0)), (20, (60, 60, 0))] {
+        let (mut cluster, market) = open(Calm, 0);
+        let seller = cluster.open_firm(2, (0, 10), true);
+        let contract = cluster.open_contract(0, &market.firm, &seller);
+        let (seller, survives) = (format!("firm/{seller}"), cluster.batch(1));
+        cluster.call(&market.name, "split", &()).bytes();
+        cluster.drain();
+        cluster.pull(&seller, Command::Pause);
+        let trade = cluster.offer(&contract, qty, 1);
+        cluster.pass_time(100);
+        assert_eq!(cluster.books(&market.firm), (60, 60, 1));
+        cluster.lose(1, survives);
+        cluster.drain();
+        cluster.pull(&seller, Command::Resume);
+        assert_eq!(verdict(&cluster.wait(trade)) == "settled", qty == 5);
+        assert_eq!(cluster.books(&market.firm), books);
+        assert_works(&mut cluster, &market);
+    }
+}
+
+#[test]
+fn a_firm_works_again_wherever_its_kernels_go_back_to() {
+    for seed in 0..40 {
+        let (mut cluster, market) = open(Stormy, seed);
+        // An actor that has never split would keep the holds of its stalled tasks.
+        cluster.call(&market.name, "split", &()).bytes();
+        cluster.drain();
+        let mut marks = [0, 1, 2].map(|kernel| cluster.batch(kernel));
+        for _ in 0..60 {
+            let [kernel, side, price] = [3, 2, 40].map(|end| cluster.random.random_range(0..end));
+            cluster.offer(&[&market.buys, &market.sells][side][kernel], 1, price as i64 + 1);
+            if let Some(method) = ["split", "merge"].get(cluster.random.random_range(0..10)) {
+                cluster.start(&market.name, method, &());
+            }
+            (0..8).for_each(|_| cluster.step());
+            if cluster.random.random_bool(0.1) {
+                marks[kernel] = cluster.batch(kernel);
+            }
+        }
+        let losers = (0..3).filter(|kernel| (seed % 7 + 1) >> kernel & 1 == 1);
+        losers.for_each(|kernel| cluster.lose(kernel, marks[kernel]));
+        cluster.drain();
+        cluster.pass_time(2 * LOST_REPLY_PATIENCE_MS);
+        cluster.pass_time(2_000);
+        // A split that came after the recovery stands.
+        cluster.call(&market.name, "merge", &());
+        assert!(!cluster.has_branches(&market.name, "cash"), "seed {seed}");
+        assert_works(&mut cluster, &market);
+    }
+}
+
+#[test]
+fn a_firm_whose_accounts_take_several_messages_recovers() {
+    let mut cluster = Cluster::new(2, &["tidewater"], Calm, 0);
+    let firm = format!("firm/{}", cluster.id_on(0, "firm", "f"));
+    let holdings: BTreeMap<_, _> = (0..20_000).map(|it| (format!("{it:x}"), 100)).collect();
+    cluster.call(&firm, "open", &json!({"cash": 7, "holdings": holdings})).bytes();
+    let (before, survives) = (cluster.combined::<Value>(&firm, "balance"), cluster.batch(1));
+    cluster.call(&firm, "split", &()).bytes();
+    cluster.drain();
+    cluster.lose(1, survives);
+    cluster.drain();
+    assert!(!cluster.has_branches(&firm, "cash"));
+    assert!(cluster.combined::<Value>(&firm, "balance") == before);
+    cluster.assert_no_incidents();
+}
