@@ -6,10 +6,10 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use rand_pcg::Pcg64Mcg;
 
-use crate::combined::StepId;
 use crate::lag::LagMeter;
 use crate::message::Body;
 use crate::routes::Routes;
+use crate::step::StepId;
 use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally, Write, WriteId};
 
 pub struct Context {

@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use crank_kernel::{Answer, Code, KernelId, Problem, Time};
 
-use crate::combined::{CombinedReads, Reader, StepId, StepRead, ViewRead};
+use crate::combined::{CombinedReads, Reader, StepRead, ViewRead};
 use crate::context::Context;
 use crate::message::{Body, Forward, Response, Slip};
+use crate::step::StepId;
 use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket};
 
 /// The longest pause between tries, in election timeouts. Leaders forget a try some time after this.

@@ -29,6 +29,7 @@ mod satchel;
 mod shard;
 pub mod sizes;
 mod status;
+mod step;
 mod tally;
 
 pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};

@@ -1,31 +1,30 @@
 //! What firms open with, where that depends on the trades that the run will send.
 
-use std::collections::HashMap;
-
 use crate::actors::Trade;
-use crate::market::{Asset, Market, Terms};
+use crate::market::{Amounts, Asset, Funding, Market, Terms};
+use crate::traffic::{Order, Schedule, Traffic};
 
 /// The share of all trades that thin funding aims to have rejected.
 const THIN_REJECTED: f64 = 0.03;
 /// How often the search for that halves its range.
 const SEARCH_STEPS: u32 = 10;
 
-/// How much firms open with.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Funding {
-    /// More than any run can spend, but for four small firms in a hundred.
-    Plenty,
-    /// Just what the run will spend of each asset, so that one rejection is a wrong answer.
-    Exact,
-    /// So little for the large firms that about 3% of trades are rejected.
-    Thin,
+/// Funds a market's firms, given every trade that the run will send, in order.
+pub(crate) fn fund(market: &mut Market, funding: Funding, traffic: Traffic, schedule: Schedule) {
+    let trades = traffic.scheduled(market, schedule).filter_map(|(_, order)| match order {
+        Order::Settle { contract, trade } => Some((contract, trade)),
+        _ => None,
+    });
+    let amounts = match funding {
+        Funding::Plenty => return,
+        Funding::Exact => exact(market, trades),
+        Funding::Thin => thin(market, trades),
+    };
+    market.fund(funding, amounts);
 }
 
-/// Opening amounts, by firm and asset.
-pub(crate) type Amounts = HashMap<(u32, Asset), u64>;
-
 /// All that each firm gives in these trades. What it receives does not count, so they settle in any order.
-pub(crate) fn exact(market: &Market, trades: impl Iterator<Item = (u32, Trade)>) -> Amounts {
+fn exact(market: &Market, trades: impl Iterator<Item = (u32, Trade)>) -> Amounts {
     let mut totals = vec![(0, 0); market.contracts() as usize];
     for (contract, Trade { qty, price }) in trades {
         let (cash, shares) = &mut totals[contract as usize];
@@ -42,7 +41,7 @@ pub(crate) fn exact(market: &Market, trades: impl Iterator<Item = (u32, Trade)>)
 
 /// For each asset of each large firm, a fraction of its swing: of the least that would let all these
 /// trades settle one after another. The one fraction is chosen so that 3% of them would be rejected.
-pub(crate) fn thin(market: &Market, trades: impl Iterator<Item = (u32, Trade)>) -> Amounts {
+fn thin(market: &Market, trades: impl Iterator<Item = (u32, Trade)>) -> Amounts {
     let plan = Plan::new(market, trades);
     let swings = plan.swings();
     let scaled = |fraction: f64| swings.iter().map(move |&swing| (swing as f64 * fraction) as i64);
@@ -130,5 +129,36 @@ impl Transfer {
                 *balance += sign * i64::from(self.amount);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::copies::Share;
+    use crate::skew::Skew;
+    use crate::traffic::Reads;
+
+    const SCHEDULE: Schedule = Schedule { warmup: 2, seconds: 10, rate: 10_000.0, surge: None };
+
+    #[test]
+    fn exact_funding_is_just_what_the_copies_spend_together() {
+        let mut market = Market::new("test".to_owned(), 1, 1_000, 160_000, Skew::Clearing);
+        let traffic = |market: &Market, share| Traffic::new(market, share, Some(Reads::Skewed), 0);
+        let whole = traffic(&market, Share::WHOLE);
+        fund(&mut market, Funding::Exact, whole, SCHEDULE);
+        let copy = |copy| traffic(&market, Share { copy, copies: 3 }).scheduled(&market, SCHEDULE);
+        let mut spent = BTreeMap::<_, u64>::new();
+        for (_, order) in (0..3).flat_map(copy) {
+            let Order::Settle { contract, trade } = order else { continue };
+            let Terms { buyer, seller, symbol } = market.terms(contract);
+            *spent.entry((buyer, Asset::Cash)).or_default() += trade.qty * trade.price;
+            *spent.entry((seller, Asset::Shares(symbol))).or_default() += trade.qty;
+        }
+        let owned =
+            |firm| market.endowment(firm).map(move |(asset, amount)| ((firm, asset), amount));
+        assert!((0..market.firms()).flat_map(owned).collect::<BTreeMap<_, _>>() == spent);
     }
 }

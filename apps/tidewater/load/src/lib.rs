@@ -37,8 +37,8 @@ mod tally;
 mod trading;
 mod traffic;
 
-pub use funding::Funding;
 pub use load::{Load, Watch};
+pub use market::Funding;
 pub use names::Ids;
 pub use relay::{Relay, RelayReport};
 pub use report::{Report, Second, Waits};

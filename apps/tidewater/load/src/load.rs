@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::actors;
 use crate::copies::{Fingerprint, Share};
 use crate::crew::{BULK_IN_FLIGHT, Crew, PATIENCE};
-use crate::funding::Funding;
-use crate::market::Market;
+use crate::funding::fund;
+use crate::market::{Funding, Market};
 use crate::names::Ids;
 use crate::progress::Progress;
 use crate::report::Report;
@@ -170,7 +170,8 @@ impl Load {
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let prefix = crew.alone(async |client| self.claim_prefix(client, seed).await)?;
         let mut market = Market::new(prefix, seed, self.firms, self.contracts, self.skew);
-        market.fund(self.funding, self.traffic(&market, Share::WHOLE, 0), self.schedule());
+        let all_traffic = self.traffic(&market, Share::WHOLE, 0);
+        fund(&mut market, self.funding, all_traffic, self.schedule());
         crew.alone(async |client| {
             market.name(client, self.ids, &self.firms_on, &self.contracts_on)
         })?;

@@ -4,7 +4,7 @@
 //! evenly. Where the busy firms change, each set of them has a range of contracts of its own, and traffic
 //! moves from range to range.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -14,10 +14,8 @@ use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::actors::{self, Trade};
-use crate::funding::{self, Amounts, Funding};
 use crate::names::{Ids, Names};
 use crate::skew::{LARGE_FIRMS, Skew};
-use crate::traffic::{Order, Schedule, Traffic};
 
 /// The largest trade.
 pub(crate) const TRADE_MAX: Trade = Trade { qty: 100, price: 1_000 };
@@ -34,6 +32,20 @@ pub(crate) enum Asset {
     Cash,
     Shares(u32),
 }
+
+/// How much firms open with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Funding {
+    /// More than any run can spend, but for four small firms in a hundred.
+    Plenty,
+    /// Just what the run will spend of each asset, so that one rejection is a wrong answer.
+    Exact,
+    /// So little for the large firms that about 3% of trades are rejected.
+    Thin,
+}
+
+/// Opening amounts, by firm and asset.
+pub(crate) type Amounts = HashMap<(u32, Asset), u64>;
 
 /// Who trades what under one contract.
 #[derive(Debug, Clone, Copy)]
@@ -91,20 +103,9 @@ impl Market {
         market
     }
 
-    /// Sets what the firms open with, given every trade that the run will send, in order.
-    pub fn fund(&mut self, funding: Funding, traffic: Traffic, schedule: Schedule) {
-        let trades = |market| {
-            traffic.scheduled(market, schedule).filter_map(|(_, order)| match order {
-                Order::Settle { contract, trade } => Some((contract, trade)),
-                _ => None,
-            })
-        };
-        self.amounts = match funding {
-            Funding::Plenty => Amounts::new(),
-            Funding::Exact => funding::exact(self, trades(self)),
-            Funding::Thin => funding::thin(self, trades(self)),
-        };
-        self.funding = funding;
+    /// Sets what the firms open with.
+    pub fn fund(&mut self, funding: Funding, amounts: Amounts) {
+        (self.funding, self.amounts) = (funding, amounts);
     }
 
     /// Names the actors, so that they live on the given kernels. An empty list means any.

@@ -151,29 +151,20 @@ pub(crate) fn pace(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
+    use std::collections::BTreeSet;
 
     use super::*;
-    use crate::funding::Funding;
-    use crate::market::Asset;
     use crate::skew::Skew;
 
     const SCHEDULE: Schedule = Schedule { warmup: 2, seconds: 10, rate: 10_000.0, surge: None };
 
-    fn market(skew: Skew) -> Market {
-        Market::new("test".to_owned(), 1, 1_000, 160_000, skew)
-    }
-
-    fn traffic(market: &Market, share: Share) -> Traffic {
-        Traffic::new(market, share, Some(Reads::Skewed), 0)
-    }
-
     #[test]
     fn the_busy_firms_change_every_five_seconds_and_are_read_as_often_as_they_trade() {
-        let market = market(Skew::Moving);
+        let market = Market::new("test".to_owned(), 1, 1_000, 160_000, Skew::Moving);
         for (first_s, busy) in [(2, 0..5), (7, 5..10)] {
             let (mut sides, mut reads, mut contracts) = (Vec::new(), Vec::new(), BTreeSet::new());
-            let orders = traffic(&market, Share::WHOLE).scheduled(&market, SCHEDULE);
+            let orders = Traffic::new(&market, Share::WHOLE, Some(Reads::Skewed), 0)
+                .scheduled(&market, SCHEDULE);
             for (_, order) in
                 orders.filter(|(due, _)| (first_s..first_s + 5).contains(&due.as_secs()))
             {
@@ -193,22 +184,5 @@ mod tests {
             }
             assert!(contracts.len() > 9_000);
         }
-    }
-
-    #[test]
-    fn exact_funding_is_just_what_the_copies_spend_together() {
-        let mut market = market(Skew::Clearing);
-        market.fund(Funding::Exact, traffic(&market, Share::WHOLE), SCHEDULE);
-        let copy = |copy| traffic(&market, Share { copy, copies: 3 }).scheduled(&market, SCHEDULE);
-        let mut spent = BTreeMap::<_, u64>::new();
-        for (_, order) in (0..3).flat_map(copy) {
-            let Order::Settle { contract, trade } = order else { continue };
-            let Terms { buyer, seller, symbol } = market.terms(contract);
-            *spent.entry((buyer, Asset::Cash)).or_default() += trade.qty * trade.price;
-            *spent.entry((seller, Asset::Shares(symbol))).or_default() += trade.qty;
-        }
-        let owned =
-            |firm| market.endowment(firm).map(move |(asset, amount)| ((firm, asset), amount));
-        assert!((0..market.firms()).flat_map(owned).collect::<BTreeMap<_, _>>() == spent);
     }
 }

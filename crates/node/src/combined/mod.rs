@@ -21,8 +21,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{ActorId, BranchRead, BranchResults, Code, KernelId, Problem, Query};
 
-use self::pass::{Pass, Progress, Step};
+use self::pass::{Pass, Progress};
 use crate::context::Context;
+use crate::step::{Step, StepId};
 use crate::{Effect, Instant, Remark, Reply, Ticket};
 
 /// The time between the starts of two passes for one read, for each branch. However many clients send that
@@ -54,13 +55,6 @@ pub struct ViewRead {
 pub struct Reader {
     pub ticket: Ticket,
     pub deadline: Instant,
-}
-
-/// Names a step in its reply.
-#[derive(Debug, Clone, Copy)]
-pub struct StepId {
-    pass: u64,
-    step: Step,
 }
 
 /// A linearizable read for the door to make. It must get exactly one reply, by about the deadline.

@@ -3,16 +3,8 @@
 use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem};
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
+use crate::step::Step;
 use crate::{Combined, Reply};
-
-/// One read of one kernel, within a pass.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Step {
-    /// The plain view, beside the branches. It says which branches are needed now, if any.
-    Check,
-    Branch(u32),
-    Combine,
-}
 
 /// What a pass wants after a step has ended.
 pub enum Progress {

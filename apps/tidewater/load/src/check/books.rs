@@ -9,8 +9,7 @@ use super::account::{Account, Flow};
 use super::contract::ContractBook;
 use super::{Verdict, require};
 use crate::actors::{Balance, Summary, Trade};
-use crate::funding::Funding;
-use crate::market::{Asset, Market, PLENTY, Terms, symbol_name, symbol_named};
+use crate::market::{Asset, Funding, Market, PLENTY, Terms, symbol_name, symbol_named};
 
 /// A larger amount is a negative one that has wrapped round.
 const AMOUNT_MAX: u64 = i64::MAX.cast_unsigned();
