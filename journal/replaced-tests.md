@@ -201,3 +201,27 @@ Checked by someone who wrote none of them, by reading unless a run is named.
 | `a_module_that_is_never_released…` | *As strict*: the module must outlive the old hour, and be gone an hour after the next deploy. Neither version tries the last moment before that hour |
 | The Prometheus test takes the shared store away | *Stricter*: it only adds demands, and a lag fixed at zero now fails |
 | The CBOR test converts only integer keys | *Stricter* than the version with `json!`. It is looser than the first only for integer keys, which have a test of their own |
+
+## Five deliveries and split firms
+
+Checked by someone who wrote none of them. The verdicts rest on reading, and every tightened test was run. Each change follows from the new protocol, unless its row says otherwise.
+
+| Change | Verdict |
+|---|---|
+| The kernel's `settlement` and Tidewater's own tests count five deliveries, or three for a firm that trades with itself | *As strict*: the counts are exact, and the same tests still demand nine of the first protocol |
+| The kernel's `isolation`, both `bad_input`s and `checks/promises` name other methods | *As strict*, and the last two gained cases |
+| Two trades of a firm with itself may end in either order | *Sound*: the list was in the order of ending, and the contract now rejects an overflow at once. Both outcomes and the books are still exact |
+| 10,000 holds are opened at 500 a second | *As strict*, for a firm that is whole. Faster, it would split. Nothing bounds the fuel of a large firm that is split |
+| `deploys` renames another field | *Weaker*: the field was no longer a nested one. It is again |
+| Cluster `audit` demanded three deliveries a trade | *Too loose*: it passed with over a third of them missing. It now demands 4.8, since about one trade in twenty is a firm's with itself |
+| `live_history` listed only the deliveries that answered | *Weaker*: a trace could lose the two that wait. They are demanded again. The total is left free, since a split firm may add some, and `investigation` demands exactly five |
+| `investigation` looks for one kind of write | *Weaker*: the write to a root value was dropped, and is restored |
+| `full_size` asks for plain ids | *The same* as before. Two million contracts beside their firms are not tried |
+| `candidates` | *As strict*: the same five differences of one unit, and a closer bound on the rest |
+| The console's tests | *As strict*: the same steps and amounts, in rows of the escrow. A root value is still shown by another test |
+| Chaos lets a trade be rejected in a thin round | *Too loose*: any reason would do, even a firm that does not exist. It must now be the buyer's lack of cash or the seller's of shares |
+| Chaos leaves combined reads out of linearizability, and does not order their trades by the home's batch | *Sound*: neither is promised. A firm that is whole cannot claim the excuse, and a fresh read must still show all that was confirmed or shown before it. Only the simulator checks a combined read against each batch that it names |
+| One chaos round in six is the old workload | *The same checks, on fewer reads of whole firms*: every contract and one firm in three are still linearizable in every round. The older planted bugs were not run again |
+| The simulator's market | *Stricter* checks: every outcome and every read is judged, and not only the final books. But the workload is *thinner* in the third of seeds that have only exact funding, whose trades may run out before the storm ends. The older planted bugs' rates, and the failed seeds, are from the old workload |
+| The simulator's timely repeats, and `BadModule` | *Stricter*: each only takes an excuse away. They followed the check above, and not the protocol |
+| The rig in `combined/tests.rs` passes over the remark `BranchesReadAgain` | *Sound*: the remark was added for a probe of the simulator, which demands it. Any other effect still fails the test |

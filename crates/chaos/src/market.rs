@@ -142,6 +142,12 @@ impl Round {
         (0..self.trades()).map(|n| (trades & 1 << n) * self.price(n)).sum()
     }
 
+    /// The reasons for which a contract's trade may be rejected: its buyer lacks cash, or its seller shares.
+    pub fn shortfalls(self, contract: usize) -> [String; 2] {
+        [(buyer(contract), "cash".to_owned()), (seller(contract), symbol(contract))]
+            .map(|(firm, asset)| format!("firm/{} is short of {asset}", self.address(firm).1))
+    }
+
     /// The actor's type and id.
     pub fn address(self, actor: Actor) -> (&'static str, String) {
         let (actor_type, number) = match actor {

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::story::{Call, Story};
 use super::{Check, Verdict};
-use crate::market::{Action, DRILLS, Funding};
+use crate::market::{Action, Actor, DRILLS, Funding};
 use crate::record::{Attempt, Moment, Reply};
 
 /// How far batch time may be from the recorder's clock.
@@ -28,8 +28,10 @@ fn is_right(Attempt { request, reply, .. }: &Attempt) -> bool {
         (Action::Reopen, Reply::Ended(_, ending)) => ending.is_err(),
         (Action::Split | Action::Merge, Reply::Ended(..)) => true,
         (_, Reply::Ended(_, Err(_))) => false,
-        (Action::Settle(_), _) if reply.rejection().is_some() => {
+        (Action::Settle(_), _) if let Some(reason) = reply.rejection() => {
+            let Actor::Contract(contract) = request.actor else { return false };
             request.round.funding == Funding::Thin
+                && request.round.shortfalls(contract).iter().any(|it| it == reason)
         }
         (Action::Settle(_), Reply::Ended(_, Ok(it))) => *it == json!({"status": "settled"}),
         (Action::Overdraw(_), Reply::Ended(_, Ok(it))) => it["status"] == "rejected",

@@ -83,12 +83,12 @@ fn a_module_that_does_not_fit_and_a_rollback_to_nowhere_are_refused() {
     let cluster = setup(3, 2).flags(CALM).start().unwrap();
     // Its state has a field by another name, and no migration.
     let mut misfit = std::fs::read(crank_forge::app_path("tidewater")).unwrap();
-    while let Some(place) = misfit.windows(7).position(|text| text == b"pending") {
-        misfit[place..place + 7].copy_from_slice(b"waiting");
+    while let Some(place) = misfit.windows(6).position(|text| text == b"seller") {
+        misfit[place..place + 6].copy_from_slice(b"vendor");
     }
     let send = |path, body: Vec<u8>| cluster.http(1, (Method::POST, path), &[], body).unwrap();
     let refusal = problem(&send("/v1/apps", misfit), 409, Refused);
-    let difference = "contract state at .waiting: was absent, is now required";
+    let difference = "contract state at .terms.vendor: was absent, is now required";
     assert!(refusal.code == "incompatible" && refusal.detail.contains(difference), "{refusal:?}");
 
     let nowhere = json!({"module": "00".repeat(32)}).to_string();

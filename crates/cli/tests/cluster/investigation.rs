@@ -66,6 +66,7 @@ fn the_walk_through_finds_the_trade_traces_it_and_tries_the_fix() {
     for words in [
         "each as it was sent and in order",
         "goes on with the reply",
+        "writes  state.pending",
         "writes  escrow[\"cash\"].owned",
         "candidate  writes",
         "The first crank that differs",

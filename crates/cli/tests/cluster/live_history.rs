@@ -34,6 +34,8 @@ fn a_node_of_a_secure_cluster_traces_and_lists_what_other_nodes_hold() {
     assert_eq!(trace["outcome"]["result"]["status"], "settled", "{trace}");
     // A firm that has split by itself may add deliveries of its escrow.
     let steps = trace["deliveries"].as_array().unwrap().iter();
+    let count = |method: &str| steps.clone().filter(|it| it["handler"]["method"] == method).count();
+    assert!(count("settle") == 2 && count("exchange") >= 2, "{trace}");
     let answered = steps.filter(|it| !it["outcome"].is_null()).map(|it| &it["handler"]["method"]);
     let mut methods: Vec<_> =
         answered.filter_map(Value::as_str).filter(|it| *it != "escrow").collect();

@@ -11,7 +11,9 @@ const SALE: Actor = Actor::Contract(2);
 const END: u64 = 40;
 
 fn rejected(key: u32, batch: u64, asset: &str) -> Reply {
-    ended(key, batch, json!({"status": "rejected", "reason": format!("firm is short of {asset}")}))
+    let firm = THIN.address(if asset == "cash" { BUYER } else { SELLER }).1;
+    let reason = format!("firm/{firm} is short of {asset}");
+    ended(key, batch, json!({"status": "rejected", "reason": reason}))
 }
 
 fn failed(key: u32, batch: u64) -> Reply {
@@ -97,11 +99,20 @@ fn a_rejection_that_the_firm_could_have_paid_for() {
 }
 
 #[test]
+fn a_rejection_that_blames_the_wrong_firm() {
+    let reason = format!("firm/{} is short of cash", THIN.address(SELLER).1);
+    let reply = ended(4, 14, json!({"status": "rejected", "reason": reason}));
+    breaks(&[Answers], |it| it.attempt(40_040).reply = reply);
+}
+
+#[test]
 fn a_rejection_where_funds_are_exact_or_plenty() {
     for funding in [Funding::Exact, Funding::Plenty] {
         breaks(&[Answers, Rejections, Progress], |it| {
-            it.thin(60_000, CONTRACT, Action::Settle(9), 1, rejected(1, END + 1, "S0"));
-            it.attempt(60_000).request.round = Round { number: 7, funding };
+            let round = Round { number: 7, funding };
+            let outcome = json!({"status": "rejected", "reason": round.shortfalls(0)[1]});
+            it.thin(60_000, CONTRACT, Action::Settle(9), 1, ended(1, END + 1, outcome));
+            it.attempt(60_000).request.round = round;
             let (kernel, batch, hash) = (0, END + 1, hash(END + 1));
             it.0.extend((1..=3).map(|node| Entry::Hash {
                 node,
