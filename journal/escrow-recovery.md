@@ -13,6 +13,8 @@ separate merge that trusts nothing but `owned`, in [`recovery.rs`](../crates/sdk
 - A count cannot number the recoveries, since it goes back with the home. Batch time does not.
 - To tell the parts that have a status is not enough. A branch's `Open` may still wait in the queue, from a home that has forgotten it.
 - A home that is whole must recover too if it has ever split, since its merge may have ended on repeated messages just before it heard.
+- A `deposit` cannot wait, so it must not be judged by rights that are yet to be corrected. A firm whose opening was lost could not be
+  opened again (seed 6810 with only `majority-wipe`).
 - An account does not tell holds from lent rights, so both are forgotten. To keep amounts in range when an old hold ends would work only until the
   next split. So a hold carries the number of the last recovery, which is all that the ordinary path pays.
 

@@ -163,3 +163,22 @@ fn a_firm_whose_accounts_take_several_messages_recovers() {
     assert!(cluster.combined::<Value>(&firm, "balance") == before);
     cluster.assert_no_incidents();
 }
+
+#[test]
+fn a_firm_whose_opening_was_lost_can_be_opened_while_it_recovers() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let seller = cluster.open_firm(1, (0, 10), false);
+    let survives = cluster.batch(0);
+    let id = cluster.open_firm(0, (60, 0), true);
+    let (firm, contract) = (format!("firm/{id}"), cluster.open_contract(1, &id, &seller));
+    assert_eq!(cluster.trade(&contract, 1, 5), "settled");
+    let branch = format!("{firm}@branch-2");
+    cluster.pull(&branch, Command::Pause);
+    cluster.lose(0, survives);
+    cluster.drain();
+    // The home has branch 1's debt of 5 by now, and waits for branch 2.
+    cluster.call(&firm, "open", &json!({"cash": 60})).bytes();
+    cluster.pull(&branch, Command::Resume);
+    cluster.drain();
+    assert_eq!(cluster.books(&id), (55, 1, 0));
+}

@@ -101,7 +101,11 @@ impl<'a, S: Store> Home<'a, S> {
     /// Adds to an asset out of the home's own room, and says whether that sufficed. It never waits.
     pub fn deposit(&mut self, asset: &str, amount: i64) -> bool {
         let mut account = self.account(asset);
-        let has_room = self.rights(&account).allow(amount);
+        let has_room = match self.status.stage {
+            // Its rights mean nothing until the account is corrected.
+            Stage::Recovering => account.owned.checked_add(amount).is_some(),
+            _ => self.rights(&account).allow(amount),
+        };
         if has_room {
             account.owned = account.owned.wrapping_add(amount);
             self.store.set_account(asset, &account);

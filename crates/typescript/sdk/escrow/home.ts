@@ -74,7 +74,10 @@ export class Home {
   /** Adds to assets out of the home's own room, or adds nothing and names one for which that does not suffice. */
   deposit(amounts: Changes): string | undefined {
     const accounts = amounts.map(([asset]) => this.account(asset));
-    const full = amounts.find(([, amount], place) => !allow(this.rights(accounts[place]), amount));
+    // In a recovery, its rights mean nothing until the account is corrected.
+    const hasRoom = (account: Account, amount: bigint) =>
+      this.status.stage === "recovering" ? account.owned + amount <= AMOUNT_MAX : allow(this.rights(account), amount);
+    const full = amounts.find(([, amount], place) => !hasRoom(accounts[place], amount));
     if (full !== undefined) return full[0];
     amounts.forEach(([asset, amount], place) => {
       apply(accounts[place], amount);
