@@ -348,3 +348,8 @@ Nothing was found in these, all on real nodes: about 6,000 trades near 2^63 with
 **A split actor might never work again after a forced recovery** (seeds 1673 and 1799107652000649). The escrow protocol assumes that no message is lost
 and that no part goes back in time. After `crank vouch --accept-loss`, reads of such an actor could time out for ever or leave out new trades, or its kernels never
 came to rest. Kernels now tell the parts of a loss, and the home merges and corrects itself: see [escrow-recovery.md](escrow-recovery.md).
+
+**A wiped replica halted as if a forced recovery had left it out** (seeds 899, 2607 and 7942 with `--only majority-wipe`). It had been vouched for, had fetched a
+checkpoint of the old era, and was replaying from there. Its log was over the limit, so it cut the log beyond the reopening. The check for another past then saw an old
+checkpoint under a log that starts in a new era, and halted it for good. The check now runs before the cut, while the log still shows where the checkpoint belongs. The judge was right, and is unchanged.
+*Not fixed, and found only by reading:* such a replica still halts if the *leader* makes it skip into the new era before it has run the reopening. No data is lost, but its folder must be moved away.

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::sync::LazyLock;
 
-use crank_sim::{Optimize, Simulator, Tracing, tidewater};
+use crank_sim::{Fault, Optimize, Simulator, Tracing, tidewater};
 
 static SIMULATOR: LazyLock<Simulator> =
     LazyLock::new(|| Simulator::new(tidewater::app(Optimize::None), tidewater::workloads));
@@ -43,4 +43,13 @@ fn a_seed_gives_the_same_run_every_time_and_in_any_process() {
     for digest in digests {
         assert!(printed.contains(&digest), "another process does not get {digest}:\n{printed}");
     }
+}
+
+/// A wiped replica is still replaying batches of the old era when it cuts its log into the new one.
+#[test]
+fn a_replica_that_cuts_its_log_while_it_catches_up_after_a_forced_recovery_does_not_halt() {
+    let forced = [Fault::MajorityWipe].into_iter().collect();
+    let simulator = Simulator { forced, allowed: Default::default(), ..SIMULATOR.clone() };
+    let failures = [899, 2607, 7942].map(|seed| simulator.run(seed).failure);
+    assert!(failures.iter().all(Option::is_none), "{failures:?}");
 }

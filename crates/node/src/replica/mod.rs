@@ -175,10 +175,10 @@ impl Replica {
         self.cut_batches(cx);
         self.change_members(cx);
         self.confirm_reads(cx);
+        self.check_descent(cx);
         self.cut_log(cx);
         let spoken_to = self.flush(cx);
 
-        self.check_descent(cx);
         self.keep_kernel_loaded(cx);
         self.lend_kernel(cx);
         self.pronounce(cx, roll_call, &spoken_to);

@@ -43,6 +43,9 @@ impl Replica {
     }
 
     /// Halts if the kept checkpoint stands where the log has batches of a later era.
+    ///
+    /// A log that starts beyond the checkpoint counts as such, so this must come before the replica cuts
+    /// its own log. A cut beyond the checkpoint drops the kernel in the same poll.
     pub(super) fn check_descent(&mut self, cx: &mut Context) {
         let kept = self.keeper.kept_batch();
         if kept > BatchIndex(0) && self.kernel_era() < era_of(self.consensus.term_near(kept)) {
