@@ -222,6 +222,6 @@ Checked by someone who wrote none of them. The verdicts rest on reading, and eve
 | Chaos lets a trade be rejected in a thin round | *Too loose*: any reason would do, even a firm that does not exist. It must now be the buyer's lack of cash or the seller's of shares |
 | Chaos leaves combined reads out of linearizability, and does not order their trades by the home's batch | *Sound*: neither is promised. A firm that is whole cannot claim the excuse, and a fresh read must still show all that was confirmed or shown before it. Only the simulator checks a combined read against each batch that it names |
 | One chaos round in six is the old workload | *The same checks, on fewer reads of whole firms*: every contract and one firm in three are still linearizable in every round. The older planted bugs were not run again |
-| The simulator's market | *Stricter* checks: every outcome and every read is judged, and not only the final books. But the workload is *thinner* in the third of seeds that have only exact funding, whose trades may run out before the storm ends. The older planted bugs' rates, and the failed seeds, are from the old workload |
+| The simulator's market | *Stricter* checks: every outcome and every read is judged, and not only the final books. The workload was *thinner* in the third of seeds that have only exact funding, whose trades could run out before the storm ended. A thin market, with the same checks, now acts in their place. The older planted bugs' rates, and the failed seeds, are from the old workload |
 | The simulator's timely repeats, and `BadModule` | *Stricter*: each only takes an excuse away. They followed the check above, and not the protocol |
 | The rig in `combined/tests.rs` passes over the remark `BranchesReadAgain` | *Sound*: the remark was added for a probe of the simulator, which demands it. Any other effect still fails the test |

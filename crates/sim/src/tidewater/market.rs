@@ -25,6 +25,8 @@ pub struct Market {
     planned: Vec<Call>,
     /// The odds that an action is a split or a merge by hand.
     split_odds: f64,
+    /// A market that acts in place of the trades that this one has run out of.
+    reserve: Option<Box<Market>>,
 }
 
 /// How much the firms open with.
@@ -46,7 +48,12 @@ struct Contract {
 impl Market {
     pub fn new(funding: Funding) -> Self {
         let (firms, contracts, planned) = Default::default();
-        Self { funding, firms, contracts, planned, split_odds: 0.0 }
+        Self { funding, firms, contracts, planned, split_odds: 0.0, reserve: None }
+    }
+
+    /// A market with exact funding, and a thin one that goes on trading once those funds are spent.
+    pub fn exact_then_thin() -> Self {
+        Self { reserve: Some(Box::new(Self::new(Funding::Thin))), ..Self::new(Funding::Exact) }
     }
 
     fn draw_contracts(&self, chance: &mut Chance, firms: &[String]) -> Vec<Contract> {
@@ -140,7 +147,8 @@ impl Workload for Market {
             let terms = json!({"buyer": buyer, "seller": seller, "symbol": SYMBOL});
             Call::new("contract", id, "open", terms)
         });
-        firms.chain(contracts).collect()
+        let reserve = self.reserve.iter_mut().flat_map(|reserve| reserve.set_up(chance));
+        firms.chain(contracts).chain(reserve).collect()
     }
 
     fn next(&mut self, chance: &mut Chance) -> Action {
@@ -154,11 +162,20 @@ impl Workload for Market {
             1 | 2 => Action::Read(balance(&firm)),
             3 => Action::Read(Call::new("firm", &firm, "cash", Value::Null)),
             4 => Action::Read(summary(&id)),
-            _ => self.trade(chance, &id).map_or_else(|| Action::Read(balance(&firm)), Action::Call),
+            _ => match (self.trade(chance, &id), &mut self.reserve) {
+                (Some(trade), _) => Action::Call(trade),
+                (None, Some(reserve)) => reserve.next(chance),
+                (None, None) => Action::Read(balance(&firm)),
+            },
         }
     }
 
     fn another(&mut self, chance: &mut Chance, actor: &ActorId) -> Option<Call> {
+        if let Some(reserve) = &mut self.reserve
+            && reserve.contracts.iter().any(|contract| contract.id == actor.id)
+        {
+            return reserve.another(chance, actor);
+        }
         let is_trade = actor.actor_type == "contract" && chance.one_in(5);
         is_trade.then(|| self.trade(chance, &actor.id))?
     }
@@ -184,6 +201,7 @@ impl Workload for Market {
             assert_eq!(counted, (count, shares), "contract/{id} counts other trades than settled");
         }
         self.firms.keys().for_each(|firm| self.check_firm(firm, aftermath));
+        self.reserve.iter().for_each(|reserve| reserve.check(aftermath));
     }
 
     /// Each firm sells a share to the next and buys one from it, through contracts on several kernels.
@@ -207,6 +225,7 @@ impl Workload for Market {
                 assert_eq!(after, expected, "firm/{firm} does not show a trade after a loss");
             }
         }
+        self.reserve.iter().for_each(|reserve| reserve.check_after_loss(perform));
     }
 }
 

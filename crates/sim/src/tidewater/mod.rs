@@ -22,10 +22,11 @@ pub fn app(optimize: Optimize) -> App {
 
 /// One seed's workloads: one or two markets, and some drills beside them.
 pub fn workloads(chance: &mut Chance) -> Vec<Box<dyn Workload>> {
-    let fundings: [&[Funding]; 3] =
-        [&[Funding::Thin], &[Funding::Exact], &[Funding::Thin, Funding::Exact]];
-    let market = |&funding| Box::new(Market::new(funding)) as Box<dyn Workload>;
-    let mut workloads: Vec<_> = chance.pick(&fundings).iter().map(market).collect();
+    let thin: fn() -> Market = || Market::new(Funding::Thin);
+    let exact: fn() -> Market = || Market::new(Funding::Exact);
+    let markets: [&[fn() -> Market]; 3] = [&[thin], &[Market::exact_then_thin], &[thin, exact]];
+    let open = |market: &fn() -> Market| Box::new(market()) as Box<dyn Workload>;
+    let mut workloads: Vec<_> = chance.pick(&markets).iter().map(open).collect();
     let relays = Relays { name_bytes: chance.pick(&[0, NAME_BYTES_MAX]) };
     let drills: [Box<dyn Workload>; 3] = [Box::new(Floods), Box::new(relays), Box::new(Naps)];
     workloads.extend(drills.into_iter().filter(|_| chance.one_in(2)));
