@@ -353,3 +353,6 @@ came to rest. Kernels now tell the parts of a loss, and the home merges and corr
 checkpoint of the old era, and was replaying from there. Its log was over the limit, so it cut the log beyond the reopening. The check for another past then saw an old
 checkpoint under a log that starts in a new era, and halted it for good. The check now runs before the cut, while the log still shows where the checkpoint belongs. The judge was right, and is unchanged.
 *Not fixed, and found only by reading:* such a replica still halts if the *leader* makes it skip into the new era before it has run the reopening. No data is lost, but its folder must be moved away.
+
+**Not fixed: an export can fail just after a forced recovery from checkpoints alone.** `with_every_log_lost_it_goes_on_from_a_checkpoint` failed twice in about 35 runs.
+The one message that was kept says `no reachable replica of kernel 0 has an intact copy of batch 96`. The kernel served, and no replica halted. The cause is not known.
