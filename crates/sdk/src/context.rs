@@ -113,13 +113,6 @@ impl<A: Actor> Context<A> {
         Nearest { location, actor: Handle { actor_type: B::NAME, id: Some(id), branch }.into() }
     }
 
-    /// A branch of a split actor, on a kernel that is drawn at random.
-    pub fn any_branch<B: Actor>(self, id: &str) -> B::Ref<'_> {
-        let kernels: u32 = host::parse(&host::ask(&Ask::Kernels));
-        let branch = Some((self.random() % u64::from(kernels)) as u32);
-        Handle { actor_type: B::NAME, id: Some(id), branch }.into()
-    }
-
     /// This actor, to be called in a later crank.
     pub fn me(self) -> A::Ref<'static> {
         Handle { actor_type: A::NAME, id: None, branch: None }.into()

@@ -152,12 +152,6 @@ impl Terms {
             Location::Elsewhere => 1,
             Location::Branch(_) => 2,
         };
-        if rank(buyer.location) + rank(seller.location) == 4 && ctx.id().contains(':') {
-            // The contract lives beside a firm that has turned out hot, so its kernel has too much to do.
-            let (second, second_asks) = (self.seller.clone(), is_firm(caller, &self.seller));
-            let exchange = Exchange { leg: purchase, second, second_asks };
-            return ctx.any_branch::<Firm>(&self.buyer).exchange(exchange);
-        }
         let (first, second, leg) = match rank(buyer.location) <= rank(seller.location) {
             true => (buyer, &self.seller, purchase),
             false => (seller, &self.buyer, purchase.opposite()),
