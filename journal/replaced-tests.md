@@ -225,3 +225,17 @@ Checked by someone who wrote none of them. The verdicts rest on reading, and eve
 | The simulator's market | *Stricter* checks: every outcome and every read is judged, and not only the final books. The workload was *thinner* in the third of seeds that have only exact funding, whose trades could run out before the storm ended. A thin market, with the same checks, now acts in their place. The older planted bugs' rates, and the failed seeds, are from the old workload |
 | The simulator's timely repeats, and `BadModule` | *Stricter*: each only takes an excuse away. They followed the check above, and not the protocol |
 | The rig in `combined/tests.rs` passes over the remark `BranchesReadAgain` | *Sound*: the remark was added for a probe of the simulator, which demands it. Any other effect still fails the test |
+
+### The tightenings above, and two later changes to the simulator
+
+Checked by someone else again, who wrote none of them. The verdicts rest on reading, unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| Chaos demands one of two exact reasons for a rejection | *Stricter*. The doctored records were only given true reasons, and still fail the same checks. 4,756 real rejections met the rule |
+| Cluster `audit` demands 4.8 deliveries a trade | *Stricter*, and it should not fail by chance, since the mean is about 4.9. It is not exact: openings and rejected trades count too, as they did when it demanded nine |
+| `deploys` renames a nested field | *As strict* as at first: the refusal must name the whole path |
+| `live_history` counts the deliveries that wait | *Stricter*: it only adds a demand. A third `exchange` that gave no answer would pass |
+| `investigation` demands the write to a root value | *Stricter*: it only adds a demand |
+| A thin market acts when the exact trades have run out | *As strict, on more trades*. The two markets share no firm or contract, so an exact rejection still has no excuse, and both get every check. The exact firms are read less often late in a run. A third of all seeds now give another run, also among those that once failed |
+| Seeds 899, 2607 and 7942 test the check of a checkpoint's descent | *Sound*, and the judge is unchanged. Run with the changed workload, all three fail without the fix and pass with it |
