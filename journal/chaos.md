@@ -88,19 +88,20 @@ also split by themselves, as the branches on the last run's disks showed.
 | 3, 2, `--moves --rate 5000` | 200 s | 133,244 | 9,239 | 2,348 | 2,360, 1,505 | 958,655 |
 | 5, 4, `--rate 5000` | every fault once | 49,806 | 3,011 | 792 | 809, 494 | 407,648 |
 
-### Six minutes each, checked independently
+### An independent check after the last fixes
 
-Someone who wrote none of the code ran each of these once, side by side, at `--rate 1500`, on a machine whose load was between 100 and 300. No run with split firms has been longer.
-The nodes were release builds of 0465ac0, which lacks one later fix to forced recoveries. Chaos forces none.
+Someone who wrote none of the code ran each of these once, at `--rate 1500`, on a machine whose load reached 300. The first two took six minutes each, on
+release builds of 0465ac0, and no run with split firms has been longer. One more fix followed, so the third took two minutes on a dev build of 9ae1272.
 
 | Group, seed | Faults | Moves | Upgrades and rollbacks | Attempts | Trades confirmed | Combined reads | Rejections explained | Splits, merges | Alongside | Result |
 |---|---|---|---|---|---|---|---|---|---|---|
 | 3, 315689456, `--secure` | 113 | | 75 | 103,371 | 14,303 | 4,201 | 1,195 | 1,352, 882 | 539,914 | passed |
 | 5, 567532164, `--moves` | 75 | 39 | 86 | 205,826 | 40,995 | 14,006 | 3,561 | 3,604, 2,335 | 491,813 | passed |
+| 3, 2815622048, `--secure --moves` | 25 | 14 | 31 | 52,809 | 9,288 | 2,956 | 833 | 887, 548 | 187,564 | passed |
 
 Neither these runs nor `checks/promises` judge the following promises of [splitting.md](../docs/splitting.md):
 
-- An actor splits and merges by itself. At this rate none is hot enough, and `checks/promises` splits no firm at all.
+- An actor splits and merges by itself. No rule looks for that, and `checks/promises` splits no firm at all.
 - A split actor merges and corrects itself after a forced recovery. Only `checks/promises` forces one, and its firms are whole.
 - A split actor never overflows, and works with thousands of assets or hundreds of kernels.
 - Requests are refused with 429 while a home's backlog is long, and a combined read with 503 while a branch is down. Such refusals are allowed, but not demanded.
