@@ -354,5 +354,9 @@ checkpoint of the old era, and was replaying from there. Its log was over the li
 checkpoint under a log that starts in a new era, and halted it for good. The check now runs before the cut, while the log still shows where the checkpoint belongs. The judge was right, and is unchanged.
 *Not fixed, and found only by reading:* such a replica still halts if the *leader* makes it skip into the new era before it has run the reopening. No data is lost, but its folder must be moved away.
 
-**Not fixed: an export can fail just after a forced recovery from checkpoints alone.** `with_every_log_lost_it_goes_on_from_a_checkpoint` failed twice in about 35 runs.
-The one message that was kept says `no reachable replica of kernel 0 has an intact copy of batch 96`. The kernel served, and no replica halted. The cause is not known.
+**An export could fail just after a forced recovery from checkpoints alone,** with `no reachable replica of kernel 0 has an intact copy of batch 96`.
+`with_every_log_lost_it_goes_on_from_a_checkpoint` failed twice in about 35 runs. A segment is written before its manifest. If the nodes die between the two and
+lose their logs, the kernel reopens from the checkpoint before, and that segment holds batches that were given up. Replicas still offered it, so the export took its end
+for the end of the history, and the next checkpoint deleted it. The history had no gap. A replica now offers no segment beyond its kept checkpoint.
+The disks of the first failures were not kept, so the cause was found by reading. A new test makes such disks, and gave the same message before the fix.
+*Not fixed, and found only by reading:* a replica without a readable manifest still offers all its segments, and a given-up segment stays on disk until a new one overlaps it.

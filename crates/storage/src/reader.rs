@@ -35,7 +35,7 @@ pub struct Inventory {
     pub settings: Settings,
     /// Its newest kept checkpoint.
     pub manifest: Option<Manifest>,
-    /// Its segments, in order. There may be gaps.
+    /// Its segments up to that checkpoint, in order. There may be gaps.
     pub spans: Vec<Span>,
     /// The checkpoints that it keeps for good, in order.
     pub landmarks: Vec<BatchIndex>,
@@ -75,6 +75,11 @@ impl Reader {
     pub fn inventory(&self, tail: Vec<Recorded>) -> Result<Bytes, ReadError> {
         let (tail, manifest) = (self.tail(&tail)?.map(|tail| tail.encode()), self.manifest()?);
         let (mut spans, mut landmarks) = (spans(&*self.store)?, landmark::list(&*self.store)?);
+        // A segment is written before its manifest. If a crash came between the two, a forced recovery
+        // may have given up its batches since. If they still stand, the tail has them.
+        if let Some(manifest) = &manifest {
+            spans.retain(|span| span.last <= manifest.checkpoint.batch);
+        }
         // In an outage, what is here may still do: an export that adds to another needs nothing old.
         if let Some(shared) = &self.shared
             && let Ok(theirs) = self::spans(&**shared)

@@ -1,6 +1,8 @@
 //! A kernel that has lost too many disks stays shut and says why, until an operator vouches for it.
 
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
 
 use crank_client::api::{Outcome, Replica, ReplicaState};
 use crank_harness::Cluster;
@@ -96,6 +98,42 @@ fn with_every_log_lost_it_goes_on_from_a_checkpoint() {
     shuts_and_reopens(&[1, 2, 3], |cluster, node| {
         std::fs::remove_dir_all(cluster.node(node).data_dir.join("log")).unwrap();
     });
+}
+
+/// The disks are as a crash leaves them after segments were written, and before their manifest was.
+#[test]
+fn segments_beyond_the_checkpoint_that_it_goes_on_from_are_not_exported() {
+    let mut cluster = start(3, 1);
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-RT").args([from, to]).status().unwrap().success());
+    };
+    let archive = |cluster: &Cluster, node| cluster.node(node).data_dir.join("kernels/0");
+    let earlier = |cluster: &Cluster, node| cluster.folder().join(format!("earlier-{node}"));
+    Trading::begin(&mut cluster).finish();
+    cluster.kill(&cluster.all()).unwrap();
+    (1..=3).for_each(|node| copy(&archive(&cluster, node), &earlier(&cluster, node)));
+    cluster.restart(&cluster.all()).unwrap();
+    cluster.wait_until_serving().unwrap();
+    let holdings = (0..600).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
+    let checkpoint = |cluster: &Cluster| replica(cluster, 0, 1).unwrap().checkpoint;
+    for _ in 0..2 {
+        let before = checkpoint(&cluster);
+        while checkpoint(&cluster) == before {
+            let firm = fresh_id(&cluster, 0, "firm");
+            cluster.send(&actors::open_firm(&firm, 1, &holdings)).unwrap();
+        }
+    }
+
+    cluster.kill(&cluster.all()).unwrap();
+    for node in 1..=3 {
+        copy(&earlier(&cluster, node), &archive(&cluster, node));
+        std::fs::remove_dir_all(cluster.node(node).data_dir.join("log")).unwrap();
+    }
+    cluster.restart(&cluster.all()).unwrap();
+    (1..=3).for_each(|node| wait_until_shut(&mut cluster, node));
+    vouch(&mut cluster, "0");
+    open_firm_on(&cluster, 0);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
 #[test]
