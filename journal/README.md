@@ -6,6 +6,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 ## Actors and the sandbox
 
 - [Settlement](settlement.md): a trade in five deliveries, and before that in nine, with no actor locked.
+- [Handing out rights](handing-out-rights.md): bulk, on demand or no splitting at all; thin funds; busy firms that change.
 - [Diffs or journals](tasks-as-diffs-or-journals.md): how a handler that waits is kept.
 - [The guest's allocator](guest-allocator.md): what it costs each crank, and leaves in each task.
 - [Encoding](encoding.md): why values are CBOR, and why the SDK has its own codec.
