@@ -360,3 +360,7 @@ lose their logs, the kernel reopens from the checkpoint before, and that segment
 for the end of the history, and the next checkpoint deleted it. The history had no gap. A replica now offers no segment beyond its kept checkpoint.
 The disks of the first failures were not kept, so the cause was found by reading. A new test makes such disks, and gave the same message before the fix.
 *Not fixed, and found only by reading:* a replica without a readable manifest still offers all its segments, and a given-up segment stays on disk until a new one overlaps it.
+
+**Not fixed: after a forced recovery, retrying a dead letter can make a branch that its home does not know** (seed 9118820 at `0465ac0`, the only failure of 20,000).
+The recovery wrote off a firm's `open` to one branch, and the firm merged. The operator then retried that dead letter, and a later trade on that branch's kernel was
+answered `settled` but did not show in the firm's balance. The kernel should refuse to retry the escrow's own messages from before a loss, or a branch should ignore them.

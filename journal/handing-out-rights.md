@@ -4,7 +4,7 @@ A third of Tidewater's trades touch its largest firm, which was one thread. A sp
 a trade only with the rights that it holds. This entry compares ways to give it those.
 
 Every run had 20 separate machines of 8 cores, 64 kernels of five replicas, TLS and tokens, 2,000,000 contracts and six generators, with default
-flags unless noted. Each figure is one run, and every answer was checked. There were three such clusters, A, B and C, whose speed
+flags unless noted. Each figure is one run, and every answer was checked. There were four such clusters, A to D, whose speed
 [differed by a factor of two](../docs/performance.md#split-firms), so compare only within one. [The summaries](../bench/results/split-firms.jsonl) have every run.
 
 ## Three ways, on cluster A
@@ -43,13 +43,13 @@ asset to one branch, instead of to the home, would spread that work. It was not 
 
 ## When the busy firms change
 
-With `--skew moving` a firm splits within its first second, but its *contracts* were placed beside it and cannot move. The busiest firm's kernel then
+With `--skew moving` a firm splits by itself, but its *contracts* were placed beside it and cannot move. The busiest firm's kernel then
 runs a sixth of all settlements: `crank top` showed 1.4 billion fuel a second there, 40% of it in the contracts and 32% in that firm's own branch.
 Whether one thread keeps up with that depends on the machine.
 
 | Attempt | Cluster | p99 | Worst second |
 |---|---|---|---|
-| As it is | A | 77 ms; three changes of seven took over 2 s to get back to the usual | 144 ms |
+| As it is | A | 77 ms; two changes of seven took over 2 s to get back to the usual | 144 ms |
 | Larger batches, and more in flight | A | 91 ms | 172 ms |
 | No couriers | A | 56 ms | 125 ms |
 | As it is | B | 840 ms, and 3,857 in another run | 4.0 s and 4.8 s |
@@ -57,7 +57,7 @@ Whether one thread keeps up with that depends on the machine.
 | As it is | C | 4,093 ms | 4.7 s |
 | A trade between two split firms goes to a random branch (`623980f`) | C | 3,164 ms | 4.6 s |
 
-The random branch moves over half of that kernel's fuel away, yet the kernel still fell behind. So fuel is not all of its cost: we suspect its packets to 63 other
+The random branch should move over half of that kernel's fuel away, yet the kernel still fell behind. So fuel is not all of its cost: we suspect its packets to 63 other
 kernels, and admission, but did not profile them. It would also make trades wait for a kernel that is down and holds nothing that they need, so it was removed.
 A profile of the kernel alone is flat, with a quarter of the time in the guest. What is left is cheaper deliveries and packets, or moving a hot vat of contracts.
 
