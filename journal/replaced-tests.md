@@ -239,3 +239,9 @@ Checked by someone else again, who wrote none of them. The verdicts rest on read
 | `investigation` demands the write to a root value | *Stricter*: it only adds a demand |
 | A thin market acts when the exact trades have run out | *As strict, on more trades*. The two markets share no firm or contract, so an exact rejection still has no excuse, and both get every check. The exact firms are read less often late in a run. A third of all seeds now give another run, also among those that once failed |
 | Seeds 899, 2607 and 7942 test the check of a checkpoint's descent | *Sound*, and the judge is unchanged. Run with the changed workload, all three fail without the fix and pass with it |
+
+## The app of the restore test
+
+**`disaster::a_new_cluster_finishes_what_was_in_flight_exactly_once_and_goes_on`** waited three minutes for a cut with over ten messages in flight, and failed.
+Its eight firms now split under its load, and their trades then cross no stream. In six runs that printed their first cut, all eight had split, and three cuts
+had nothing in flight. The test now deploys `tidewater-nine`, which is the app that it was written for. Its load, limits and assertions are unchanged.

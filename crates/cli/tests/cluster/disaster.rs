@@ -48,7 +48,9 @@ fn balance_the_books(cluster: &mut Cluster) -> u64 {
 #[test]
 fn a_new_cluster_finishes_what_was_in_flight_exactly_once_and_goes_on() {
     let bucket = bucket();
-    let mut old = archiving(&bucket, "old").start().unwrap();
+    // Today's firms would split under this load, and trades between them would then leave no message in flight.
+    let nine_deliveries = crank_forge::app_path("tidewater-nine");
+    let mut old = archiving(&bucket, "old").without_app().app(nine_deliveries).start().unwrap();
     let (keys, export) = (path(&old, "keys.json"), bucket.url("export"));
     crank(&old, &["history", "keys", &keys]);
     let shares = [("S".to_owned(), OPENING)].into();
