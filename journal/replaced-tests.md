@@ -245,3 +245,6 @@ Checked by someone else again, who wrote none of them. The verdicts rest on read
 **`disaster::a_new_cluster_finishes_what_was_in_flight_exactly_once_and_goes_on`** waited three minutes for a cut with over ten messages in flight, and failed.
 Its eight firms now split under its load, and their trades then cross no stream. In six runs that printed their first cut, all eight had split, and three cuts
 had nothing in flight. The test now deploys `tidewater-nine`, which is the app that it was written for. Its load, limits and assertions are unchanged.
+
+Someone who did not write the change read it. *The test was wrong,* since it needs trades that cross kernels, and *it is as strict* as before. But no test now
+restores today's app in the middle of trading, with holds, recalls or a merge in flight: the one in `split_firms` restores a quiet cluster. That test is still to be written.
