@@ -364,3 +364,6 @@ The disks of the first failures were not kept, so the cause was found by reading
 **Not fixed: after a forced recovery, retrying a dead letter can make a branch that its home does not know** (seed 9118820 at `0465ac0`, the only failure of 20,000).
 The recovery wrote off a firm's `open` to one branch, and the firm merged. The operator then retried that dead letter, and a later trade on that branch's kernel was
 answered `settled` but did not show in the firm's balance. The kernel should refuse to retry the escrow's own messages from before a loss, or a branch should ignore them.
+
+**Not fixed: a kernel can stay shut after it was vouched for** (seed 9216064 at `798341a`, the only failure of another 20,000). Two of three disks were wiped while
+kernel 1 had no checkpoint yet. It still said that it was shut a minute after the operator's command, and the other three kernels waited for it. The cause is not known.
