@@ -361,9 +361,10 @@ for the end of the history, and the next checkpoint deleted it. The history had 
 The disks of the first failures were not kept, so the cause was found by reading. A new test makes such disks, and gave the same message before the fix.
 *Not fixed, and found only by reading:* a replica without a readable manifest still offers all its segments, and a given-up segment stays on disk until a new one overlaps it.
 
-**Not fixed: after a forced recovery, retrying a dead letter can make a branch that its home does not know** (seed 9118820 at `0465ac0`, the only failure of 20,000).
+**After a forced recovery, retrying a dead letter could make a branch that its home does not know** (seed 9118820 at `0465ac0`, the only failure of 20,000).
 The recovery wrote off a firm's `open` to one branch, and the firm merged. The operator then retried that dead letter, and a later trade on that branch's kernel was
-answered `settled` but did not show in the firm's balance. The kernel should refuse to retry the escrow's own messages from before a loss, or a branch should ignore them.
+answered `settled` but did not show in the firm's balance. A kernel that hears of a loss now drops the arguments of the escrow's dead letters, so they can only be discarded.
+A branch could not have ignored the message, since it keeps nothing once it has merged.
 
 **Not fixed: a kernel can stay shut after it was vouched for** (seed 9216064 at `798341a`, the only failure of another 20,000). Two of three disks were wiped while
 kernel 1 had no checkpoint yet. It still said that it was shut a minute after the operator's command, and the other three kernels waited for it. The cause is not known.

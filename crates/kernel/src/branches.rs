@@ -30,8 +30,9 @@ use crate::{Answer, Attempt, Code, Fault, NAME_BYTES_MAX, Problem, Source};
 const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 /// CBOR's null, the argument whose results serve for any other.
 const EVERYTHING: &[u8] = &[0xf6];
-/// The escrow library's method, the map and key of a part's status, and the message `"lost"` as CBOR.
+/// The escrow library's method and view, the map and key of a part's status, and the message `"lost"` as CBOR.
 const ESCROW: &str = "escrow";
+const ESCROW_VIEW: &str = "escrow_part";
 const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
 const LOST: &[u8] = b"\x64lost";
 
@@ -131,6 +132,11 @@ impl State {
     ///
     /// That includes a branch that has nothing stored, but has a message or a task waiting: it may be about to open.
     pub fn tell_parts_of_loss(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
+        // The recovery replaces these messages. One that came after it could open a branch that the home does not know.
+        let apps = &self.apps;
+        self.incidents.drop_arguments(|call| {
+            call.method == ESCROW && apps.resolve(None, call.actor.address(), ESCROW_VIEW).is_ok()
+        });
         let mut parts = BTreeSet::from_iter(self.actors.with_row(RowName::new(STATUS.0, STATUS.1)));
         for message in self.mail.queued().chain(self.tasks.sorted().map(|(_, task)| &task.start)) {
             if let Body::Start(Start { envelope: Envelope { to, .. }, .. }) = message.open()?.body

@@ -50,7 +50,7 @@ pub struct Incident {
     /// When.
     pub time: Time,
     /// What failed. Nothing if it was a call whose caller had ended without waiting for it.
-    /// A dead letter's argument is left empty if it is over 16 KiB.
+    /// A dead letter's argument is left empty if it is over 16 KiB, or if a retry would not be safe.
     pub invocation: Option<Invocation>,
     /// How.
     pub failure: Failure,
@@ -114,6 +114,16 @@ impl Incidents {
             && let Some(&oldest) = self.dead_letters.first()
         {
             self.dead_letters.remove(&oldest);
+        }
+    }
+
+    /// Drops the arguments of some dead letters, which can then no longer be retried.
+    pub fn drop_arguments(&mut self, is_chosen: impl Fn(&Invocation) -> bool) {
+        let letters = self.dead_letters.range(..).map(|(_, letter)| letter);
+        let chosen = letters.filter(|letter| letter.invocation.as_ref().is_some_and(&is_chosen));
+        for mut letter in chosen.map(|letter| Incident::clone(letter)).collect::<Vec<_>>() {
+            letter.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
+            self.dead_letters.insert(letter.number, Arc::new(letter));
         }
     }
 

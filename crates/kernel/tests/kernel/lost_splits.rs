@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Command, LOST_REPLY_PATIENCE_MS};
+use crank_kernel::{Command, LOST_REPLY_PATIENCE_MS, Remedy};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -71,6 +71,34 @@ fn a_branch_that_opens_only_after_the_loss_is_merged() {
     cluster.drain();
     cluster.pull(&branch, Command::Resume);
     cluster.drain();
+    assert_works(&mut cluster, &market);
+}
+
+#[test]
+fn an_operator_cannot_retry_the_opening_of_a_branch_from_before_the_loss() {
+    let (mut cluster, market) = open(Calm, 0);
+    let branch = format!("{}@branch-1", market.name);
+    cluster.pull(&branch, Command::Pause);
+    cluster.call(&market.name, "split", &()).bytes();
+    cluster.drain();
+    // The branch's opening waits in the batch that survives, and a peer sees a later one.
+    let survives = cluster.batch(1);
+    cluster.pull(&branch, Command::Resume);
+    cluster.drain();
+    assert_eq!(cluster.trade(&market.buys[1], 1, 5), "settled");
+    cluster.lose(1, survives);
+    cluster.drain();
+    cluster.pull(&branch, Command::Resume);
+    cluster.drain();
+    let [opening] = cluster.incidents(1).try_into().unwrap();
+    let retry = cluster.resolve(&opening, Remedy::Retry);
+    cluster.drain();
+    // Had the branch opened, it would make this change, and no read would show it.
+    let seller = cluster.open_firm(1, (0, 10), false);
+    let contract = cluster.open_contract(1, &market.firm, &seller);
+    assert_eq!(cluster.trade(&contract, 1, 5), "settled");
+    assert_eq!(cluster.books(&market.firm), (50, 62, 0));
+    assert!(retry.refusal().detail.contains("can only be discarded"));
     assert_works(&mut cluster, &market);
 }
 
