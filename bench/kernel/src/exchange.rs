@@ -1,6 +1,7 @@
 //! Tidewater on kernels in one thread, with books of its own to check every answer against.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -47,14 +48,22 @@ pub struct Exchange {
     /// Whether acks wait for a ride on other traffic, as a node has them do.
     pub acks_wait: bool,
     pub spent: Spent,
+    /// Each kernel's part of the CPU time that was spent.
+    pub cpu_by_kernel: Vec<Duration>,
     /// Each kernel's batches, encoded, if they are to be kept.
     pub logs: Option<Vec<Vec<u8>>>,
     manifest: Manifest,
     inboxes: Vec<Vec<Input>>,
     now: Time,
     requests: u128,
-    /// How many shares of each symbol each firm has bought, less those that it has sold.
-    bought: BTreeMap<String, Vec<i64>>,
+    books: BTreeMap<String, Books>,
+}
+
+/// What a firm should own.
+struct Books {
+    cash: i64,
+    /// By the symbol's number.
+    shares: BTreeMap<usize, i64>,
 }
 
 impl Exchange {
@@ -74,6 +83,7 @@ impl Exchange {
         Ok(Self {
             manifest: apps.pop().context("Tidewater was refused")?.manifest,
             inboxes: vec![Vec::new(); kernels.len()],
+            cpu_by_kernel: vec![Duration::ZERO; kernels.len()],
             kernels,
             cut_off: None,
             acks_wait: false,
@@ -81,7 +91,7 @@ impl Exchange {
             logs: None,
             now: Time(1_800_000_000_000),
             requests: 0,
-            bought: BTreeMap::new(),
+            books: BTreeMap::new(),
         })
     }
 
@@ -97,11 +107,21 @@ impl Exchange {
         ids.filter(|id| self.home(&ActorId::new(actor_type, id)) == kernel).take(count).collect()
     }
 
-    pub fn open_firm(&mut self, id: &str, symbols: usize) -> Result<()> {
+    pub fn open_firm(&mut self, id: &str, symbols: Range<usize>) -> Result<()> {
         let holdings: BTreeMap<_, _> =
-            (0..symbols).map(|symbol| (format!("S{symbol}"), OPENING_SHARES)).collect();
+            symbols.clone().map(|symbol| (format!("S{symbol}"), OPENING_SHARES)).collect();
         self.call("firm", id, "open", &json!({"cash": OPENING_CASH, "holdings": holdings}))?;
-        self.bought.insert(id.into(), vec![0; symbols]);
+        let shares = symbols.map(|symbol| (symbol, OPENING_SHARES)).collect();
+        self.books.insert(id.into(), Books { cash: OPENING_CASH, shares });
+        self.expect(1, &Value::Null)
+    }
+
+    /// Gives a firm a branch on every kernel, unless the app is the first protocol's, which has none.
+    pub fn split_firm(&mut self, id: &str) -> Result<()> {
+        if self.is_first_protocol()? {
+            return Ok(());
+        }
+        self.call("firm", id, "split", &Value::Null)?;
         self.expect(1, &Value::Null)
     }
 
@@ -131,8 +151,11 @@ impl Exchange {
         for Contract { id, buyer, seller, symbol } in contracts {
             self.ask_to_settle(&id)?;
             self.spent.own_trades += u64::from(buyer == seller);
-            self.bought.get_mut(&buyer).context("no such buyer")?[symbol] += 1;
-            self.bought.get_mut(&seller).context("no such seller")?[symbol] -= 1;
+            for (firm, bought) in [(buyer, 1), (seller, -1)] {
+                let books = self.books.get_mut(&firm).context("no such firm")?;
+                books.cash -= bought * PRICE;
+                *books.shares.entry(symbol).or_default() += bought;
+            }
         }
         Ok(())
     }
@@ -192,10 +215,14 @@ impl Exchange {
         Ok(BranchResults { results: results.collect::<Result<_>>()?, read })
     }
 
+    fn is_first_protocol(&self) -> Result<bool> {
+        let firm = self.manifest.actor_type("firm").context("Tidewater has firms")?;
+        Ok(firm.methods.iter().any(|method| method.name == "hold"))
+    }
+
     /// Checks that the deliveries that were spent are those of so many settlements.
     pub fn check_deliveries(&self, settlements: usize) -> Result<()> {
-        let firm = self.manifest.actor_type("firm").context("Tidewater has firms")?;
-        let is_first_protocol = firm.methods.iter().any(|method| method.name == "hold");
+        let is_first_protocol = self.is_first_protocol()?;
         let (spent, settlements) = (self.spent.deliveries, settlements as u64);
         let due = match is_first_protocol {
             true => 9 * settlements,
@@ -212,15 +239,15 @@ impl Exchange {
 
     /// Checks every firm's cash and shares against the trades that were settled.
     pub fn check_books(&self) -> Result<()> {
-        for (firm, bought) in &self.bought {
+        for (firm, Books { cash, shares }) in &self.books {
             let balance = self.balance(firm)?;
-            let holds = |(symbol, bought)| {
-                balance["holdings"][format!("S{symbol}")] == OPENING_SHARES + bought
+            let holds = |(symbol, qty): (&usize, &i64)| {
+                balance["holdings"][format!("S{symbol}")].as_i64().unwrap_or(0) == *qty
             };
-            let right = balance["cash"] == OPENING_CASH - bought.iter().sum::<i64>() * PRICE
-                && bought.iter().enumerate().all(holds)
+            let right = balance["cash"] == *cash
+                && shares.iter().all(holds)
                 && balance["notices_out_of_order"] == 0;
-            ensure!(right, "firm/{firm} bought {bought:?}, but has {balance}");
+            ensure!(right, "firm/{firm} should have {cash} and {shares:?}, but has {balance}");
         }
         Ok(())
     }
@@ -268,6 +295,7 @@ impl Exchange {
         let outputs = self.kernels[kernel].run(&batch)?;
         let cpu = cpu_time() - start;
         self.spent.cpu += cpu;
+        self.cpu_by_kernel[kernel] += cpu;
         self.spent.longest_batch = self.spent.longest_batch.max(cpu);
         self.spent.batches += 1;
         self.spent.deliveries += outputs.deliveries;

@@ -44,6 +44,9 @@ struct Options {
     /// How many milliseconds of peak traffic make one batch in the `node` workload.
     #[arg(long, default_value_t = 1)]
     batch_ms: usize,
+    /// In the `node` workload, puts every contract beside its buyer, as `--skew moving` does in a cluster.
+    #[arg(long)]
+    beside_buyer: bool,
     /// `tidewater`, or `tidewater-nine` for its first protocol.
     #[arg(long, default_value = "tidewater")]
     app: String,
@@ -60,7 +63,7 @@ enum Workload {
     Streams,
     /// Settlements among 2,000,000 contracts and 30,000 firms, and the memory of a contract.
     Large,
-    /// The same as a node sees them at peak: 64 kernels, small batches, and checkpoints.
+    /// The same as a node sees them at peak: 64 kernels, split firms, small batches, and checkpoints.
     Node,
     /// A firm with 2,000 symbols and 10,000 open holds, against one with a symbol and no holds.
     BigFirm,
@@ -79,7 +82,8 @@ enum Workload {
 }
 
 fn main() -> Result<()> {
-    let Options { workload, settlements, contracts, batch_ms, app, module } = Options::parse();
+    let Options { workload, settlements, contracts, batch_ms, beside_buyer, app, module } =
+        Options::parse();
     let Some(workload) = workload else {
         // Memory that one workload has freed would hide what the next one needs.
         for name in Workload::value_variants().iter().filter_map(Workload::to_possible_value) {
@@ -98,7 +102,8 @@ fn main() -> Result<()> {
         Workload::Streams => bench.market("1,000 actors on 4 kernels", 4, 100, 900),
         Workload::Large => bench.market(&format!("{contracts} contracts"), 1, 30_000, contracts),
         Workload::Node => {
-            node::run(bench.exchange(&Settings::new(64))?, contracts, settlements, batch_ms)
+            let market = node::Market { contracts, beside_buyer };
+            node::run(bench.exchange(&Settings::new(64))?, market, settlements, batch_ms)
         }
         Workload::BigFirm => {
             bench.one_firm("a firm with 1 symbol, no holds", 1, 0)?;
@@ -128,7 +133,7 @@ impl Bench {
         // The window is short, so that keys are dropped as fast as they come, as they are in service.
         let mut exchange =
             self.exchange(&Settings { key_window_ms: 50, ..Settings::new(kernels) })?;
-        (0..firms).try_for_each(|firm| exchange.open_firm(&format!("f{firm}"), 1))?;
+        (0..firms).try_for_each(|firm| exchange.open_firm(&format!("f{firm}"), 0..1))?;
         let contract = |number: usize| Contract {
             id: format!("c{number}"),
             buyer: format!("f{}", number % firms),
@@ -167,7 +172,7 @@ impl Bench {
         let mut exchange = self.exchange(&settings)?;
         exchange.cut_off = Some(1);
         let firms = exchange.ids_on(0, "firm", "f", 2);
-        firms.iter().try_for_each(|firm| exchange.open_firm(firm, symbols))?;
+        firms.iter().try_for_each(|firm| exchange.open_firm(firm, 0..symbols))?;
         let (buyer, seller) = (firms[0].clone(), exchange.ids_on(1, "firm", "f", 1).remove(0));
         let ids = exchange.ids_on(0, "contract", "stuck", holds);
         let contract = |id: &String| Contract {
@@ -207,7 +212,7 @@ impl Bench {
 
     fn flood(&self) -> Result<()> {
         let mut exchange = self.exchange(&Settings::new(1))?;
-        exchange.open_firm("f0", 1)?;
+        exchange.open_firm("f0", 0..1)?;
         let count = 10 * self.settlements as u64;
         for (name, count, spin) in [("a notice", count, 0), ("with 100,000 turns", 1000, 100_000)] {
             exchange.spent = Spent::default();

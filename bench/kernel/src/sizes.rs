@@ -4,17 +4,18 @@
 //! figures are exact from run to run, which makes them good for comparing two encodings.
 
 use anyhow::Result;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
 use crate::exchange::{Exchange, Spent};
-use crate::node::{REQUESTS_PER_STEP, contract, open};
+use crate::node::{Market, REQUESTS_PER_STEP};
 
 const ZSTD_LEVEL: i32 = 1;
 
 pub fn run(mut exchange: Exchange, contracts: usize, settlements: usize) -> Result<()> {
-    open(&mut exchange, contracts)?;
+    let market = Market { contracts, beside_buyer: false };
+    market.open(&mut exchange)?;
     let states = exchange.kernels.iter().map(|kernel| {
         kernel.records().into_iter().flat_map(|(key, value)| [key, value]).flatten().collect()
     });
@@ -26,7 +27,7 @@ pub fn run(mut exchange: Exchange, contracts: usize, settlements: usize) -> Resu
     let mut answered = 0;
     for sent in (0..settlements).step_by(REQUESTS_PER_STEP) {
         let arrivals = (sent..settlements).take(REQUESTS_PER_STEP);
-        exchange.trade(arrivals.map(|_| contract(random.random_range(0..contracts))))?;
+        exchange.trade(arrivals.map(|_| market.pick(&mut random)))?;
         answered += exchange.step(&settled)?;
     }
     exchange.expect(settlements - answered, &settled)?;
