@@ -24,6 +24,24 @@ each part gives a sum with every confirmed change in it, each once. Two things c
 The plan was the second. The third promises less: a spend may be seen without the credit that paid for it, so long as both were unconfirmed
 when the read was sent and the sum is not negative. The home is read last because only it knows whether a branch has closed since it was read.
 
+## The last read needs no consensus
+
+The last read was linearizable at first, and the p99 missed its target. But a branch opens and closes only on a message from the home. So any state of
+the home will do that is as fresh as a linearizable read, and has sent all that the branches had received. An earlier state would take a branch that has
+closed for one that has yet to open, and leave out its accounts.
+
+| The bound | Cost | Why not |
+|---|---|---|
+| The last batch of the home's kernel that each branch's kernel has taken a packet from | One more number for each stream, in the checkpoint and the hash | It adds state that only reads use |
+| **The number of the last message that each has received from it** | None in the state, which has these numbers | Chosen |
+
+A replica cannot wait for a message's number as it can for a batch, so the kernel refuses if it has not sent that many, and the door then reads
+linearizably. That should be rare, since a leader has run every batch whose packets it has sent. The branch on the home's own kernel uses no stream, so its
+bound is the batch at which it was read.
+
+A forced recovery sets both kinds of number back. So each branch also names the era of the home's kernel that it knows, and any other era than the
+home's is refused too. Without a branch on the home's kernel nothing names the era of a batch, so the end of a merge is read linearizably.
+
 ## Where it runs
 
 The door of the home's kernel makes the reads (`crates/node/src/combined`), so the server, the simulator and the test kit run the same code.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, BranchRead, BranchResults, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident,
-    KernelId, LogbookEntry, Packet, Portrait, Problem, Recovery, RequestId, Revision, Since,
-    Standing, StreamPosition, Traffic, Version,
+    KernelId, LogbookEntry, Packet, Portrait, Problem, Received, Recovery, RequestId, Revision,
+    Since, Standing, StreamPosition, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -73,7 +73,7 @@ pub enum Query {
     Events(Since),
     /// Which calls to the outside have no answer yet?
     Fetches,
-    /// Run a view of an actor's branch on this kernel. The answer is [`Answer::View`].
+    /// Run a view of an actor's branch on this kernel. The answer is [`Answer::Branch`], unless the view fails.
     Branch {
         /// The actor, not its branch.
         actor: ActorId,
@@ -94,6 +94,9 @@ pub enum Query {
         argument: Bytes,
         /// What the branches answered.
         branches: Box<BranchResults>,
+        /// What their kernels had received from this one, in the order of the kernels. The query is refused if
+        /// this kernel has not sent all that. A linearizable read may leave it empty.
+        received: Box<[Received]>,
     },
 }
 
@@ -145,6 +148,8 @@ pub enum Answer {
     Refused(Problem),
     /// The view is of a split actor, and has a result only once the branches have been read.
     NeedsBranches(BranchRead),
+    /// The result of a branch's view as CBOR, and what its kernel has received from the home's.
+    Branch(Bytes, Received),
 }
 
 /// What has become of a request.

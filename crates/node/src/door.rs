@@ -102,8 +102,8 @@ impl Door {
         while let Some((id, reply)) = cx.step_replies.pop_front() {
             self.combined.hear(cx, id, reply);
         }
-        for StepRead { id, kernel, query, deadline } in self.combined.poll(cx) {
-            let read = Operation::Read(query, Freshness::Linearizable);
+        for StepRead { id, kernel, query, freshness, deadline } in self.combined.poll(cx) {
+            let read = Operation::Read(query, freshness);
             self.begin(cx, (Waiter::Step(id), deadline), kernel, read, false);
         }
     }

@@ -171,11 +171,11 @@ pub(crate) fn combination(
         panic!("{view:?} has no branches");
     };
     let result = |answer| match answer {
-        Answer::View(Ok(result)) => result,
+        Answer::Branch(result, _) => result,
         other => panic!("a branch of {actor} answers {other:?}"),
     };
     let branches = Box::new(BranchResults { read, results: answers.map(result).collect() });
-    Query::Combine { principal, actor, view, argument, branches }
+    Query::Combine { principal, actor, view, argument, branches, received: [].into() }
 }
 
 /// A value as CBOR.

@@ -77,7 +77,7 @@ impl Cluster {
     pub fn read_branch(&self, name: &str, read: &BranchRead, kernel: usize) -> bytes::Bytes {
         let (actor, BranchRead { view, argument, .. }) = (actor(name), read.clone());
         match self.query(kernel, &Query::Branch { actor, view, argument }) {
-            Answer::View(Ok(result)) => result,
+            Answer::Branch(result, _) => result,
             other => panic!("branch {kernel} of {name}: {other:?}"),
         }
     }
@@ -85,7 +85,10 @@ impl Cluster {
     pub fn combine(&self, name: &str, view: &str, branches: BranchResults) -> Answer {
         let (principal, actor, branches) = ("exchange".into(), actor(name), Box::new(branches));
         let (home, view, argument) = (self.home(&actor), view.into(), encode(&()));
-        self.query(home, &Query::Combine { principal, actor, view, argument, branches })
+        self.query(
+            home,
+            &Query::Combine { principal, actor, view, argument, branches, received: [].into() },
+        )
     }
 
     pub fn assert_no_incidents(&self) {

@@ -2,7 +2,8 @@
 //!
 //! A view that answers [`Answer::NeedsBranches`](crank_kernel::Answer::NeedsBranches) is finished here, in a
 //! *pass*: every branch is read, and when all have answered the home's view runs with their results. Each
-//! step is a linearizable read that goes through the door.
+//! step is a read that goes through the door. All but the last are linearizable. The last only has to see the home
+//! no earlier than the branches did, so it needs no round of consensus of its own.
 //!
 //! Identical reads share a pass, but only one that begins after they have arrived. So each is as fresh as
 //! if it were alone. Passes overlap, so that a reader does not wait for the slowest kernel twice.
@@ -19,12 +20,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{ActorId, BranchRead, BranchResults, Code, KernelId, Problem, Query};
+use crank_kernel::{ActorId, BranchRead, Code, KernelId, Problem, Query};
 
-use self::pass::{Pass, Progress};
+use self::pass::{Combine, Pass, Progress};
 use crate::context::Context;
 use crate::step::{Step, StepId};
-use crate::{Effect, Instant, Remark, Reply, Ticket};
+use crate::{Effect, Freshness, Instant, Remark, Reply, Ticket};
 
 /// The time between the starts of two passes for one read, for each branch. However many clients send that
 /// read, it then costs 8,000 reads of branches a second. With 64 kernels, a reader waits up to 8 ms.
@@ -57,11 +58,12 @@ pub struct Reader {
     pub deadline: Instant,
 }
 
-/// A linearizable read for the door to make. It must get exactly one reply, by about the deadline.
+/// A read for the door to make. It must get exactly one reply, by about the deadline.
 pub struct StepRead {
     pub id: StepId,
     pub kernel: KernelId,
     pub query: Query,
+    pub freshness: Freshness,
     pub deadline: Instant,
 }
 
@@ -136,11 +138,12 @@ impl CombinedReads {
         }
         match progress {
             Progress::Wait => {}
-            Progress::Combine(results) => {
+            Progress::Combine(combine) => {
+                let freshness = combine.freshness;
                 let (kernel, deadline) = (running.read.home, running.deadline);
                 let (id, query) =
-                    (StepId { step: Step::Combine, ..id }, running.read.with(results));
-                self.send(StepRead { id, kernel, query, deadline });
+                    (StepId { step: Step::Combine, ..id }, running.read.with(combine));
+                self.send(StepRead { id, kernel, query, freshness, deadline });
             }
             Progress::Again(wanted) => {
                 if id.step == Step::Combine {
@@ -232,9 +235,14 @@ impl CombinedReads {
         cx.tally.passes += 1;
         self.last_pass += 1;
 
-        let pass = self.last_pass;
-        let step_read =
-            |step, kernel, query| StepRead { id: StepId { pass, step }, kernel, query, deadline };
+        let (pass, freshness) = (self.last_pass, Freshness::Linearizable);
+        let step_read = |step, kernel, query| StepRead {
+            id: StepId { pass, step },
+            kernel,
+            query,
+            freshness,
+            deadline,
+        };
         self.send(step_read(Step::Check, read.home, ViewRead::clone(&read).into()));
         for number in 0..wanted.branches {
             let (view, argument) = (wanted.view.clone(), wanted.argument.clone());
@@ -277,9 +285,9 @@ impl ViewRead {
         Some(Self { home, actor, view, principal, argument: argument.clone() })
     }
 
-    fn with(&self, results: BranchResults) -> Query {
+    fn with(&self, Combine { results, received, .. }: Combine) -> Query {
         let Self { actor, view, principal, argument, .. } = self.clone();
-        Query::Combine { principal, actor, view, argument, branches: Box::new(results) }
+        Query::Combine { principal, actor, view, argument, branches: Box::new(results), received }
     }
 }
 

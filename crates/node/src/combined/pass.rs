@@ -1,21 +1,35 @@
 //! One attempt at a combined read: the branches, and then the home.
 
-use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem};
+use crank_kernel::{
+    Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem, Received,
+};
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::step::Step;
-use crate::{Combined, Reply};
+use crate::{Combined, Freshness, Reply};
 
 /// What a pass wants after a step has ended.
 pub enum Progress {
     Wait,
-    /// The home is to be read with these.
-    Combine(BranchResults),
+    Combine(Combine),
     /// The readers need another pass, which reads this.
     Again(BranchRead),
     /// The view has answered without branches.
     Plain(Reply),
     End(Reply),
+}
+
+/// How the home is to be read.
+pub struct Combine {
+    pub results: BranchResults,
+    pub received: Box<[Received]>,
+    pub freshness: Freshness,
+}
+
+impl Combine {
+    fn linearizable(results: BranchResults) -> Self {
+        Self { results, received: [].into(), freshness: Freshness::Linearizable }
+    }
 }
 
 pub struct Pass {
@@ -25,6 +39,8 @@ pub struct Pass {
     /// By kernel. Empty once the home is being read.
     replies: Vec<Option<Reply>>,
     batches: Vec<BatchIndex>,
+    /// The branches' results, while the home is being read in a way that it may refuse.
+    kept: Option<BranchResults>,
     missing: usize,
     has_failed: bool,
     bytes: usize,
@@ -34,7 +50,16 @@ impl Pass {
     pub fn new(read: BranchRead) -> Self {
         let missing = read.branches as usize;
         let (replies, batches) = (vec![None; missing], Vec::new());
-        Self { read, checked: None, replies, batches, missing, has_failed: false, bytes: 0 }
+        Self {
+            read,
+            checked: None,
+            replies,
+            batches,
+            kept: None,
+            missing,
+            has_failed: false,
+            bytes: 0,
+        }
     }
 
     /// The size of the results that it has been given.
@@ -72,6 +97,13 @@ impl Pass {
                 let branches = self.batches.as_slice().into();
                 Progress::End(Reply::Combined(Combined { result, batch, branches }))
             }
+            // The replica is behind the branches, or a forced recovery has set its numbers back.
+            (Step::Combine, Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _))
+                if problem.code == Code::Unavailable
+                    && let Some(results) = self.kept.take() =>
+            {
+                Progress::Combine(Combine::linearizable(results))
+            }
             (_, reply) => Progress::End(refusal(home, reply)),
         }
     }
@@ -88,27 +120,36 @@ impl Pass {
             return Progress::Wait;
         };
         let mut results = Vec::with_capacity(self.replies.len());
+        let mut received = Vec::with_capacity(self.replies.len());
         for reply in std::mem::take(&mut self.replies).into_iter().flatten() {
             match reply {
-                Reply::Read(Answer::View(Ok(result)), batch) => {
+                Reply::Read(Answer::Branch(result, from_home), batch) => {
                     results.push(result);
+                    received.push(from_home);
                     self.batches.push(batch);
                 }
-                Reply::Read(Answer::View(result), _) => {
+                Reply::Read(Answer::View(result @ Err(_)), _) => {
                     let failed = Combined { result, batch, branches: [].into() };
                     return Progress::End(Reply::Combined(failed));
                 }
                 reply => return Progress::End(refusal(home, reply)),
             }
         }
-        Progress::Combine(BranchResults { read: self.read.clone(), results })
+        let results = BranchResults { read: self.read.clone(), results };
+        // Only the branch on the home's kernel says which era a batch of that kernel belongs to.
+        let Some(&own) = self.batches.get(home.0 as usize) else {
+            return Progress::Combine(Combine::linearizable(results));
+        };
+        self.kept = Some(results.clone());
+        let freshness = Freshness::AtLeast(batch.max(own));
+        Progress::Combine(Combine { results, received: received.into(), freshness })
     }
 }
 
-/// The size of a view's result, if it has one.
+/// The size of a branch's result, if it has one.
 fn size_of(reply: &Reply) -> Option<usize> {
     match reply {
-        Reply::Read(Answer::View(Ok(result)), _) => Some(result.len()),
+        Reply::Read(Answer::Branch(result, _), _) => Some(result.len()),
         _ => None,
     }
 }

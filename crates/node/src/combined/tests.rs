@@ -1,5 +1,5 @@
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{Answer, BatchIndex, Time};
+use crank_kernel::{Answer, BatchIndex, Era, Received, Time};
 
 use super::*;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
@@ -55,7 +55,7 @@ impl Rig {
         self.hear(&steps[0], needs(3));
         for step in &steps[1..] {
             assert!(self.poll_after(0).is_empty(), "the home is read before a branch has answered");
-            self.hear(step, result(&[step.kernel.0 as u8], 10 + u64::from(step.kernel.0)));
+            self.hear(step, part(&[step.kernel.0 as u8], 10 + u64::from(step.kernel.0)));
         }
         self.poll_after(0).pop().unwrap()
     }
@@ -93,6 +93,12 @@ fn needs(branches: u32) -> Reply {
 
 fn result(bytes: &[u8], batch: u64) -> Reply {
     Reply::Read(Answer::View(Ok(Bytes::copy_from_slice(bytes))), BatchIndex(batch))
+}
+
+/// A branch's answer, from a kernel that has received as many messages as it has run batches.
+fn part(bytes: &[u8], batch: u64) -> Reply {
+    let received = Received { era: Era(0), number: batch };
+    Reply::Read(Answer::Branch(Bytes::copy_from_slice(bytes), received), BatchIndex(batch))
 }
 
 fn unavailable() -> Reply {
@@ -154,9 +160,36 @@ fn a_branch_that_has_merged_is_not_waited_for() {
     rig.join(1);
     let steps = rig.poll_after(0);
     rig.hear(&steps[3], unavailable());
-    rig.hear(&steps[1], result(b"0", 1));
+    rig.hear(&steps[1], part(b"0", 1));
     rig.hear(&steps[0], needs(1));
-    assert!(matches!(rig.poll_after(0)[..], [StepRead { query: Query::Combine { .. }, .. }]));
+    let steps = rig.poll_after(0);
+    assert!(matches!(steps[..], [StepRead { query: Query::Combine { .. }, .. }]));
+    // The home's kernel has no branch left that could name its era.
+    assert_eq!(steps[0].freshness, Freshness::Linearizable);
+}
+
+#[test]
+fn the_home_is_read_no_earlier_than_the_branches_saw_it_or_else_linearizably() {
+    let bound = |step: &StepRead| {
+        let Query::Combine { received, branches, .. } = &step.query else { panic!() };
+        assert_eq!(branches.results.concat(), [0, 1, 2]);
+        (step.freshness, Vec::from_iter(received.iter().map(|it| it.number)))
+    };
+    let behind = Answer::Refused(Problem::new(Code::Unavailable, "behind"));
+    for refusal in [unavailable(), Reply::Read(behind, BatchIndex(11))] {
+        let mut rig = Rig::new();
+        rig.join(1);
+        let steps = rig.poll_after(0);
+        assert!(steps.iter().all(|step| step.freshness == Freshness::Linearizable));
+        let last = rig.answer_branches(&steps);
+        assert_eq!(bound(&last), (Freshness::AtLeast(BatchIndex(11)), vec![10, 11, 12]));
+
+        rig.hear(&last, refusal);
+        let last = rig.poll_after(0).pop().unwrap();
+        assert_eq!(bound(&last), (Freshness::Linearizable, vec![]));
+        rig.hear(&last, unavailable());
+        assert_eq!(rig.refusals(), [(1, Code::Unavailable)]);
+    }
 }
 
 #[test]
@@ -194,8 +227,8 @@ fn results_and_steps_have_limits() {
     let mut rig = Rig::new();
     rig.join(1);
     let (steps, half) = (rig.poll_after(0), vec![0; BRANCH_RESULTS_BYTES_MAX / 2 + 1]);
-    rig.hear(&steps[1], result(&half, 1));
-    rig.hear(&steps[2], result(&half, 1));
+    rig.hear(&steps[1], part(&half, 1));
+    rig.hear(&steps[2], part(&half, 1));
     assert_eq!((rig.refusals(), rig.reads.held_bytes), (vec![(1, Code::TooLarge)], 0));
 
     // Two steps of that pass still take room at the door.
