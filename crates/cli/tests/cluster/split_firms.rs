@@ -11,7 +11,8 @@ use crank_harness::{Cluster, Setup};
 use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Settlement, Status, Trade};
 
-use crate::stage::{CALM, body, crank, expect_notices, post, problem, setup};
+use crate::archive::{offline, passes, path};
+use crate::stage::{CALM, body, crank, expect_notices, fresh_id, hosts, post, problem, setup};
 
 const CASH: u64 = 1_000_000;
 const SHARES: u64 = 100_000;
@@ -70,7 +71,8 @@ impl Market {
     fn check(&self, cluster: &Cluster) {
         for (firm, (cash, shares)) in self.firms.iter().zip(self.books) {
             let has: Balance = cluster.result(&actors::balance(firm)).unwrap();
-            assert_eq!((has.cash, has.holdings["S"], has.open_holds), (cash, shares, 0), "{firm}");
+            let owned = has.holdings.get("S").copied().unwrap_or(0);
+            assert_eq!((has.cash, owned, has.open_holds), (cash, shares, 0), "{firm}");
         }
     }
 
@@ -242,6 +244,121 @@ fn a_cluster_that_is_restored_with_split_firms_trades_on_and_merges() {
     for firm in [0, 1] {
         market.call(&new, firm, "merge");
         assert!(market.branches(&new, firm).is_empty());
+    }
+    market.check(&new);
+    new.audit(&new.folder().join("export")).unwrap();
+}
+
+/// Whether an export ends with a message of this request on its way to this kernel, with this word in it.
+fn is_pending(cluster: &Cluster, export: &str, request: &str, kernel: u32, word: &str) -> bool {
+    let trace = offline(cluster, &["trace", export, request]).1;
+    let mut pending = trace["pending"].as_array().into_iter().flatten();
+    pending.any(|it| it["kernel"] == kernel && it.to_string().contains(&format!("\"{word}\"")))
+}
+
+/// Each kernel has a node of its own. Paused branches hold messages back until the network is cut, so that
+/// their answers, and all that new trades send, are certain to be between kernels in the export.
+#[test]
+fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_kernels() {
+    let mut old = calm().shape(3, 3, 1).start().unwrap();
+    let (archive, export) = (path(&old, "archive"), path(&old, "export"));
+    old.all().into_iter().for_each(|node| old.set_flag(node, "--archive", &archive).unwrap());
+    let network = old.interpose().unwrap();
+    let kernels = old.wait_until_serving().unwrap().kernels;
+    let nodes = [0, 1, 2].map(|kernel| hosts(&kernels[kernel])[0]);
+    let mut market = Market::open(&old);
+    market.trade(&old, 0..150);
+
+    // A request is sent to the node of its own kernel, which takes it even when it is cut off.
+    let mut begun = Vec::new();
+    let mut begin = |old: &Cluster, market: &mut Market, buyer: usize, qty: u64| {
+        let key = format!("k{}", begun.len());
+        let headers = [("prefer", "respond-async"), ("idempotency-key", &key)];
+        let path = format!("contract/{}/settle", market.contract(buyer));
+        let trade = json!({"qty": qty, "price": PRICE}).to_string();
+        let saved = body(&post(old, nodes[(buyer + 1) % 3], &path, &headers, &trade), 202);
+        let request = saved["request"].as_str().unwrap().to_owned();
+        begun.push((request.clone(), market.book(buyer, qty).key(key)));
+        request
+    };
+    let paused = [(1, 0), (0, 2)].map(|(firm, kernel)| {
+        (format!("{}@branch-{kernel}", market.name(firm)), old.node(nodes[kernel]).url.clone())
+    });
+    paused.iter().for_each(|(vat, _)| drop(crank(&old, &["vat", "pause", vat])));
+
+    // The first firm holds its cash while the second recalls its shares, from a paused branch too.
+    let recalling = begin(&old, &mut market, 0, SHARES * 9 / 10);
+    let state = format!("/v1/state/{}", market.name(1));
+    let awaits_one = |old: &Cluster| {
+        let maps = body(&old.get(1, &state).unwrap(), 200)["maps"].take();
+        let mut rows = maps.as_array()?.iter().flat_map(|it| it["rows"].as_array()).flatten();
+        rows.any(|it| it["value"]["recall"]["awaited"] == 1).then_some(())
+    };
+    old.wait_for("the other branches to return their rights", awaits_one).unwrap();
+    // The first firm's paused branch is to decide a trade, and is the first to be merged.
+    let deciding = begin(&old, &mut market, 2, 7);
+    let holds = |old: &Cluster| {
+        let has: Balance = old.result(&actors::balance(&market.firms[2])).unwrap();
+        (has.open_holds == 1).then_some(())
+    };
+    old.wait_for("the third firm's hold", holds).unwrap();
+    let merge = Request::call("firm", &market.firms[0], "merge").until_saved();
+    let merge = old.send(&merge).unwrap().request.unwrap();
+    // A stream keeps its order, so what these follow has arrived.
+    for (from, to) in [(0, 2), (1, 0)] {
+        let drill = fresh_id(&old, from, "drill");
+        expect_notices(&mut old, &drill, &market.firms[to], 0);
+    }
+
+    network.cut(nodes.iter().flat_map(|&from| nodes.map(|to| (from, to))));
+    paused.iter().for_each(|(vat, url)| drop(crank(&old, &["vat", "resume", vat, "--url", url])));
+    let unheard = begin(&old, &mut market, 2, 11);
+    // The third firm holds its shares, and the second's branch must ask its home for so much cash.
+    let asking = begin(&old, &mut market, 1, SHARES * 6 / 10);
+
+    let between = [
+        (&recalling, 1, "return"),
+        (&merge, 0, "absorb"),
+        (&deciding, 0, "reply"),
+        (&unheard, 2, "exchange"),
+        (&asking, 1, "change"),
+    ];
+    let has_all = |old: &Cluster| {
+        let (status, _) = offline(old, &["history", "export", &export, "--from", &archive]);
+        let has =
+            |&(it, kernel, word): &(&String, _, _)| is_pending(old, &export, it, kernel, word);
+        (status == 0 && between.iter().all(has)).then_some(())
+    };
+    old.wait_for("the archive to have all that", has_all).unwrap();
+    old.kill(&old.all()).unwrap();
+    let in_flight = passes(&old, &["replay", &export])["streams"]["in_flight"].as_u64();
+    assert!(in_flight >= Some(between.len() as u64), "{in_flight:?}");
+
+    // Nobody sends anything again until each request has ended by itself.
+    let mut new = calm().without_app().flags(["--restore", &export]).start().unwrap();
+    let mut result_of = |request: &str| {
+        let ask = |new: &Cluster| new.get(1, &format!("/v1/requests/{request}")).ok();
+        let ended = new.wait_for(request, |new| ask(new).filter(|it| it.status != 202));
+        body(&ended.unwrap(), 200)["result"].take()
+    };
+    for (request, _) in &begun {
+        assert_eq!(result_of(request), json!({"status": "settled"}));
+    }
+    result_of(&merge);
+    market.check(&new);
+    assert_eq!([0, 1].map(|firm| market.branches(&new, firm).len()), [0, 3]);
+    for (request, again) in &begun {
+        assert_eq!(new.send(again).unwrap().request.as_ref(), Some(request));
+    }
+
+    // No right was lost or doubled: each firm can sell all of its shares, and not one more.
+    for seller in [1, 2, 0] {
+        let (buyer, shares) = ((seller + 2) % 3, market.books[seller].1);
+        let sell = |qty| actors::settle(market.contract(buyer), Trade { qty, price: 0 });
+        let status = |qty| new.result::<Settlement>(&sell(qty)).unwrap().status;
+        assert_eq!([shares + 1, shares].map(status), [Status::Rejected, Status::Settled]);
+        market.books[seller].1 = 0;
+        market.books[buyer].1 += shares;
     }
     market.check(&new);
     new.audit(&new.folder().join("export")).unwrap();
