@@ -368,3 +368,7 @@ A branch could not have ignored the message, since it keeps nothing once it has 
 
 **Not fixed: a kernel can stay shut after it was vouched for** (seed 9216064 at `798341a`, the only failure of another 20,000). Two of three disks were wiped while
 kernel 1 had no checkpoint yet. It still said that it was shut a minute after the operator's command, and the other three kernels waited for it. The cause is not known.
+
+**Tidewater opened contracts that could never trade.** A party's id could be longer than 255 bytes or be a branch's name, and a symbol could be too long for
+a row's key. Each `settle` then failed, and the contract's id was used up. `open` now fails and names the field. The test in `terms` opened such a contract
+before the fix. `tidewater-nine` is kept as it was, and still opens them.

@@ -247,4 +247,14 @@ Its eight firms now split under its load, and their trades then cross no stream.
 had nothing in flight. The test now deploys `tidewater-nine`, which is the app that it was written for. Its load, limits and assertions are unchanged.
 
 Someone who did not write the change read it. *The test was wrong,* since it needs trades that cross kernels, and *it is as strict* as before. But no test now
-restores today's app in the middle of trading, with holds, recalls or a merge in flight: the one in `split_firms` restores a quiet cluster. That test is still to be written.
+restores today's app in the middle of trading, with holds, recalls or a merge in flight: the one in `split_firms` restores a quiet cluster. `split_firms` now has that test too. It cuts the network, and requires
+that its export has returned rights, a merged branch's accounts, a branch's question to its home, an `exchange` and a settled trade's reply between kernels.
+
+## Contracts that can never trade
+
+**`a_broken_hold_fails_the_trade_cleanly_even_if_the_other_firm_is_not_open`** broke the hold with a symbol of 5,000 bytes, and ran on both protocols.
+Today's Tidewater no longer opens such a contract. The test stays as it was for `tidewater-nine`. For today's app it is now in the kernel's `trades`,
+where a trap breaks the crank of the hold, and it demands the same.
+
+**`a_client_cannot_reach_a_branch_or_the_escrow`** opened contracts with a branch as a party, and required their trades to fail. It now requires `open` to fail.
+The kernel's own refusal, which those trades met, is tested by the new `an_actor_cannot_look_for_a_branch`. Nobody else has checked these two changes yet.

@@ -50,6 +50,7 @@ mod join;
 mod key;
 mod map;
 mod migration;
+mod names;
 mod question;
 mod root;
 mod scan;
@@ -69,6 +70,7 @@ pub use join::{Branch, join, join_all};
 pub use key::{Key, WriteKey};
 pub use map::{Map, MapName};
 pub use migration::Migration;
+pub use names::{check_asset, check_id};
 pub use scan::Scan;
 
 #[cfg(doctest)]

@@ -1,9 +1,11 @@
 //! An agreement between two firms to trade one symbol.
 
-use crankworks::{Answer, Call, Caller, Context, Location, Result, ensure};
+use crankworks::{
+    Answer, Call, Caller, Context, Location, Result, bail, check_asset, check_id, ensure,
+};
 
 use crate::firm::{Exchange, Objection};
-use crate::leg::Leg;
+use crate::leg::{Leg, shares_of};
 use crate::party::{is_firm, require_exchange, require_firm};
 use crate::{Amount, Firm};
 
@@ -74,10 +76,12 @@ pub struct Summary {
 /// Settles trades between two firms.
 #[crankworks::actor(vats = 4096, beside = Firm)]
 impl Contract {
-    /// Opens the contract. Fails if it is already open, or if its id is `FIRM:NAME` and there is no such firm.
+    /// Opens the contract. Fails if it is already open, if a party or the symbol has a name that can never trade,
+    /// or if its id is `FIRM:NAME` and there is no such firm.
     #[public]
     fn open(ctx: Context<Self>, terms: Terms) -> Result<Self> {
         require_exchange(ctx.caller());
+        terms.check()?;
         if let Some((firm, _)) = ctx.id().split_once(':')
             // Its own firms may open later, as for any contract.
             && firm != terms.buyer
@@ -136,6 +140,19 @@ impl Contract {
 }
 
 impl Terms {
+    fn check(&self) -> Result<()> {
+        for (field, verdict) in [
+            ("buyer", check_id(&self.buyer)),
+            ("seller", check_id(&self.seller)),
+            ("symbol", check_asset(&shares_of(&self.symbol))),
+        ] {
+            if let Err(why) = verdict {
+                bail!("the {field} can never trade: {why}");
+            }
+        }
+        Ok(())
+    }
+
     /// Picks the firm that goes first.
     ///
     /// One on this kernel is best, since the call to it takes no commit. A branch is best second: it is near

@@ -116,9 +116,20 @@ fn a_client_cannot_reach_a_branch_or_the_escrow() {
     }
     // Nor by way of a contract's terms.
     for (buyer, seller) in [(&branch, &firm), (&firm, &branch), (&branch, &branch)] {
-        let contract = cluster.open_contract(0, buyer, seller);
-        let ticket = cluster.offer(&contract, 1, 1);
-        assert!(cluster.wait(ticket).failure().message.contains("a branch"));
+        let fate = cluster.call("contract/c", "open", &terms(buyer, seller));
+        assert!(fate.failure().message.contains("a branch"));
     }
     assert_eq!(cluster.books(&firm), (100, 100, 0));
+}
+
+/// A stock does not check the id that it is given, so this is the kernel's own refusal.
+#[test]
+fn an_actor_cannot_look_for_a_branch() {
+    let mut cluster = Cluster::new(3, &["traps"], Calm, 0);
+    cluster.call("stock/s", "open", &60).bytes();
+    cluster.call("stock/s", "split", &()).bytes();
+    cluster.drain();
+    let fate = cluster.call("stock/shop", "order", &("s@branch-0", 1));
+    assert!(fate.failure().message.contains("a branch"));
+    assert_eq!(cluster.combined::<(u64, u64)>("stock/s", "totals"), (60, 0));
 }

@@ -143,6 +143,17 @@ fn a_firm_that_offers_what_it_cannot_pay_learns_nothing_of_the_other() {
     }
 }
 
+/// A price of 2 traps the first firm in the crank of its hold, which is no choice of that firm's.
+#[test]
+fn a_broken_hold_fails_the_trade_cleanly_even_if_the_other_firm_is_not_open() {
+    let mut cluster = Cluster::new(1, &["traps"], Calm, 0);
+    let firm = cluster.open_firm(0, (10, 0), false);
+    let contract = cluster.open_contract(0, &firm, "ghost");
+    let ticket = cluster.offer(&contract, 1, 2);
+    assert!(cluster.wait(ticket).failure().message.contains("trap 1"));
+    assert_eq!(cluster.books(&firm), (10, 0, 0));
+}
+
 /// A bit of the price sets off each trap: 1 in the contract, 2 in the first firm after its hold, 4 in the second
 /// after its decision, 8 and 16 in the first before and after it ends its hold, and 32 in the contract again.
 #[test]

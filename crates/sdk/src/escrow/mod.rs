@@ -35,10 +35,9 @@ use self::store::Store;
 use self::totals::Part;
 use crate::context::context;
 use crate::encoding::{decode_stored, encode};
+use crate::names::ID_BYTES_MAX;
 use crate::{Actor, Error, Result, crank, ensure, host};
 
-/// The longest id that the kernel allows.
-const ID_BYTES_MAX: usize = 255;
 /// The shortest and the longest pause between two looks at whether a wait is over.
 const PAUSE_MS: (u64, u64) = (8, 1000);
 

@@ -4,6 +4,7 @@ mod drills;
 mod exchange;
 mod parties;
 mod settlement;
+mod terms;
 
 const APP: &str = "tidewater";
 /// How many deliveries a trade takes, and how many if its buyer is its seller.

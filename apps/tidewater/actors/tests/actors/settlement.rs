@@ -108,17 +108,6 @@ fn actors_open_once_and_are_of_no_use_before() {
     assert_eq!(exchange.books("b"), (10, 0));
 }
 
-/// A symbol too long to be a key makes the open firm's hold fail, and not by its own choice.
-#[test]
-fn a_broken_hold_fails_the_trade_cleanly_even_if_the_other_firm_is_not_open() {
-    let mut exchange = Exchange::new();
-    exchange.open_firm("b", 10, 0);
-    let terms = json!({"buyer": "b", "seller": "s", "symbol": "X".repeat(5000)});
-    exchange.call("contract/c/open", terms).unwrap();
-    assert!(settle(&mut exchange, 1, 1).unwrap_err().starts_with("Failed"));
-    assert_eq!(exchange.books("b"), (10, 0));
-}
-
 #[test]
 fn what_does_not_fit_the_schema_is_refused() {
     let mut exchange = pair((20, 0), (0, 2));
