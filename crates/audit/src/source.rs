@@ -68,16 +68,37 @@ impl<'a> Source<'a> {
         if source.inventories.is_empty() {
             return Err(ExportError::Unreachable(kernel, reason));
         }
+        source.add_spares();
         Ok(source)
     }
 
     fn add(&mut self, node: NodeId, inventory: Inventory) {
-        for &span in &inventory.spans {
+        for &span in inventory.spans.iter().filter(|_| inventory.manifest.is_some()) {
             self.segments.entry((span.last, span)).or_default().push(node);
         }
         let tail = inventory.tail.iter().flat_map(|file| Segment::decode(self.kernel, file));
         self.tails.extend(tail);
         self.inventories.push((node, inventory));
+    }
+
+    /// Adds the segments of the replicas that have no readable manifest, where the others' do not
+    /// contradict them. They may be the last intact copies, but a forced recovery may have given them up.
+    fn add_spares(&mut self) {
+        let kept = self.manifest().map(|manifest| manifest.checkpoint.batch);
+        let limit = kept.or(self.tails.first().map(|_| BatchIndex(0)));
+        for (node, inventory) in self.inventories.iter().filter(|(_, it)| it.manifest.is_none()) {
+            for &span in inventory.spans.iter().filter(|it| limit.is_none_or(|at| it.last <= at)) {
+                let from = (span.first, Span { first: BatchIndex(0), last: span.first });
+                let next = self.segments.range(from..).next();
+                if next.is_none_or(|(&(_, next), _)| next == span || next.first > span.last) {
+                    self.segments.entry((span.last, span)).or_default().push(*node);
+                }
+            }
+        }
+    }
+
+    fn has_manifest(&self, node: NodeId) -> bool {
+        self.inventories.iter().any(|(it, inventory)| *it == node && inventory.manifest.is_some())
     }
 
     pub fn settings(&self) -> &Settings {
@@ -115,7 +136,14 @@ impl<'a> Source<'a> {
         let best_copy = |(span, nodes): (Span, &[NodeId])| {
             let signed = |copy: &Segment| copy.signatures().map_or(0, |(_, all)| all.len());
             let mut best: Option<Segment> = None;
-            for copy in nodes.iter().filter_map(|&node| fetch(node, span)) {
+            let mut is_kept = false;
+            for &node in nodes {
+                // Spares come last, and never take the place of a copy that a manifest stands behind.
+                if is_kept && !self.has_manifest(node) {
+                    break;
+                }
+                let Some(copy) = fetch(node, span) else { continue };
+                is_kept = self.has_manifest(node);
                 best = [Some(copy), best].into_iter().flatten().max_by_key(signed);
                 if best.as_ref().is_some_and(|best| signed(best) > self.inventories.len() / 2) {
                     break;

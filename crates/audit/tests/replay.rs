@@ -245,6 +245,18 @@ fn an_export_takes_each_file_from_whoever_has_it_intact() {
     assert!(matches!(error, ExportError::Unreachable(..)), "{error}");
 }
 
+/// Node 3, which is asked first, holds segments that a forced recovery gave up, and its manifest is lost.
+#[test]
+fn given_up_segments_of_a_replica_without_a_manifest_are_not_exported() {
+    let given_up = [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 40, 4));
+    let mut cluster = Cluster::new(&SCRIPTS, &[30, 30]);
+    cluster.0.extend(Cluster::new(&given_up, &[40]).0);
+    cluster.0[2].iter().for_each(|(store, _)| store.put("checkpoint", "rot".into()).unwrap());
+    let store = MemoryStore::default();
+    cluster.export(&store).unwrap();
+    assert!(*store.files() == *exported().files());
+}
+
 #[test]
 fn a_second_export_adds_to_the_first_and_never_overwrites_another_history() {
     let store = MemoryStore::default();

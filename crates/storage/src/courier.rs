@@ -125,8 +125,7 @@ impl Courier {
         self.still += 1;
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
-        let mut spans = reader::spans(self.local.store())?;
-        spans.retain(|span| span.last <= kept.checkpoint.batch);
+        let spans = self.local.spans_through(kept.checkpoint.batch)?;
 
         if self.stored.is_none() || self.stored() > kept.checkpoint.batch {
             self.shared.claim()?;

@@ -35,7 +35,8 @@ pub struct Inventory {
     pub settings: Settings,
     /// Its newest kept checkpoint.
     pub manifest: Option<Manifest>,
-    /// Its segments up to that checkpoint, in order. There may be gaps.
+    /// Its segments up to that checkpoint, in order. There may be gaps. If it has neither a manifest nor a
+    /// tail, these are all that it has, and some may have been given up.
     pub spans: Vec<Span>,
     /// The checkpoints that it keeps for good, in order.
     pub landmarks: Vec<BatchIndex>,
@@ -67,19 +68,17 @@ impl Reader {
 
     /// A batch's chain hash, if the history holds it.
     pub fn hash(&self, batch: BatchIndex) -> Result<Option<Hash>, ReadError> {
-        let Some(segment) = self.holding(batch)? else { return Ok(None) };
+        let kept = self.manifest()?.map_or(BatchIndex(0), |manifest| manifest.checkpoint.batch);
+        let Some(segment) = self.holding(batch, kept)? else { return Ok(None) };
         segment.hash(batch).map_err(|damage| ReadError::Damaged(segment.span().name(), damage))
     }
 
     /// An encoded [`Inventory`]. Take the node's tail first: then the history reaches at least to its start.
     pub fn inventory(&self, tail: Vec<Recorded>) -> Result<Bytes, ReadError> {
         let (tail, manifest) = (self.tail(&tail)?.map(|tail| tail.encode()), self.manifest()?);
-        let (mut spans, mut landmarks) = (spans(&*self.store)?, landmark::list(&*self.store)?);
-        // A segment is written before its manifest. If a crash came between the two, a forced recovery
-        // may have given up its batches since. If they still stand, the tail has them.
-        if let Some(manifest) = &manifest {
-            spans.retain(|span| span.last <= manifest.checkpoint.batch);
-        }
+        let kept = kept_at_most(manifest.as_ref(), tail.is_some());
+        let (mut spans, mut landmarks) = (self.spans_through(kept)?, landmark::list(&*self.store)?);
+        landmarks.retain(|&batch| batch <= kept);
         // In an outage, what is here may still do: an export that adds to another needs nothing old.
         if let Some(shared) = &self.shared
             && let Ok(theirs) = self::spans(&**shared)
@@ -127,13 +126,14 @@ impl Reader {
         (batch, cut): (BatchIndex, Hash),
         now: Time,
     ) -> Result<Option<Statement>, ReadError> {
-        let tail = self.tail(&tail)?;
+        let (tail, manifest) = (self.tail(&tail)?, self.manifest()?);
+        let through = kept_at_most(manifest.as_ref(), tail.is_some());
         let holding = |batch| match tail.as_ref().filter(|tail| tail.span().contains(batch)) {
             Some(tail) => Ok(Some(tail.clone())),
-            None => self.holding(batch),
+            None => self.holding(batch, through),
         };
         let damaged = |segment: &Segment, damage| ReadError::Damaged(segment.span().name(), damage);
-        let kept = self.manifest()?.map(|manifest| manifest.summary).unwrap_or_default();
+        let kept = manifest.map(|manifest| manifest.summary).unwrap_or_default();
         let digest = match holding(batch)? {
             Some(segment) => segment.summary(batch).map_err(|it| damaged(&segment, it))?.digest,
             None if batch == kept.batch => kept.digest,
@@ -162,8 +162,12 @@ impl Reader {
         (self.kernel, Self { shared: None, ..self.clone() })
     }
 
-    pub(crate) fn store(&self) -> &dyn Store {
-        &*self.store
+    /// The segments on this disk up to the kept checkpoint.
+    ///
+    /// A segment is written before its manifest. If a crash came between the two, a forced recovery
+    /// may have given up its batches since. If they still stand, the tail has them.
+    pub(crate) fn spans_through(&self, kept: BatchIndex) -> Result<Vec<Span>, StoreError> {
+        Ok(spans(&*self.store)?.into_iter().filter(|span| span.last <= kept).collect())
     }
 
     pub(crate) fn manifest(&self) -> Result<Option<Manifest>, StoreError> {
@@ -188,9 +192,9 @@ impl Reader {
             .map_err(|_| ReadError::Damaged(span.name(), Damage::new("there is no intact copy")))
     }
 
-    fn holding(&self, batch: BatchIndex) -> Result<Option<Segment>, ReadError> {
+    fn holding(&self, batch: BatchIndex, kept: BatchIndex) -> Result<Option<Segment>, ReadError> {
         let holds = |span: &Span| span.contains(batch);
-        let mut span = spans(&*self.store)?.into_iter().find(holds);
+        let mut span = self.spans_through(kept)?.into_iter().find(holds);
         if span.is_none()
             && let Some(shared) = self.shared_through(batch)?
         {
@@ -232,6 +236,12 @@ impl Inventory {
     pub fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         envelope::unwrap(KIND, bytes)
     }
+}
+
+/// A bound on the kept checkpoint. Without a manifest, a tail starts at the first batch, and so covers all.
+fn kept_at_most(manifest: Option<&Manifest>, has_tail: bool) -> BatchIndex {
+    let otherwise = BatchIndex(if has_tail { 0 } else { u64::MAX });
+    manifest.map_or(otherwise, |manifest| manifest.checkpoint.batch)
 }
 
 /// The segments in a store, going by their names.

@@ -67,8 +67,11 @@ impl Archive {
                 return Ok(());
             }
             File::Segment(batch) => match self.history.holding(batch) {
-                Some(span) => self.read_segment(span)?.map(|(file, _)| file),
-                None => None,
+                // A forced recovery may have given up a later one.
+                Some(span) if span.last <= self.kept.checkpoint.batch => {
+                    self.read_segment(span)?.map(|(file, _)| file)
+                }
+                _ => None,
             },
         };
         let chunk_bytes = self.config.tuning.chunk_bytes;

@@ -9,7 +9,7 @@ use crank_kernel::BatchIndex;
 use crank_node::NodeId;
 use crank_node::archive::Order;
 use crank_storage::checkpoint::Manifest;
-use crank_storage::{Reader, Store};
+use crank_storage::{Inventory, Reader, Store};
 
 use group::{Group, KERNEL, SCRIPT};
 
@@ -62,6 +62,46 @@ fn what_is_sealed_but_not_kept_never_reaches_the_disk() {
     group.order(0, Order::Load { at_least: BatchIndex(0) });
     assert_eq!((group.members[0].kept, group.members[0].history), (16, 16));
     group.keep_until(0, 24);
+}
+
+/// A crash came between the segments and their manifest, and a forced recovery may have given them up.
+#[test]
+fn a_replica_that_runs_without_a_checkpoint_offers_no_segment() {
+    for is_missing in [true, false] {
+        let mut group = two_ahead(8);
+        let disk = group.members[0].disk.clone();
+        if is_missing {
+            disk.delete("checkpoint").unwrap()
+        } else {
+            disk.flip("checkpoint")
+        }
+        group.restart(0, 0);
+
+        let reader = Reader::new(KERNEL, script::settings(1), disk);
+        let inventory =
+            Inventory::decode(&reader.inventory(SCRIPT[..2].to_vec()).unwrap()).unwrap();
+        assert_eq!((inventory.spans, inventory.landmarks), (vec![], vec![]));
+        assert_eq!(reader.hash(BatchIndex(3)).unwrap(), None);
+    }
+}
+
+#[test]
+fn a_peer_is_given_no_segment_beyond_the_kept_checkpoint() {
+    let mut group = two_ahead(8);
+    group.members[0].disk.delete("checkpoint").unwrap();
+    group.restart(0, 0);
+    for name in group.files(1, "history") {
+        group.members[1].disk.delete(&name).unwrap();
+    }
+    group.restart(1, 8);
+    for _ in 0..20 {
+        (0..3).for_each(|who| group.order(who, Order::Tick));
+        group.deliver(usize::MAX);
+    }
+    assert_eq!((group.members[1].history, group.members[1].lacking), (0, Some(1)));
+
+    group.keep_until(0, 8);
+    group.until(|group| group.members[1].history == 8);
 }
 
 #[test]
