@@ -352,14 +352,19 @@ came to rest. Kernels now tell the parts of a loss, and the home merges and corr
 **A wiped replica halted as if a forced recovery had left it out** (seeds 899, 2607 and 7942 with `--only majority-wipe`). It had been vouched for, had fetched a
 checkpoint of the old era, and was replaying from there. Its log was over the limit, so it cut the log beyond the reopening. The check for another past then saw an old
 checkpoint under a log that starts in a new era, and halted it for good. The check now runs before the cut, while the log still shows where the checkpoint belongs. The judge was right, and is unchanged.
-*Not fixed, and found only by reading:* such a replica still halts if the *leader* makes it skip into the new era before it has run the reopening. No data is lost, but its folder must be moved away.
+Such a replica also halted if the *leader* made it skip into the new era before it had run the reopening. That was found by reading, and then reproduced in three ways.
+A replica now saves the latest era that its disk is known to belong to: it was empty when that era's leader first spoke, or it has committed an entry of that era beyond its checkpoint.
+It may skip within that era. One for which neither is so still halts, since it cannot be told from one that was left out.
 
 **An export could fail just after a forced recovery from checkpoints alone,** with `no reachable replica of kernel 0 has an intact copy of batch 96`.
 `with_every_log_lost_it_goes_on_from_a_checkpoint` failed twice in about 35 runs. A segment is written before its manifest. If the nodes die between the two and
 lose their logs, the kernel reopens from the checkpoint before, and that segment holds batches that were given up. Replicas still offered it, so the export took its end
 for the end of the history, and the next checkpoint deleted it. The history had no gap. A replica now offers no segment beyond its kept checkpoint.
 The disks of the first failures were not kept, so the cause was found by reading. A new test makes such disks, and gave the same message before the fix.
-*Not fixed, and found only by reading:* a replica without a readable manifest still offers all its segments, and a given-up segment stays on disk until a new one overlaps it.
+A replica without a readable manifest still offered all its segments, and any replica gave such segments to its peers. Peers now get none, and a replica that runs from the first batch offers none.
+To offer none at all was wrong, as an existing test showed: they may be the last intact copies. An export now takes them only for batches up to another replica's checkpoint of which it has no other copy.
+If no replica has a manifest or a tail, it takes them all.
+*Not fixed, and found only by reading:* a given-up segment stays on disk until a new one overlaps it. If its replica first fetches a later checkpoint, it takes that segment for part of the history.
 
 **After a forced recovery, retrying a dead letter could make a branch that its home does not know** (seed 9118820 at `0465ac0`, the only failure of 20,000).
 The recovery wrote off a firm's `open` to one branch, and the firm merged. The operator then retried that dead letter, and a later trade on that branch's kernel was
@@ -372,3 +377,7 @@ kernel 1 had no checkpoint yet. It still said that it was shut a minute after th
 **Tidewater opened contracts that could never trade.** A party's id could be longer than 255 bytes or be a branch's name, and a symbol could be too long for
 a row's key. Each `settle` then failed, and the contract's id was used up. `open` now fails and names the field. The test in `terms` opened such a contract
 before the fix. `tidewater-nine` is kept as it was, and still opens them.
+**A kernel stayed shut after it was vouched for** (seed 9216064 at `798341a`, the only failure of another 20,000). The survivor had a checkpoint of batch 3. A leader
+had just made it skip to batch 5, and the other two disks were wiped before it could fetch their checkpoint. Its log held no batch, yet everyone waited for the checkpoint
+that it started from. The only way out was to leave that node out, and with it the last checkpoint. A replica that is vouched for now drops an empty log once its
+archive has found no checkpoint for it, and the kernel goes on from the furthest that is left. A log with batches in it is still kept, for the operator to decide.

@@ -22,7 +22,8 @@ pub enum Order {
     /// If that is damaged or too old, fetch one from a peer, for as long as it takes. The state
     /// before the first batch counts as a kept checkpoint.
     ///
-    /// Until this is answered, the replica sends nothing but `Peer`, `Peers`, `Erase` and `Tick`.
+    /// Until this is answered, the replica sends nothing but `Peer`, `Peers`, `Erase` and `Tick`, or
+    /// another `Load` to take its place.
     Load {
         /// The log begins after this batch, so an earlier checkpoint is of no use.
         at_least: BatchIndex,
@@ -66,6 +67,8 @@ pub enum Report {
         /// The checkpoint that it came from.
         checkpoint: Checkpoint,
     },
+    /// No peer has offered a checkpoint for the `Load`, and the history leads to none. It goes on trying.
+    Stranded,
     /// The answer to `Seal`. Nothing is on disk yet.
     Sealed(Checkpoint),
     /// The answer to `Keep`, once a restart would load it and its batches are in the history.
@@ -143,6 +146,7 @@ impl std::fmt::Debug for Report {
             Self::Sealed(checkpoint) => write!(formatter, "Sealed({checkpoint:?})"),
             Self::Kept(batch) => write!(formatter, "Kept({batch})"),
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
+            Self::Stranded => write!(formatter, "Stranded"),
             Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),
             Self::Stored(batch) => write!(formatter, "Stored({batch})"),

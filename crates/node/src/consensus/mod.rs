@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, Era};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 use serde::{Deserialize, Serialize};
@@ -179,8 +179,13 @@ impl Consensus {
     }
 
     /// Whether a message shows that batches which were committed here have been given up.
-    pub fn is_disowned_by(&self, message: &RaftMessage) -> bool {
-        message.disowns(self.last_committed())
+    pub fn is_disowned_by(&self, message: &RaftMessage, checked_era: Era) -> bool {
+        message.disowns(self.last_committed(), checked_era)
+    }
+
+    /// Whether the log starts after a batch, counting a skip that is yet to be written.
+    pub fn starts_after(&self, index: BatchIndex) -> bool {
+        index.0 + 1 < self.raw.raft.raft_log.first_index()
     }
 
     /// The term of an entry, or of the end of the log that is nearest to it.

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, Era};
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +158,8 @@ impl RaftMessage {
     }
 
     /// Whether it comes from a later era, whose log does not or may not hold an entry that is committed.
-    pub fn disowns(&self, committed: Position) -> bool {
+    /// The entry is known to be in the log of `checked_era`.
+    pub fn disowns(&self, committed: Position, checked_era: Era) -> bool {
         let conflicts = |at: &Position| match at.index.cmp(&committed.index) {
             Ordering::Less => at.term > committed.term,
             Ordering::Equal => at.term != committed.term,
@@ -172,7 +173,9 @@ impl RaftMessage {
                     conflicts(after) || entries.iter().any(|entry| conflicts(&entry.position))
                 }
                 // The entries that would tell have been cut.
-                Verb::SkipTo(base) => conflicts(base) || is_later(base.term),
+                Verb::SkipTo(base) => {
+                    conflicts(base) || (is_later(base.term) && era_of(base.term) > checked_era)
+                }
                 _ => false,
             }
     }

@@ -4,6 +4,7 @@ use super::Replica;
 use super::clock::Comparison;
 use crate::consensus::{Ballot, RaftMessage, Verb};
 use crate::context::Context;
+use crate::id::era_of;
 use crate::message::{Body, Reading, Speech};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
 use crate::{NodeId, Remark, Write, WriteId};
@@ -103,7 +104,10 @@ impl Replica {
         if !self.consensus.is_plausible(&message) {
             return cx.remark(self.id, Remark::Implausible(from));
         }
-        if self.consensus.is_disowned_by(&message) {
+        if message.is_from_leader() {
+            self.note_checked_era(message.term);
+        }
+        if self.consensus.is_disowned_by(&message, self.label.checked_era) {
             return self.leave_out(cx);
         }
         match message.verb {
@@ -216,6 +220,8 @@ impl Replica {
                 Directive::Resume(start) => {
                     self.consensus.abstain_through(start.last.term);
                     self.consensus.skip_to(start.last, start.members);
+                    // No leader has yet confirmed that the group goes on from that checkpoint.
+                    self.label.checked_era = era_of(start.last.term);
                     self.follow_members(cx);
                 }
                 Directive::MarkWhole => {

@@ -25,6 +25,8 @@ pub struct Label {
     pub retired: bool,
     pub disk: Disk,
     pub halt: Option<Halt>,
+    /// The latest era whose history is known to include all that was committed or kept on this disk.
+    pub checked_era: Era,
 }
 
 impl SavedLog {

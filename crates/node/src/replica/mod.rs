@@ -112,6 +112,8 @@ pub struct Replica {
     called: bool,
     /// Whether the operator has been told that the kernel is shut.
     reported_shut: bool,
+    /// Where the log ended when an operator last vouched.
+    vouched_at: Option<Position>,
 }
 
 impl Replica {
@@ -153,6 +155,7 @@ impl Replica {
             owes_testimony: false,
             called: false,
             reported_shut: false,
+            vouched_at: None,
         };
         replica.follow_members(cx);
         replica.placed(cx);

@@ -64,7 +64,8 @@ impl Replica {
         }
         let Dismissal { as_of, start, members, .. } = dismissal;
         // The group was reopened since, so this disk may hold the only copy of what it gave up.
-        if last.index > BatchIndex(0) && era_of(last.term) < era_of(as_of.term) {
+        let era = era_of(last.term).max(self.label.checked_era);
+        if last.index > BatchIndex(0) && era < era_of(as_of.term) {
             return self.leave_out(cx);
         }
         cx.remark(self.id, Remark::Retired);

@@ -4,12 +4,18 @@
 //! moves the group into a new *era*, which is the high part of the Raft term. Whoever leads in an era
 //! that its kernel has not heard of logs a `Reopen` before anything else, so no crash can lose that duty.
 
+use std::sync::Arc;
+
 use crank_kernel::{BatchIndex, Era};
+use rand_core::Rng;
 
 use super::Replica;
+use super::group::Mark;
 use crate::Remark;
+use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
 use crate::id::{era_of, first_term_of};
+use crate::rejoin::{Boot, Disk, Rejoin};
 
 impl Replica {
     pub(super) fn vouch(&mut self, cx: &mut Context) {
@@ -25,7 +31,30 @@ impl Replica {
         self.consensus.abstain_through(first_term_of(era));
         self.office.vacant(cx);
         self.rejoin.vouch();
+        self.vouched_at = Some(self.consensus.last());
         cx.remark(self.id, Remark::Vouched);
+    }
+
+    /// Stops waiting for a checkpoint that nobody has, if an operator has vouched and the log is empty.
+    ///
+    /// A leader made this replica skip ahead, and was lost before its checkpoint was fetched. Such a log
+    /// holds no batch, and only keeps the group from using the checkpoints that are left. So the replica
+    /// goes on as one that has lost its log.
+    pub(super) fn drop_empty_log_if_vouched(&mut self, cx: &mut Context) {
+        let (me, last) = (cx.config.me, self.consensus.last());
+        if !self.loading || self.vouched_at != Some(last) || last.index > self.consensus.base() {
+            return;
+        }
+        self.drop_kernel(cx);
+        let memory = Memory { term: self.consensus.term(), vote: Some(me), ..Memory::default() };
+        self.consensus = Consensus::new(me, Arc::clone(&self.members), memory, Vec::new());
+        self.consensus.clear_disk();
+        (self.label.disk, self.mark) = (Disk::Damaged, Mark::Settled);
+        // As after a restart, so that nobody goes on counting the log that it has dropped.
+        self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Damaged);
+        (self.archived, self.leader_released, self.loading) = (BatchIndex(0), None, false);
+        self.placed(cx);
+        self.rejoin.vouch();
     }
 
     /// Whether its kernel takes no packets yet, since its streams may not be what its peers remember.
@@ -44,13 +73,35 @@ impl Replica {
 
     /// Halts if the kept checkpoint stands where the log has batches of a later era.
     ///
-    /// A log that starts beyond the checkpoint counts as such, so this must come before the replica cuts
-    /// its own log. A cut beyond the checkpoint drops the kernel in the same poll.
+    /// A log that starts beyond the checkpoint counts as such unless the disk was checked for that era, so
+    /// this must come before the replica cuts its own log. Such a cut drops the kernel in the same poll.
     pub(super) fn check_descent(&mut self, cx: &mut Context) {
         let kept = self.keeper.kept_batch();
-        if kept > BatchIndex(0) && self.kernel_era() < era_of(self.consensus.term_near(kept)) {
+        let is_excused = self.consensus.starts_after(kept)
+            && era_of(self.consensus.term_near(kept)) <= self.label.checked_era;
+        if self.is_checkpoint_of_earlier_era() && !is_excused {
             self.leave_out(cx);
         }
+    }
+
+    /// Notes the era that this disk is seen to belong to, before the leader of `term` may drop its log.
+    ///
+    /// A disk that holds nothing can only be filled by the leaders of that term's era or a later one.
+    /// The note is saved with the next write, so no later than the skip that relies on it.
+    pub(super) fn note_checked_era(&mut self, term: u64) {
+        let committed = self.consensus.last_committed();
+        let is_checkpoint_in_log = self.executor.has_kernel()
+            && self.keeper.kept_batch() <= committed.index
+            && !self.is_checkpoint_of_earlier_era();
+        if is_checkpoint_in_log {
+            let era = era_of(if committed.index == BatchIndex(0) { term } else { committed.term });
+            self.label.checked_era = self.label.checked_era.max(era);
+        }
+    }
+
+    fn is_checkpoint_of_earlier_era(&self) -> bool {
+        let kept = self.keeper.kept_batch();
+        kept > BatchIndex(0) && self.kernel_era() < era_of(self.consensus.term_near(kept))
     }
 
     /// Halts for good. The disk is left as it is, for it may hold the only copy of what was given up.

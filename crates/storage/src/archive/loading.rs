@@ -201,6 +201,7 @@ impl Archive {
     fn replay_history(&mut self, at_least: BatchIndex) -> Result {
         let Some(checkpoint) = self.newest_in_history(at_least)? else {
             self.remark(Remark::Stranded(at_least));
+            self.report(Report::Stranded);
             return Ok(());
         };
         let end = checkpoint.batch;

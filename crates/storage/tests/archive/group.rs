@@ -185,7 +185,7 @@ impl Group {
                             || member.remarks.contains("history_lost")
                     );
                 }
-                Report::Sealed(_) | Report::Beyond(_) | Report::Stored(_) => {}
+                Report::Sealed(_) | Report::Beyond(_) | Report::Stored(_) | Report::Stranded => {}
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),
