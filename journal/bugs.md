@@ -340,8 +340,9 @@ limits what it sends to all kernels together.
 and compared it three times. It now borrows the name and usually compares it once, which raises the most that it adds from under 384,000 amounts to over 570,000.
 The limit on results is 14 MiB. The cost still grows with assets times kernels, and [splitting.md](../docs/splitting.md#limits) says where it ends.
 
-**Not fixed: readers of a very large balance slow the home's kernel.** With 11 MB of results for each read and 32 readers, the median of a trade on that
-kernel went from 2 ms to 78 ms, and the worst took 1.1 s (a debug build on a busy machine). Passes are spaced by their branches, not by their bytes.
+**Readers of a very large balance slowed the home's kernel.** With 11 MB of results for each read and 32 readers, the median of a trade on that
+kernel went from 2 ms to 78 ms, and the worst took 1.1 s (a debug build on a busy machine). Passes were spaced by their branches, and are now spaced by their bytes too.
+The limit is for one read through one node, so many different reads of such a firm still add up, and each pass still holds the kernel while it runs.
 
 Nothing was found in these, all on real nodes: about 6,000 trades near 2^63 with splits and merges between them, checked against a model, on 1, 4 and 64 kernels;
 20,000 symbols; the longest ids; a TypeScript actor that sold out exactly; and three restores from exports taken while thin firms traded, split and merged.

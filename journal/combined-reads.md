@@ -42,6 +42,9 @@ bound is the batch at which it was read.
 A forced recovery sets both kinds of number back. So each branch also names the era of the home's kernel that it knows, and any other era than the
 home's is refused too. Without a branch on the home's kernel nothing names the era of a batch, so the end of a merge is read linearizably.
 
+The answer still waits at the gate for the last batch that the leader has run, which on a busy kernel is most of one commit. What is saved is the wait for the
+next batch to be cut, and part of its commit. A kernel keeps no earlier state to read instead.
+
 ## Where it runs
 
 The door of the home's kernel makes the reads (`crates/node/src/combined`), so the server, the simulator and the test kit run the same code.
@@ -58,6 +61,8 @@ These figures are arithmetic, and were not measured. Alone, a read on 64 kernels
 
 A read never joins a pass that has begun, since a branch may already have answered. The time between starts is 125 µs for each branch, or
 1 ms for each pass that is running if that is more. With a fixed 1 ms, a small cluster would use up all its passes at once and then start none.
+It is also at least 16 ms for each MB of the last pass's results, since the home's kernel runs nothing else while it adds them up.
+That rate is a choice, and was not measured. With 64 kernels it matters only above 500 KB.
 
 A view says that it needs branches by being run, which would make three reads in a row. So a node remembers for a second which reads needed
 them, and starts with the branches. That alone would make a merged actor unreadable while another kernel is down. So each pass also runs the

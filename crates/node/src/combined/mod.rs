@@ -24,6 +24,7 @@ use crank_kernel::{ActorId, BranchRead, Code, KernelId, Problem, Query};
 
 use self::pass::{Combine, Pass, Progress};
 use crate::context::Context;
+use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::step::{Step, StepId};
 use crate::{Effect, Freshness, Instant, Remark, Reply, Ticket};
 
@@ -32,6 +33,9 @@ use crate::{Effect, Freshness, Instant, Remark, Reply, Ticket};
 const SPACING_PER_BRANCH: Duration = Duration::from_micros(125);
 /// The same for each pass that is running, if that is longer. So slow passes start further apart.
 const SPACING_PER_PASS: Duration = Duration::from_millis(1);
+/// The same for each byte of the last pass's results, if that is longer. The home's kernel runs nothing else
+/// while it adds them up, so one read gives it about 60 MB a second at most.
+const SPACING_PER_BYTE: Duration = Duration::from_nanos(16);
 /// For one read. Passes that take up to about 130 ms never reach it.
 const PASSES_MAX: u32 = 16;
 /// Results that all passes together may hold.
@@ -89,6 +93,8 @@ struct Queue {
     wanted: Option<BranchRead>,
     readers: Vec<Reader>,
     passes: u32,
+    /// The size of the results of the last pass that read all branches, or of a later one that had more.
+    bytes: usize,
     next_start: Instant,
 }
 
@@ -139,6 +145,8 @@ impl CombinedReads {
         match progress {
             Progress::Wait => {}
             Progress::Combine(combine) => {
+                let queue = self.queues.get_mut(&running.read).expect("a pass keeps its queue");
+                queue.bytes = running.pass.bytes();
                 let freshness = combine.freshness;
                 let (kernel, deadline) = (running.read.home, running.deadline);
                 let (id, query) =
@@ -207,6 +215,7 @@ impl CombinedReads {
             wanted: None,
             readers: Vec::new(),
             passes: 0,
+            bytes: 0,
             next_start: Instant::default(),
         });
         queue.wanted = wanted.or(queue.wanted.take());
@@ -230,7 +239,9 @@ impl CombinedReads {
         let none = || BranchRead { branches: 0, view: String::new(), argument: Bytes::new() };
         let wanted = queue.wanted.clone().unwrap_or_else(none);
         queue.passes += 1;
-        let spacing = (SPACING_PER_BRANCH * wanted.branches).max(SPACING_PER_PASS * queue.passes);
+        let spacing = (SPACING_PER_BRANCH * wanted.branches)
+            .max(SPACING_PER_PASS * queue.passes)
+            .max(SPACING_PER_BYTE * queue.bytes.min(BRANCH_RESULTS_BYTES_MAX) as u32);
         queue.next_start = cx.now.steady + spacing;
         cx.tally.passes += 1;
         self.last_pass += 1;
@@ -262,6 +273,7 @@ impl CombinedReads {
         self.held_bytes -= running.pass.bytes();
         let queue = self.queues.get_mut(&running.read).expect("a pass keeps its queue");
         queue.passes -= 1;
+        queue.bytes = queue.bytes.max(running.pass.bytes());
         if !queue.readers.is_empty() {
             self.due.insert((queue.next_start, Arc::clone(&running.read)));
         }

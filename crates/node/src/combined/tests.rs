@@ -2,7 +2,6 @@ use crank_abi::{Failure, FailureKind};
 use crank_kernel::{Answer, BatchIndex, Era, Received, Time};
 
 use super::*;
-use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::{Combined, Config, Limits, NodeId, Now, Placement, Shard, Timing};
 
 const HOME: KernelId = KernelId(1);
@@ -220,6 +219,24 @@ fn passes_that_are_stuck_take_no_new_reader_and_are_not_added_to() {
     assert!(rig.poll_after(50).is_empty());
     rig.hear(&checks[0], unavailable());
     assert_eq!(rig.poll_after(0).len(), 4);
+}
+
+#[test]
+fn passes_start_further_apart_while_their_results_are_large() {
+    let mut rig = Rig::new();
+    let mut wait_ms = |bytes| {
+        rig.join(1);
+        let (waited_ms, steps) =
+            (1..).map(|ms| (ms, rig.poll_after(1))).find(|(_, steps)| !steps.is_empty()).unwrap();
+        rig.hear(&steps[0], needs(3));
+        steps[1..].iter().for_each(|step| rig.hear(step, part(&vec![0; bytes], 1)));
+        let last = rig.poll_after(0).pop().unwrap();
+        rig.hear(&last, result(b"sum", 2));
+        waited_ms
+    };
+    // A pass's size is known only after the next one's start has been set.
+    let waits_ms = [1_000_000, 1_000_000, 10, 10, 10].map(&mut wait_ms);
+    assert_eq!(waits_ms, [1, 1, 48, 48, 1]);
 }
 
 #[test]
