@@ -351,7 +351,7 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
         assert_eq!(new.send(again).unwrap().request.as_ref(), Some(request));
     }
 
-    // No right was lost or doubled: each firm can sell all of its shares, and not one more.
+    // No right was lost or doubled: each firm can sell all of its shares, and then no kernel finds one more.
     for seller in [1, 2, 0] {
         let (buyer, shares) = ((seller + 2) % 3, market.books[seller].1);
         let sell = |qty| actors::settle(market.contract(buyer), Trade { qty, price: 0 });
@@ -359,6 +359,12 @@ fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_ker
         assert_eq!([shares + 1, shares].map(status), [Status::Rejected, Status::Settled]);
         market.books[seller].1 = 0;
         market.books[buyer].1 += shares;
+        for kernel in 0..3 {
+            let (contract, firm) = (fresh_id(&new, kernel, "contract"), &market.firms[seller]);
+            new.send(&actors::open_contract(&contract, firm, firm, "S")).unwrap();
+            let one_more = actors::settle(contract, Trade { qty: 1, price: 0 });
+            assert_eq!(new.result::<Settlement>(&one_more).unwrap().status, Status::Rejected);
+        }
     }
     market.check(&new);
     new.audit(&new.folder().join("export")).unwrap();
