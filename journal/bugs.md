@@ -382,3 +382,5 @@ before the fix. `tidewater-nine` is kept as it was, and still opens them.
 had just made it skip to batch 5, and the other two disks were wiped before it could fetch their checkpoint. Its log held no batch, yet everyone waited for the checkpoint
 that it started from. The only way out was to leave that node out, and with it the last checkpoint. A replica that is vouched for now drops an empty log once its
 archive has found no checkpoint for it, and the kernel goes on from the furthest that is left. A log with batches in it is still kept, for the operator to decide.
+**A deposit of zero differed between the two SDKs.** Rust wrote the account and TypeScript did not. No amount was wrong, but the twins' test saw it once
+it deposited a zero. Rust now skips it too, as both do for a change of zero.

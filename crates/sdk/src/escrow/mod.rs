@@ -111,7 +111,7 @@ impl<A: Splits> Escrow<A> {
         require_home("deposit")?;
         let mut rows = Rows(A::NAME);
         let mut home = self.home(&mut rows);
-        for (asset, amount) in amounts {
+        for (asset, amount) in amounts.into_iter().filter(|(_, amount)| *amount != 0) {
             let fits = i64::try_from(amount).is_ok_and(|it| home.deposit(asset.as_ref(), it));
             ensure!(fits, "{}", Refusal::Overflow(asset.as_ref().into()));
         }
