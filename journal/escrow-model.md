@@ -31,6 +31,7 @@ Each allows up to three splits and merges by hand, unless it says otherwise. The
 | The automatic rule (two commands by hand in the smaller) | 1,265,185 | 112,884,320 |
 | Combined reads, without holds | 334,828 | 4,592,023 |
 | Combined reads with holds, near 2^63, two commands | 703,294 | not run |
+| A split whose second asset is handed out by a timer | 618,748 | not run |
 | A recall that ends, one command | not run | 1,418,799 |
 
 The suite's part, which includes the last row, takes about 15 s on two cores. The larger run took 27 minutes of CPU time. No rule was broken at any size.

@@ -16,10 +16,40 @@ flags unless noted. Each figure is one run, and every answer was checked. There 
 | **Split, with half of every asset handed out at once** | 8, 30 and 131 ms | 268,000 settled, which is all, at a p99 of 63 ms |
 
 We chose the last. A large firm has 2,000 symbols and 64 branches, so on demand its home answers 128,000 first sales, and at twice the peak it
-never caught up. The price is one slow second at each split, probably while every replica writes 2,000 rows. Sending those in paced pages is the thing to try next.
+never caught up. The price is one slow second at each split, probably while every replica writes 2,000 rows. They now go out [in pages](#handing-out-in-pages).
 
 Two guesses were wrong. We expected no splitting to time out, as it had in a trial on slower machines, but here it held the peak. And we expected
 bulk to win at the peak too, where on demand was as good and had the better first second.
+
+## Handing out in pages
+
+The second in which large firms split had a p99 of 120 to 260 ms, against the usual 30. We split one firm of 2,000 symbols over 64 kernels in
+the kernel's test cluster, and timed a replay of each crank. A batch's budget is 8 million fuel. The times are the best of three, in a test build on a busy
+machine, and the same crank's varied by half between runs, so trust the fuel.
+
+| Fuel, and time | All at once | 50 assets every 25 ms |
+|---|---|---|
+| The home's longest crank | 38.0 million, 9.3 ms | 7.4 million, 1.5 ms |
+| Its later cranks | None | 40, of at most 1.3 million, 0.2 ms |
+| A branch's longest crank | 9.3 million, 2.0 ms | 0.33 million, 0.1 ms |
+| A branch in all | 9.3 million | 13.0 million |
+
+So five firms that split together took six batches' worth of fuel from every replica of every kernel at the same moment. Pages spread that over a second, for
+about half as much fuel again. These cranks are short beside 120 ms, so only a run on separate machines can show how much of the slow second they were.
+
+The first crank still reads every account, since the room that branches begin with is safe only then, and it still marks the assets that stay at the home.
+A later page is only a gift of rights to spend, like a grant, so nothing waits for it and no answer depends on it. It skips an asset that is recalled,
+and a merge or a recovery ends the pages. Until its page comes a branch asks the home, which had all of that work before it split.
+
+| Not chosen, and not measured | Why |
+|---|---|
+| Mark scarce assets in pages too | An open branch may have gained rights to one, so each would need a recall and 64 answers. A firm that is short of everything therefore still writes all its rows at once |
+| Give room in pages too, and read nothing at first | An asset that the actor does not own yet has no page, so each branch would have to ask for it |
+| No row for an asset until a branch uses it | The branch would need the shares in one large row, or one share for all assets, whose amounts differ |
+| The most used assets first | The home keeps no count for each asset. A branch gets those by asking, at its first change |
+
+A merge was left as it is. Its longest cranks take 16 million fuel at the home and 15 million at a branch, 2 to 3 ms each, but only one branch closes
+at a time and the next waits for a round trip. The home's kernel spends 1.06 billion fuel on the whole merge.
 
 ## When funds are thin
 

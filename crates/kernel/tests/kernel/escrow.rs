@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Answer, BranchResults};
+use crank_kernel::{Answer, BranchResults, Command};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -184,6 +184,69 @@ fn a_firm_with_very_many_symbols_splits_and_merges() {
         cluster.drain();
         cluster.assert_no_incidents();
         assert!(cluster.combined::<Value>("firm/f", "balance") == before);
+    }
+}
+
+/// A firm on kernel 0 with 2,000 symbols, of which `ZINC` is the last, and a contract on kernel 1 in which it sells that.
+fn wide_firm(cluster: &mut Cluster) -> (String, String) {
+    let id = cluster.id_on(0, "firm", "wide");
+    let mut holdings: BTreeMap<_, _> = (1..2000).map(|it| (format!("A{it:04}"), 600)).collect();
+    holdings.insert("ZINC".into(), 600);
+    cluster
+        .call(&format!("firm/{id}"), "open", &json!({"cash": 600, "holdings": holdings}))
+        .bytes();
+    let mut terms = terms(&cluster.open_firm(1, (1000, 0), false), &id);
+    terms["symbol"] = "ZINC".into();
+    let contract = format!("contract/{}", cluster.id_on(1, "contract", "zinc"));
+    cluster.call(&contract, "open", &terms).bytes();
+    (format!("firm/{id}"), contract)
+}
+
+#[test]
+fn a_split_spreads_a_branchs_rows_over_many_small_batches() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let (firm, contract) = wide_firm(&mut cluster);
+    let before = cluster.members[1].log.len();
+    cluster.call(&firm, "split", &()).bytes();
+    (0..60).for_each(|_| cluster.pass_time(25));
+    let fuel = cluster.members[1].log[before..].iter().map(|(_, outputs)| outputs.fuel_used);
+    assert!(fuel.clone().max().unwrap() * 10 < fuel.clone().sum(), "{:?}", fuel.max());
+
+    // The branch has the last symbol's rights by now, so it needs no home.
+    cluster.pull(&firm, Command::Pause);
+    assert_eq!(cluster.trade(&contract, 100, 1), "settled");
+    cluster.assert_no_incidents();
+}
+
+#[test]
+fn answers_are_exact_whatever_comes_between_the_pages_of_a_split() {
+    for (seed, event) in (0..).zip(["sale", "merge", "resplit", "home lost", "branch lost"]) {
+        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
+        let (firm, contract) = wide_firm(&mut cluster);
+        let mut expected: Value = cluster.combined(&firm, "balance");
+        cluster.call(&firm, "split", &()).bytes();
+        cluster.pass_time(25);
+        let survives = [0, 1].map(|kernel| cluster.batch(kernel));
+        (0..2).for_each(|_| cluster.pass_time(25));
+        match event {
+            "sale" => {}
+            "merge" => _ = cluster.call(&firm, "merge", &()).bytes(),
+            "resplit" => ["merge", "split"].into_iter().for_each(|method| {
+                cluster.call(&firm, method, &()).bytes();
+            }),
+            "home lost" => cluster.lose(0, survives[0]),
+            _ => cluster.lose(1, survives[1]),
+        }
+        cluster.drain();
+        // The second sale has the symbol recalled before its page is due.
+        assert_eq!(cluster.trade(&contract, 1, 1), "settled", "{event}");
+        assert!(cluster.trade(&contract, 600, 1).contains("short of"), "{event}");
+        (0..60).for_each(|_| cluster.pass_time(25));
+        assert_eq!(cluster.trade(&contract, 599, 1), "settled", "{event}");
+        assert!(cluster.trade(&contract, 1, 1).contains("short of"), "{event}");
+        expected["cash"] = 1200.into();
+        expected["holdings"].as_object_mut().unwrap().remove("ZINC");
+        assert!(cluster.combined::<Value>(&firm, "balance") == expected, "{event}");
     }
 }
 

@@ -85,16 +85,14 @@ impl<'a, S: Store> Branch<'a, S> {
                 let status =
                     Status { generation, recovery, branch_room: room, ..Status::default() };
                 self.store.set_status(Some(&status));
-                for (asset, spend) in spend {
-                    let account = Account { outgoing: -spend, ..Account::default() };
-                    self.store.set_account(&asset, &account);
-                }
+                self.take_shares(spend);
                 let recall = Some(Recall::default());
                 for asset in recalled {
                     let account = Account { incoming: room, recall, ..Account::default() };
                     self.store.set_account(&asset, &account);
                 }
             }
+            Message::Shares { spend } => self.take_shares(spend),
             Message::Grant { asset, rights } => {
                 let mut account = Account { recall: None, ..self.store.account(&asset) };
                 account.receive(rights);
@@ -111,6 +109,14 @@ impl<'a, S: Store> Branch<'a, S> {
             }
             Message::Close => self.close(),
             other => panic!("a branch was sent {other:?}"),
+        }
+    }
+
+    fn take_shares(&mut self, shares: Vec<(String, i64)>) {
+        for (asset, spend) in shares {
+            let mut account = self.store.account(&asset);
+            account.receive(Rights { spend, room: 0 });
+            self.store.set_account(&asset, &account);
         }
     }
 

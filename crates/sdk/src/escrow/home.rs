@@ -147,6 +147,9 @@ impl<'a, S: Store> Home<'a, S> {
             Message::Correct { recovery, from } => {
                 recovery::correct(self.store, self.status, recovery, &from)
             }
+            Message::HandOut { generation, from, left } => {
+                self.lifecycle().hand_out(generation, &from, left)
+            }
             Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
             Message::Counted { generation, changes } => {
                 self.lifecycle().counted(generation, changes)

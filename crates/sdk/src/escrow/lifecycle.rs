@@ -4,7 +4,7 @@
 //! An actor splits within half a second of passing its rate. It merges after ten seconds at an eighth of that
 //! rate, so one whose load hovers near either limit stays as it is.
 
-use super::account::{Recall, Rights, recent_max};
+use super::account::{Account, Recall, Rights, recent_max};
 use super::message::{Changes, Message};
 use super::status::{Stage, Status, branch_net_max};
 use super::store::Store;
@@ -15,8 +15,10 @@ const HOT_WINDOW_MS: u64 = 500;
 const COOL_WINDOW_MS: u64 = 10_000;
 /// It merges when its rate is this many times lower than the one that splits it.
 const COOL_RATIO: u64 = 8;
+/// The pause between two pages of a split, which makes a second for 2,000 assets.
+const PAGE_PAUSE_MS: u64 = 25;
 
-/// The home's part in splitting and merging. Each method ends by storing the status.
+/// The home's part in splitting and merging. Each method that changes the status ends by storing it.
 pub struct Lifecycle<'a, S> {
     store: &'a mut S,
     status: Status,
@@ -71,6 +73,19 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         if self.status.branches > 0 {
             self.count();
             self.save();
+        }
+    }
+
+    /// Hands out the next page of a split, unless a merge or a recovery has begun. Nothing but speed depends on
+    /// it, since a branch asks for the rights that it lacks.
+    pub(super) fn hand_out(mut self, generation: u64, from: &str, left: usize) {
+        if !self.is_steady_in(generation) {
+            return;
+        }
+        let accounts = self.store.accounts_from(from).take(left.min(S::PAGE_SHARES + 1)).collect();
+        let spend = self.give_shares(accounts, left);
+        if !spend.is_empty() {
+            self.store.send_branches(0..self.status.branches, &Message::Shares { spend });
         }
     }
 
@@ -136,8 +151,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         self.store.set_timer(now_ms + COOL_WINDOW_MS, &Message::CheckLoad { generation });
     }
 
-    /// Hands out half of every asset, evenly and in one message to each branch. An asset that is nearly gone
-    /// or nearly full stays at the home, since it would soon have to be recalled.
+    /// Opens a branch on every kernel, and begins to hand out half of every asset, evenly. An asset that is nearly
+    /// gone or nearly full stays at the home, since it would soon have to be recalled.
     ///
     /// Every branch also gets room for the assets that the actor does not own yet. That is safe only if all
     /// accounts were looked at. An actor with too many gives room only when a branch asks for it.
@@ -146,28 +161,50 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let (accounts, is_all) = self.store.first_page(branches);
         let (count, room) =
             (i64::from(branches), if is_all { branch_net_max(branches) } else { 0 });
-        let (mut spend, mut recalled) = (Vec::new(), Vec::new());
+        let Status { useful_share, recovery, .. } = self.status;
+        self.status =
+            Status { generation, branches, branch_room: room, useful_share: 0, ..self.status };
+        let (left, mut page, mut recalled) = (accounts.len(), Vec::new(), Vec::new());
         for (asset, mut account) in accounts {
             let rights = account.rights(i64::MAX);
-            let share = rights.spend / (2 * count);
-            if rights.room < count * room || share < self.status.useful_share {
+            if rights.room < count * room || rights.spend / (2 * count) < useful_share {
                 // It is as if the branches had been given their room, and had returned it.
                 account.receive(Rights { spend: 0, room: count * room });
                 account.recall = Some(Recall { generation, ..Recall::default() });
                 self.store.set_account(&asset, &account);
-                recalled.push(asset);
-            } else if share > 0 {
-                account.give(Rights { spend: count * share, room: 0 });
-                self.store.set_account(&asset, &account);
-                spend.push((asset, share));
+                recalled.push(asset.clone());
+            }
+            if page.len() <= S::PAGE_SHARES {
+                page.push((asset, account));
             }
         }
-        self.store.send_branches(
-            0..branches,
-            &Message::Open { generation, room, spend, recalled, recovery: self.status.recovery },
-        );
-        self.status =
-            Status { generation, branches, branch_room: room, useful_share: 0, ..self.status };
+        let spend = self.give_shares(page, left);
+        let message = Message::Open { generation, room, spend, recalled, recovery };
+        self.store.send_branches(0..branches, &message);
+    }
+
+    /// Gives up the branches' shares of one page of the `left` accounts, and says what each branch gets.
+    /// If there is an account after that page, it sets a timer to go on from there.
+    fn give_shares(
+        &mut self,
+        mut accounts: Vec<(String, Account)>,
+        left: usize,
+    ) -> Vec<(String, i64)> {
+        let (generation, count) = (self.status.generation, i64::from(self.status.branches));
+        if let Some((from, _)) = accounts.drain(accounts.len().min(S::PAGE_SHARES)..).next() {
+            let message = Message::HandOut { generation, from, left: left - S::PAGE_SHARES };
+            self.store.set_timer(self.store.now_ms() + PAGE_PAUSE_MS, &message);
+        }
+        let mut shares = Vec::new();
+        for (asset, mut account) in accounts {
+            let share = account.rights(0).spend / (2 * count);
+            if share > 0 && account.recall.is_none_or(|recall| recall.generation != generation) {
+                account.give(Rights { spend: count * share, room: 0 });
+                self.store.set_account(&asset, &account);
+                shares.push((asset, share));
+            }
+        }
+        shares
     }
 
     /// One at a time, so that the home's kernel has time for other work in between.

@@ -52,6 +52,10 @@ pub enum Message {
         recalled: Vec<String>,
         recovery: u64,
     },
+    /// To the home, from its timer: hand out the next of the `left` assets that begin with this one.
+    HandOut { generation: u64, from: String, left: usize },
+    /// To a branch: take these rights to spend.
+    Shares { spend: Vec<(String, i64)> },
     /// To a branch: take these rights, and use the asset again if it was recalled.
     Grant { asset: String, rights: Rights },
     /// To a branch: return all rights to this asset, and gain none until the next grant.

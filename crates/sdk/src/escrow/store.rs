@@ -8,6 +8,8 @@ use super::status::Status;
 pub trait Store {
     /// How many bytes of accounts one message may carry. Each counts as its name and [`ACCOUNT_BYTES`].
     const PAGE_BYTES: usize = 512 << 10;
+    /// How many assets a split hands out at a time. Each is a row that every replica of every kernel writes.
+    const PAGE_SHARES: usize = 50;
 
     /// Its status, if it has one.
     fn status(&self) -> Option<Status>;

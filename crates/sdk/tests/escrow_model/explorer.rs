@@ -111,6 +111,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         let paths = [Short, Overflow, Page, Grant, RoomReturned, RecallEnded, ClosedBranch];
         let paths =
             paths.into_iter().chain([HoldEndedAtHome, Resplit, CoolMerge, ReadAgain, WrongSum]);
+        let paths = paths.chain([Shares, PageOfRecalled, PageAfterMerge]);
         Self { size, reached: paths.map(|path| (path, false.into())).collect() }
     }
 
@@ -171,6 +172,11 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             Step::Tick => world.now_ms += TICK_MS,
             Step::FireTimer => {
                 let (_, message) = world.timers.remove(0);
+                if let Message::HandOut { from, .. } = &message {
+                    let recall = world.parts[HOME].accounts[place_of(from)].recall;
+                    self.note(Reached::PageOfRecalled, recall.is_some());
+                    self.note(Reached::PageAfterMerge, world.commands > 1);
+                }
                 self.at_home(world, |home| home.receive(message));
             }
             Step::BeginRead => {
@@ -268,6 +274,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 self.note(Reached::Resplit, *generation > 1);
                 recalled.retain(|_| !self.makes(Mistake::OpenIgnoresRecalled));
             }
+            Message::Shares { .. } => self.note(Reached::Shares, true),
             Message::Grant { asset, .. } => {
                 let was_recalled = world.parts[to].accounts[place_of(asset)].recall.is_some();
                 self.note(if was_recalled { Reached::RecallEnded } else { Reached::Grant }, true);

@@ -40,6 +40,8 @@ use crate::world::{Mistake, Reached, Size};
 /// A page that holds one account, and one that holds them all.
 const SMALL_PAGE: usize = 1;
 const LARGE_PAGE: usize = 1000;
+/// A split looks at both accounts at once, and hands them out one at a time.
+const MIDDLE_PAGE: usize = 500;
 
 /// Each branch gets 2 of the first asset, and the home keeps 4.
 const THIN: Size = Size {
@@ -68,6 +70,9 @@ const AUTOMATIC: Size =
 /// A recall ends, and the rights are handed out again.
 const PLENTY: Size =
     Size { menu: &[[-8, 0], [-1, 0]], opening: [16, 0], changes: 3, commands: 1, ticks: 1, ..THIN };
+
+/// The second asset is handed out by a timer, at any moment.
+const PAGED: Size = Size { opening: [8, 8], menu: &[[0, -2], [0, -8]], ticks: 1, ..THIN };
 
 /// A credit at one branch can pay for a spend at the other.
 const READ: Size =
@@ -126,6 +131,12 @@ fn the_automatic_rule_meets_splits_and_merges_by_hand() {
 #[test]
 fn recalled_rights_are_handed_out_again() {
     assert_holds::<LARGE_PAGE>(PLENTY, &[Reached::RecallEnded]);
+}
+
+#[test]
+fn a_later_page_of_a_split_meets_recalls_and_merges() {
+    use Reached::*;
+    assert_holds::<MIDDLE_PAGE>(PAGED, &[Shares, PageOfRecalled, PageAfterMerge, Short, Resplit]);
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub struct Memory<const PAGE_BYTES: usize> {
 
 impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     const PAGE_BYTES: usize = PAGE_BYTES;
+    const PAGE_SHARES: usize = if PAGE_BYTES < crate::LARGE_PAGE { 1 } else { ASSETS.len() };
 
     fn status(&self) -> Option<Status> {
         self.rows.status

@@ -134,6 +134,7 @@ impl World {
                 spend: amounts_of(spend)[asset],
                 room: if recalled.iter().any(|it| place_of(it) == asset) { 0 } else { *room },
             },
+            Message::Shares { spend } => Rights { spend: amounts_of(spend)[asset], room: 0 },
             Message::Grant { asset: name, rights }
             | Message::Return { asset: name, rights, .. }
                 if place_of(name) == asset =>

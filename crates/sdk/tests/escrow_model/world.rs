@@ -53,6 +53,10 @@ pub enum Reached {
     CoolMerge,
     ReadAgain,
     WrongSum,
+    Shares,
+    /// A page of a split came due when its asset was recalled, or when the split was over.
+    PageOfRecalled,
+    PageAfterMerge,
 }
 
 /// A change that is not over, and is not in a message.

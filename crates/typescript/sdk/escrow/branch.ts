@@ -61,8 +61,10 @@ export function hear(number: number, message: ToBranch): void {
     if (store.status() !== undefined) return store.sendHome("recover");
     const { generation, room, spend, recalled, recovery } = message.open;
     store.setStatus({ ...newStatus(), generation, recovery, branch_room: room });
-    for (const [asset, share] of spend) store.setAccount(asset, { ...newAccount(), outgoing: -share });
+    takeShares(spend);
     for (const asset of recalled) store.setAccount(asset, { ...newAccount(), incoming: room, recall: newRecall() });
+  } else if ("shares" in message) {
+    takeShares(message.shares.spend);
   } else if ("grant" in message) {
     const { asset, rights } = message.grant;
     const account = { ...store.account(asset), recall: undefined };
@@ -76,6 +78,14 @@ export function hear(number: number, message: ToBranch): void {
     if (status === undefined) return;
     store.setStatus({ ...status, changes: 0 });
     store.sendHome({ counted: { generation, changes: status.changes } });
+  }
+}
+
+function takeShares(shares: [string, bigint][]): void {
+  for (const [asset, spend] of shares) {
+    const account = store.account(asset);
+    receive(account, { spend, room: 0n });
+    store.setAccount(asset, account);
   }
 }
 

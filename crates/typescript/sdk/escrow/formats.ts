@@ -21,6 +21,7 @@ export type ToHome =
   | { change: { action: Action; changes: Changes; lacking: number | null } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
+  | { hand_out: { generation: number; from: string; left: number } }
   | { check_load: { generation: number } }
   | { counted: { generation: number; changes: number } }
   | { absorb: { accounts: [string, Partial<Account>][]; holds: number | null } }
@@ -31,6 +32,7 @@ export type ToHome =
 
 export type ToBranch =
   | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[]; recovery: number } }
+  | { shares: { spend: [string, bigint][] } }
   | { grant: { asset: string; rights: Rights } }
   | { recall: { generation: number; asset: string } }
   | { count: { generation: number } }
@@ -63,6 +65,8 @@ const messages = someOf({
   change: allOf({ action: text, changes, lacking: nullable(count) }),
   end_hold: allOf({ changes, commits: flag, recovery }),
   open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery }),
+  hand_out: allOf({ generation, from: text, left: count }),
+  shares: allOf({ spend: byAsset(amount) }),
   grant: allOf({ asset, rights }),
   recall: allOf({ generation, asset }),
   return: allOf({ generation, asset, rights }),

@@ -110,6 +110,8 @@ export class Home {
       // Accounts that come outside a merge were asked for in lost batches.
       if (this.status.stage === "steady") recovery.begin(this.status);
       else if (this.status.stage !== "recovering") new Lifecycle(this.status).absorbed(message.absorb.holds);
+    } else if ("hand_out" in message) {
+      new Lifecycle(this.status).handOut(message.hand_out.generation, message.hand_out.from, message.hand_out.left);
     } else if ("check_load" in message) {
       new Lifecycle(this.status).checkLoad(message.check_load.generation);
     } else {

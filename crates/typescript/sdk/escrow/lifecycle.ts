@@ -2,7 +2,7 @@
 
 import { BRANCH_SUFFIX_BYTES_MAX } from "../runtime/branch.ts";
 import { scene } from "../runtime/scene.ts";
-import { AMOUNT_MAX, freeRights, give, newRecall, receive, recentMax, sizeOf } from "./account.ts";
+import { type Account, AMOUNT_MAX, freeRights, give, newRecall, receive, recentMax, sizeOf } from "./account.ts";
 import type { Changes } from "./formats.ts";
 import { branchNetMax, newStatus, type Status } from "./status.ts";
 import * as store from "./store.ts";
@@ -13,10 +13,12 @@ const HOT_WINDOW_MS = 500;
 const COOL_WINDOW_MS = 10_000;
 /** It merges when its rate is this many times lower than the one that splits it. */
 const COOL_RATIO = 8;
+/** How many assets a split hands out at a time, and the pause between two such pages. */
+const PAGE_SHARES = 50, PAGE_PAUSE_MS = 25;
 /** The longest id that the kernel allows. */
 const ID_BYTES_MAX = 255;
 
-/** The home's part in splitting and merging. Each public method ends by storing the status. */
+/** The home's part in splitting and merging. Each public method that changes the status ends by storing it. */
 export class Lifecycle {
   constructor(private status: Status = store.status() ?? newStatus()) {}
 
@@ -59,6 +61,13 @@ export class Lifecycle {
     if (this.status.branches === 0) return;
     this.status.changes++;
     store.setStatus(this.status);
+  }
+
+  /** Hands out the next page of a split, unless a merge or a recovery has begun. Nothing but speed depends on it. */
+  handOut(generation: number, from: string, left: number): void {
+    if (!this.isSteadyIn(generation)) return;
+    const spend = this.giveShares(store.accounts(from).take(Math.min(left, PAGE_SHARES + 1)).toArray(), left);
+    if (spend.length > 0) store.sendBranches(0, this.status.branches, { shares: { spend } });
   }
 
   checkLoad(generation: number): void {
@@ -110,30 +119,48 @@ export class Lifecycle {
   }
 
   /**
-   * Hands out half of every asset, evenly and in one message to each branch. Every branch also gets room for the assets
-   * that the actor does not own yet. That is safe only if all accounts were looked at.
+   * Opens a branch on every kernel, and begins to hand out half of every asset, evenly. Every branch also gets room for
+   * the assets that the actor does not own yet. That is safe only if all accounts were looked at.
    */
   private openBranches(): void {
     const [branches, generation] = [store.kernels(), this.status.generation + 1];
     const [accounts, isAll] = store.firstPage(branches);
     const [count, room] = [BigInt(branches), isAll ? branchNetMax(branches) : 0n];
-    const spend: [string, bigint][] = [], recalled: string[] = [];
+    const { useful_share, recovery } = this.status, recalled: string[] = [];
+    Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n });
     for (const [asset, account] of accounts) {
-      const rights = freeRights(account, AMOUNT_MAX), share = rights.spend / (2n * count);
-      if (rights.room < count * room || share < this.status.useful_share) {
+      const rights = freeRights(account, AMOUNT_MAX);
+      if (rights.room < count * room || rights.spend / (2n * count) < useful_share) {
         // It is as if the branches had been given their room, and had returned it.
         receive(account, { spend: 0n, room: count * room });
         account.recall = newRecall(generation);
         store.setAccount(asset, account);
         recalled.push(asset);
-      } else if (share > 0n) {
-        give(account, { spend: count * share, room: 0n });
-        store.setAccount(asset, account);
-        spend.push([asset, share]);
       }
     }
-    store.sendBranches(0, branches, { open: { generation, room, spend, recalled, recovery: this.status.recovery } });
-    Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n });
+    const spend = this.giveShares(accounts, accounts.length);
+    store.sendBranches(0, branches, { open: { generation, room, spend, recalled, recovery } });
+  }
+
+  /**
+   * Gives up the branches' shares of one page of the `left` accounts, and says what each branch gets.
+   * If there is an account after that page, it sets a timer to go on from there.
+   */
+  private giveShares(accounts: [string, Account][], left: number): [string, bigint][] {
+    const [{ generation }, count] = [this.status, BigInt(this.status.branches)];
+    if (accounts.length > PAGE_SHARES) {
+      store.setTimer(scene.nowMs + PAGE_PAUSE_MS, { hand_out: { generation, from: accounts[PAGE_SHARES][0], left: left - PAGE_SHARES } });
+    }
+    const shares: [string, bigint][] = [];
+    for (const [asset, account] of accounts.slice(0, PAGE_SHARES)) {
+      const share = freeRights(account, 0n).spend / (2n * count);
+      if (share > 0n && account.recall?.generation !== generation) {
+        give(account, { spend: count * share, room: 0n });
+        store.setAccount(asset, account);
+        shares.push([asset, share]);
+      }
+    }
+    return shares;
   }
 
   /** One at a time, so that the home's kernel has time for other work in between. */

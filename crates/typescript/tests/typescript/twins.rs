@@ -272,13 +272,13 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
     let modules = [crank_forge::app("shops"), std::fs::read(script).unwrap()]
         .map(|wasm| Sandbox::new(Optimize::None).unwrap().load(&wasm).unwrap());
     let mut seen = BTreeSet::new();
-    for seed in 0..11 {
+    for seed in 0..14 {
         let mut random = StdRng::seed_from_u64(seed);
         let (actors, lanes, alarms, parts) = Default::default();
         let mut world = World {
             modules: &modules,
             now_ms: 1 << 40,
-            loses_batches: seed >= 8,
+            loses_batches: (8..11).contains(&seed) || seed == 13,
             actors,
             lanes,
             alarms,
@@ -292,6 +292,11 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
                 "open",
                 &json!([["few", 20], ["many", 1_u64 << 40], ["full", i64::MAX - 30]]),
             );
+            if seed >= 11 {
+                // The assets that change come on the third page of a split.
+                let idle: Vec<_> = (0..110).map(|it| (format!("a{it}"), it)).collect();
+                world.call("", shop, "deposit", &json!(idle));
+            }
             (0..KERNELS).for_each(|kernel| world.read_branch(shop, kernel));
         }
         for _ in 0..2_000 {
@@ -303,7 +308,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         seen = world.seen;
     }
     let messages = "change end_hold open grant recall return check_load count counted close absorb \
-                    recover surrender surrendered";
+                    recover surrender surrendered hand_out shares";
     let answers = ["there is too little few", "full would overflow", "undone", "read again"];
     for kind in messages.split(' ').chain(answers) {
         assert!(seen.contains(kind), "`{kind}` never came up, among {seen:?}");
