@@ -135,7 +135,7 @@ impl Tuning {
         set(&mut limits.batches_in_flight, self.batches_in_flight);
         set(&mut limits.packets, self.packets);
 
-        set(&mut limits.gather, self.gather_us.map(Duration::from_micros));
+        set(&mut limits.beat, self.gather_us.map(Duration::from_micros));
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.batch_fuel, self.batch_fuel);
         set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);

@@ -53,7 +53,7 @@ pub fn talk(choices: &mut Unstructured<'_>) -> Result<()> {
         world.ask(NODES[0], KernelId(kernel), Operation::Command(command));
         world.deliver(DELIVERIES_MAX);
         // A leader that has just cut a batch lets this long go by, at most, before the next.
-        world.pass(Limits::default().gather);
+        world.pass(Limits::default().beat);
         world.deliver(DELIVERIES_MAX);
     }
     let statuses = world.machines.values().flat_map(|machine| machine.node.status());

@@ -44,8 +44,8 @@ pub struct Limits {
     pub queued_requests: usize,
     /// Batches that were cut but have not passed the gate.
     pub batches_in_flight: u64,
-    /// The longest that a busy kernel lets inputs gather between two batches.
-    pub gather: Duration,
+    /// The time between a busy node's batches, unless saving one takes more than twice as long.
+    pub beat: Duration,
     /// Packets a second that one replica should send to other kernels. Beyond that, a leader has its
     /// followers carry them, and then lets inputs gather for longer.
     pub packets: u64,
@@ -91,8 +91,8 @@ impl Default for Limits {
         Self {
             operations: 100_000,
             queued_requests: 10_000,
-            batches_in_flight: 4,
-            gather: Duration::from_millis(2),
+            batches_in_flight: 12,
+            beat: Duration::from_millis(2),
             packets: 8_000,
 
             batch_bytes: 1 << 20,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use rand_pcg::Pcg64Mcg;
 
+use crate::beat::Beat;
 use crate::lag::LagMeter;
 use crate::message::Body;
 use crate::routes::Routes;
@@ -27,6 +28,7 @@ pub struct Context {
     /// Writes that are not yet durable, oldest first, with whose they are and when they were made.
     pub unsynced: VecDeque<(WriteId, KernelId, Instant)>,
     pub lag: LagMeter,
+    pub beat: Beat,
     pub tally: Tally,
     next_write: WriteId,
 }
@@ -45,6 +47,7 @@ impl Context {
             step_replies: VecDeque::new(),
             unsynced: VecDeque::new(),
             lag: LagMeter::default(),
+            beat: Beat::default(),
             tally: Tally::default(),
             next_write: WriteId(1),
         }
@@ -92,7 +95,7 @@ impl Context {
 
     /// Whether groups that have nothing to do keep this beat. They keep just enough of them for their leaders
     /// to count as live, which takes a word every half an election timeout.
-    pub fn is_resting_beat(&self) -> bool {
+    pub fn is_resting_heartbeat(&self) -> bool {
         let (timing, now) = (self.config.timing, self.now.steady.0.as_nanos());
         let beat = timing.heartbeat.as_nanos();
         let every = (timing.election.as_nanos() * 3 / 8 / beat).max(1);

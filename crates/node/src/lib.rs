@@ -5,6 +5,7 @@
 //! same code.
 
 pub mod archive;
+mod beat;
 mod client;
 mod combined;
 mod config;

@@ -14,7 +14,7 @@ pub struct Satchel(BTreeMap<NodeId, (Instant, Vec<Message>)>);
 
 impl Satchel {
     pub fn hold(&mut self, cx: &Context, to: NodeId, message: Message) {
-        let due = cx.now.steady + cx.config.limits.gather * 2;
+        let due = cx.now.steady + cx.config.limits.beat * 2;
         self.0.entry(to).or_insert((due, Vec::new())).1.push(message);
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crank_kernel::{Code, KernelId, Problem, Time};
@@ -28,6 +28,9 @@ const MAIL_PER_ROUND_MAX: usize = 4096;
 /// The node bounds how many operations are in progress. This bounds their size.
 const OPERATION_BYTES_MAX: usize = 128 << 20;
 const _: () = assert!(2 * crank_node::sizes::INPUT_BYTES_MAX <= OPERATION_BYTES_MAX);
+
+/// All shards count their time from this moment, so that their beats fall together.
+static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 
 /// Those who carry out the node's effects.
 pub struct Hands {
@@ -73,7 +76,7 @@ impl Driver {
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
         let live = move || {
-            let started = std::time::Instant::now();
+            let started = *STARTED;
             let driver = Self {
                 me: config.me,
                 node: Node::new(config, logs, now(started)),

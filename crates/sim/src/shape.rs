@@ -96,7 +96,7 @@ impl Shape {
                 batches_in_flight: chance.between(1..=6),
                 packets: chance.pick(&[0, 50, 200, 8_000]),
 
-                gather: std::time::Duration::from_micros(chance.between(0..=3000)),
+                beat: std::time::Duration::from_micros(chance.between(0..=3000)),
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=fuel_max),
                 checkpoint_bytes: chance.scale(512..=65_535),

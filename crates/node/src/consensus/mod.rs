@@ -314,7 +314,7 @@ impl Consensus {
         }
     }
 
-    pub fn beat(&mut self) {
+    pub fn heartbeat(&mut self) {
         self.raw.ping();
     }
 

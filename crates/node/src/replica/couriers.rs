@@ -14,18 +14,14 @@ use crank_kernel::KernelId;
 
 use super::jury::Jury;
 use crate::context::Context;
-use crate::{Instant, Limits, NodeId};
+use crate::{Instant, NodeId};
 
 /// A busy follower speaks every few milliseconds. One that is silent for this part of a heartbeat is
 /// passed over.
 const SILENCE_DIVISOR: u32 = 2;
 
-/// Batches are stretched by a quarter at a time, and to at most six times their usual length.
-const STRETCHES_MAX: u32 = 8;
-
 #[derive(Default)]
 pub struct Couriers {
-    stretches: u32,
     /// For the peers whose streams have had trouble: how often their courier was changed, and when last.
     changes: BTreeMap<KernelId, (usize, Instant)>,
     /// While they are engaged: every follower, and whether it is there and keeps up.
@@ -82,28 +78,7 @@ impl Couriers {
         let (timing, limits) = (cx.config.timing, cx.config.limits);
         let most = limits.packets.saturating_mul(timing.heartbeat.as_millis() as u64) / 1000;
         let (packets, were_engaged) = (std::mem::take(&mut self.packets), self.engaged);
-        let senders = self.followers.iter().filter(|(_, is_there)| *is_there).count().max(1);
-        let each = packets / senders as u64;
-        if each > most && were_engaged {
-            self.stretches = STRETCHES_MAX.min(self.stretches + 1);
-        } else if each < most / 4 * 3 {
-            self.stretches = self.stretches.saturating_sub(1);
-        }
-        self.engaged = self.stretches > 0 || packets > if were_engaged { most / 2 } else { most };
+        self.engaged = packets > if were_engaged { most / 2 } else { most };
         self.engaged && !were_engaged
-    }
-
-    /// Whether it sends so many packets that more batches would cost more than they gain.
-    pub fn are_engaged(&self) -> bool {
-        self.engaged
-    }
-
-    /// The limits of the next batch. One that gathers for longer has as much more to do.
-    pub fn stretch(&self, limits: Limits) -> Limits {
-        (0..self.stretches).fold(limits, |limits, _| Limits {
-            gather: limits.gather * 5 / 4,
-            batch_fuel: limits.batch_fuel.saturating_add(limits.batch_fuel / 4),
-            ..limits
-        })
     }
 }

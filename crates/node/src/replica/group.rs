@@ -206,7 +206,7 @@ impl Replica {
                     self.consensus.distrust(peer);
                     if let Some(lead) = &mut self.lead {
                         lead.jury.dismiss(peer);
-                        lead.next_beat = cx.now.steady;
+                        lead.next_heartbeat = cx.now.steady;
                     }
                 }
                 Directive::Join { term } => {

@@ -12,12 +12,12 @@ use super::executor::Asker;
 use super::intake::{Intake, Waiter};
 use super::jury::{Finding, Juror, Jury};
 use super::listeners::Listeners;
-use super::pace::Pace;
 use super::progress::Standstill;
 use super::reads::Reads;
 use super::serve::Register;
 use super::stopwatch::{Progress, Stopwatch};
 use super::streams::Streams;
+use crate::beat::Backlog;
 use crate::context::Context;
 use crate::door::LONGEST_RETRY;
 use crate::id::era_of;
@@ -25,14 +25,9 @@ use crate::message::{Response, Speech, Verdict};
 use crate::routes::Leader;
 use crate::{Effect, Instant, Members, NodeId, Remark, Reply};
 
-/// Batches without inputs that may wait to be run while the kernel has work left over. Two keep it
-/// busy; more would only stand in the way of new requests.
+/// Batches that may be running or waiting to run. Two keep a kernel busy. Further inputs wait outside the log, and
+/// make the next batch larger.
 const BATCHES_AHEAD: u64 = 2;
-
-/// A batch costs every replica several wake-ups, whatever is in it. So each input in one buys the next a
-/// moment to gather, and this many buy the whole of [`Limits::gather`](crate::Limits). A kernel that gets
-/// fewer in that time soon waits for nothing.
-const BUSY_INPUTS: u32 = 16;
 
 /// All that lasts for one term of leadership.
 pub struct Lead {
@@ -41,7 +36,7 @@ pub struct Lead {
     pub first: BatchIndex,
     pub elected: Instant,
     pub intake: Intake,
-    pub pace: Pace,
+    pub backlog: Backlog,
     pub reads: Reads,
     pub listeners: Listeners,
     pub jury: Jury,
@@ -49,7 +44,7 @@ pub struct Lead {
     pub succession: super::succession::Succession,
     stopwatch: Stopwatch,
     /// When to send heartbeats and call the roll.
-    pub next_beat: Instant,
+    pub next_heartbeat: Instant,
     /// When the gate last released a batch, or had none to release.
     pub progressed: Instant,
     pub standstill: Standstill,
@@ -57,20 +52,21 @@ pub struct Lead {
     stirred: Instant,
     /// The last batch that was told to take a checkpoint.
     checkpoint: BatchIndex,
-    /// When the kernel's next timer falls due.
+    /// When the kernel's next timer falls due, or the beat that inputs or reads wait for.
     wake: Option<Instant>,
     /// Whether it has cut a batch.
     has_cut: bool,
     /// Whether it has had a call made to the outside.
     pub has_called_out: bool,
     has_named_members: bool,
-    /// Until then, inputs gather.
-    gather_until: Instant,
 }
 
 impl Lead {
     pub fn deadline(&self) -> Instant {
-        [self.wake, self.streams.deadline()].into_iter().flatten().fold(self.next_beat, Ord::min)
+        [self.wake, self.streams.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.next_heartbeat, Ord::min)
     }
 
     fn take_idle_acks(&mut self) {
@@ -101,14 +97,14 @@ impl Replica {
             first,
             elected: now,
             intake: Intake::default(),
-            pace: Pace::default(),
+            backlog: Backlog::default(),
             reads: Reads::default(),
             listeners: Listeners::new(first),
             jury: Jury::new(cx.config.me, &self.members),
             streams: Streams::new(self.id, term),
             succession: Default::default(),
             stopwatch: Stopwatch::default(),
-            next_beat: now,
+            next_heartbeat: now,
             progressed: now,
             standstill: Standstill::default(),
             stirred: now,
@@ -117,7 +113,6 @@ impl Replica {
             has_cut: false,
             has_called_out: false,
             has_named_members: false,
-            gather_until: now,
         });
         if self.executor.has_kernel() {
             self.executor.ask(first, Query::Streams, Asker::Streams { term });
@@ -192,11 +187,8 @@ impl Replica {
         }
         self.gate.release(agreed.min(self.gate.ran()));
         let (ran, released) = (self.gate.ran(), self.gate.released());
-        lead.stopwatch.note(
-            Progress { saved: committed, ran, released },
-            cx.now.steady,
-            &mut cx.tally,
-        );
+        let progress = Progress { saved: committed, ran, released };
+        lead.stopwatch.note(progress, cx.now.steady, &mut cx.tally, &mut cx.beat);
     }
 
     pub(super) fn publish(&mut self, cx: &mut Context, outputs: Outputs) {
@@ -231,22 +223,18 @@ impl Replica {
         }
     }
 
-    /// Cuts a batch whenever there is something to do and room in the pipeline. A lone input
-    /// waits for nothing; under load inputs gather, and batches grow.
+    /// Cuts a batch on the node's [beat](crate::beat), if there is something to do and room in the pipeline.
     pub(super) fn cut_batches(&mut self, cx: &mut Context) {
         let time = self.group_time(cx);
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
         lead.streams.take_overdue(cx.now.steady, |packet| lead.intake.push_packet(packet));
-        lead.pace.committed(self.consensus.committed(), cx.now.steady);
         let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
             return;
         };
 
-        let limits = lead.streams.couriers.stretch(cx.config.limits);
-        let (pressure, is_thrifty) =
-            (self.executor.pressure(), lead.streams.couriers.are_engaged());
+        let (limits, pressure, now) = (cx.config.limits, self.executor.pressure(), cx.now.steady);
         let era = era_of(lead.term);
         if !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era {
             let inputs = vec![Input::Command(Command::Reopen { era })];
@@ -257,14 +245,15 @@ impl Replica {
             let last = self.consensus.last().index;
             let unrun = last.0.saturating_sub(self.gate.ran().0);
             let due = pressure.next_due.is_some_and(|due| due <= time) && unrun == 0;
-            let wanted =
-                !lead.intake.is_empty() || due || (pressure.runnable && unrun < BATCHES_AHEAD);
-            if !wanted || last.0.saturating_sub(self.gate.released().0) >= limits.batches_in_flight
-            {
+            let in_flight = last.0.saturating_sub(self.gate.released().0);
+            let has_room = unrun < BATCHES_AHEAD && in_flight < limits.batches_in_flight;
+            if !has_room || (lead.intake.is_empty() && !due && !pressure.runnable) {
                 break;
             }
-            if cx.now.steady < lead.gather_until && (is_thrifty || !pressure.runnable) {
-                wake = Some(lead.gather_until);
+            if let Err(next) = cx.beat.take(&limits, now)
+                && !pressure.runnable
+            {
+                wake = Some(next);
                 break;
             }
             lead.take_idle_acks();
@@ -273,7 +262,7 @@ impl Replica {
             if checkpoint {
                 lead.checkpoint = last.next();
             }
-            let (now, most) = (cx.now.steady, lead.pace.requests(&limits));
+            let most = cx.beat.requests(&limits, &lead.backlog);
             let accept = |waiter: &Waiter| {
                 cx.tally.gathering.count(now - waiter.since, 1);
                 let age_ms = waiter.first_sent.map_or(0, |sent| sent.0.abs_diff(time.0));
@@ -283,19 +272,14 @@ impl Replica {
             };
             let inputs = lead.intake.take(last.next(), limits.batch_bytes, most, accept);
             lead.stopwatch.cut(last.next(), inputs.len(), now);
-            if lead.intake.is_empty() {
-                let share = inputs.len().min(BUSY_INPUTS as usize) as u32;
-                lead.gather_until = cx.now.steady + limits.gather * share / BUSY_INPUTS;
-            }
-            let paced = lead.pace.fuel(&limits, cx.now.steady);
-            let (fuel, seed) =
-                (if is_thrifty { limits.batch_fuel } else { paced }, cx.random.next_u64());
+            let fuel =
+                cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
+            let seed = cx.random.next_u64();
             let is_first = !std::mem::replace(&mut lead.has_named_members, true);
             let members = (checkpoint || is_first).then(|| Members::clone(&self.members));
             let batch = Batch { members, time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             lead.stirred = cx.now.steady;
-            lead.pace.proposed(last.next(), cx.now.steady);
             for (query, origin) in lead.reads.ride() {
                 self.executor.ask(last.next(), query, Asker::Client(origin));
             }
@@ -309,7 +293,7 @@ impl Replica {
     }
 
     /// Starts a round of heartbeats for the reads that no batch is coming to confirm.
-    pub(super) fn confirm_reads(&mut self, cx: &Context) {
+    pub(super) fn confirm_reads(&mut self, cx: &mut Context) {
         let has_input = |lead: &Lead| !lead.intake.is_empty() && !lead.succession.is_under_way();
         let batch_is_coming =
             self.lead.as_ref().is_some_and(has_input) && self.obstacle(cx, true).is_none();
@@ -317,17 +301,22 @@ impl Replica {
             && !batch_is_coming
             && self.consensus.committed() >= lead.first
             && self.consensus.can_confirm_leadership()
-            && let Some(round) = lead.reads.start_round()
+            && lead.reads.wants_round()
         {
-            lead.stirred = cx.now.steady;
-            self.consensus.confirm_leadership(round);
+            match cx.beat.take(&cx.config.limits, cx.now.steady) {
+                Ok(()) => {
+                    lead.stirred = cx.now.steady;
+                    self.consensus.confirm_leadership(lead.reads.start_round());
+                }
+                Err(next) => lead.wake = Some(lead.wake.map_or(next, |wake| wake.min(next))),
+            }
         }
     }
 
     /// Does what is periodic, if it is time. Returns whether to call the roll.
-    pub(super) fn beat(&mut self, cx: &mut Context) -> bool {
+    pub(super) fn heartbeat(&mut self, cx: &mut Context) -> bool {
         let (now, timing) = (cx.now.steady, cx.config.timing);
-        if self.lead.as_ref().is_none_or(|lead| now < lead.next_beat) {
+        if self.lead.as_ref().is_none_or(|lead| now < lead.next_heartbeat) {
             return false;
         }
         let is_resting = self.is_resting(cx);
@@ -337,10 +326,10 @@ impl Replica {
             self.resign(cx);
             return false;
         }
-        lead.next_beat = cx.next_tick();
-        let calls = !is_resting || cx.is_resting_beat();
+        lead.next_heartbeat = cx.next_tick();
+        let calls = !is_resting || cx.is_resting_heartbeat();
         if calls {
-            self.consensus.beat();
+            self.consensus.heartbeat();
         }
         lead.streams.couriers.muster(cx, &lead.jury);
         lead.streams.tick(cx);
@@ -419,4 +408,9 @@ impl Replica {
         self.lead.as_ref()?;
         self.clock.read(cx.now, (cx.config.me, &self.members), cx.config.timing.election)
     }
+}
+
+/// How many deliveries an input starts.
+fn messages_in(input: &Input) -> u64 {
+    if let Input::Packet(packet) = input { packet.count.into() } else { 1 }
 }

@@ -5,7 +5,7 @@
 //!                    (committed)   (hashed)   (agreed)
 //! ```
 //!
-//! The parts hold state and know nothing of each other: `intake`, `pace`, `reads`, `listeners`, `executor`, `gate`, `jury`,
+//! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
 //! `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `progress`, `succession`, `upkeep`
 //! (towards its archive), `membership`, `retirement`, `outbound` and `vouch`.
@@ -27,7 +27,6 @@ mod listeners;
 mod membership;
 mod office;
 mod outbound;
-mod pace;
 mod progress;
 mod reads;
 mod retirement;
@@ -173,7 +172,7 @@ impl Replica {
         self.pass_gate(cx);
 
         self.campaign_if_due(cx);
-        let roll_call = self.beat(cx);
+        let roll_call = self.heartbeat(cx);
         self.arrange_succession(cx);
         self.cut_batches(cx);
         self.change_members(cx);
@@ -234,7 +233,7 @@ impl Replica {
                 for batch in results.batches {
                     self.keeper.ran(&batch);
                     if let Some(lead) = &mut self.lead {
-                        lead.pace.ran(&batch.outputs, cx.now.steady);
+                        lead.backlog.ran(&batch.outputs, cx.now.steady);
                     }
                     self.gate.hold_batch(batch.outputs, batch.delta);
                 }

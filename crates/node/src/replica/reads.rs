@@ -39,14 +39,15 @@ impl Reads {
         self.gathering.drain(..)
     }
 
-    /// The number of a round that should start now.
-    pub fn start_round(&mut self) -> Option<u64> {
-        if self.gathering.is_empty() || self.rounds.len() >= ROUNDS_IN_FLIGHT {
-            return None;
-        }
+    pub fn wants_round(&self) -> bool {
+        !self.gathering.is_empty() && self.rounds.len() < ROUNDS_IN_FLIGHT
+    }
+
+    /// Gives the number of the new round.
+    pub fn start_round(&mut self) -> u64 {
         self.last_round += 1;
         self.rounds.push_back((self.last_round, std::mem::take(&mut self.gathering)));
-        Some(self.last_round)
+        self.last_round
     }
 
     /// The reads that a confirmed round frees.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use crank_kernel::BatchIndex;
 
+use crate::beat::Beat;
 use crate::{Instant, Tally};
 
 /// Invariant: laps are in the order of their batches, none of which is released. So there are at most
@@ -32,13 +33,14 @@ impl Stopwatch {
     }
 
     /// Notes how far the batches have got, and counts those that are through.
-    pub fn note(&mut self, progress: Progress, now: Instant, tally: &mut Tally) {
+    pub fn note(&mut self, progress: Progress, now: Instant, tally: &mut Tally, beat: &mut Beat) {
         for lap in &mut self.0 {
             lap.saved = lap.saved.or((lap.batch <= progress.saved).then_some(now));
             lap.ran = lap.ran.or((lap.batch <= progress.ran).then_some(now));
         }
         while let Some(lap) = self.0.pop_front_if(|lap| lap.batch <= progress.released) {
             let (saved, ran) = (lap.saved.unwrap_or(now), lap.ran.unwrap_or(now));
+            beat.saved(lap.inputs, saved - lap.cut);
             tally.saving.count(saved - lap.cut, lap.inputs);
             tally.running.count(ran - lap.cut, lap.inputs);
             tally.gate.count(now - saved.max(ran), lap.inputs);
@@ -54,7 +56,12 @@ fn the_gate_is_timed_from_the_later_of_saving_and_running() {
     stopwatch.cut(BatchIndex(2), 9, Instant(ms(10)));
     for (at_ms, reached) in [(11, [0, 2, 0]), (14, [1, 2, 0]), (15, [1, 2, 0]), (19, [2, 2, 1])] {
         let [saved, ran, released] = reached.map(BatchIndex);
-        stopwatch.note(Progress { saved, ran, released }, Instant(ms(at_ms)), &mut tally);
+        stopwatch.note(
+            Progress { saved, ran, released },
+            Instant(ms(at_ms)),
+            &mut tally,
+            &mut Beat::default(),
+        );
     }
     assert_eq!(
         [tally.running.sum, tally.saving.sum, tally.gate.sum],

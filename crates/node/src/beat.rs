@@ -1,0 +1,139 @@
+//! When a node's leaders cut batches, and how much goes into each.
+//!
+//! A batch costs every replica a log write, a packet and several wake-ups, whatever is in it. When all of a node's
+//! leaders cut at the same instants, one write and one packet to each peer serve them all. Those instants are the
+//! *beat*. Its period follows two things that the node measures:
+//!
+//! - **How long a majority takes to save a batch.** The period is half of that, so waiting for the beat adds a
+//!   quarter to a commit on average, on any network.
+//! - **How many inputs are being saved at once.** With one at a time there is nothing to share, so there is no
+//!   beat and nothing waits.
+//!
+//! A kernel that has work left over does not wait for the beat. All of these are the leader's choices and are logged
+//! with the batch, so none bears on replay.
+
+use std::time::Duration;
+
+use crank_kernel::Outputs;
+
+use crate::{Instant, Limits};
+
+/// The period is worked out again this often.
+const WINDOW: Duration = Duration::from_millis(32);
+/// Periods are multiples of this, and beats fall on multiples of the period. So the shards of a node mostly agree.
+const STEP_US: u64 = 500;
+/// The longest period, as a multiple of [`Limits::beat`]. Longer ones would save next to nothing.
+const PERIOD_FACTOR_MAX: u32 = 4;
+/// Inputs that are being saved at once, in hundredths: the beat begins above the first, and is whole from the second.
+const QUIET: u64 = 120;
+const BUSY: u64 = 220;
+
+/// What a request is assumed to cost in the end: about ten ordinary deliveries.
+const REQUEST_FUEL: u64 = 250_000;
+/// However small the budget, a batch may take this many requests.
+const REQUESTS_MIN: u64 = 4;
+/// A batch with many inputs gets up to this many times the usual budget, so that it can finish them.
+const LONG_BATCH_FACTOR: u64 = 4;
+/// Beside a flood, a batch gets at least this part of the usual budget. Less would be mostly overhead.
+const SHORT_BATCH_DIVISOR: u64 = 16;
+/// About what a kernel can spend.
+const FUEL_PER_US: u64 = 4_000;
+/// Batches are of the usual length again once none has served both a flood and others for this long.
+const FLOOD_LASTS: Duration = Duration::from_millis(500);
+
+/// One for all of a node's leaders.
+#[derive(Default)]
+pub struct Beat {
+    period: Duration,
+    /// The last beat, and the earliest time of the next.
+    last: Instant,
+    next: Instant,
+    /// How long an input took to be saved, on average over the last few windows that had any.
+    saving: Duration,
+    /// When this window began, the inputs that were saved in it, and how long they took together.
+    since: Instant,
+    inputs: u32,
+    waited: Duration,
+}
+
+/// What a leader's last batches say of the work that its kernel has left.
+#[derive(Default)]
+pub struct Backlog {
+    is_behind: bool,
+    /// What a batch spends on everything but floods, on average.
+    others_fuel: u64,
+    /// Until then, a flood counts as holding up others.
+    flood_until: Instant,
+}
+
+impl Beat {
+    /// Learns from a batch that a majority has saved.
+    pub fn saved(&mut self, inputs: u32, took: Duration) {
+        self.inputs += inputs;
+        self.waited += took.min(WINDOW) * inputs;
+    }
+
+    /// Takes this beat, for a batch or a round of reads. Otherwise says when the next one is.
+    pub fn take(&mut self, limits: &Limits, now: Instant) -> Result<(), Instant> {
+        if now >= self.next {
+            self.measure(limits, now);
+            let (time, period) = (now.0.as_nanos(), self.period.as_nanos());
+            let left = time.checked_rem(period).map_or(0, |past| period - past);
+            (self.last, self.next) = (now, now + Duration::from_nanos(left as u64));
+        }
+        if now == self.last { Ok(()) } else { Err(self.next) }
+    }
+
+    /// The most requests that the next batch may take.
+    ///
+    /// Every new request wins a turn, so a crowd of them would starve the work that earlier ones began. While work is
+    /// left over, a batch takes only as many as its fuel could see through. The rest wait outside the log.
+    pub fn requests(&self, limits: &Limits, backlog: &Backlog) -> usize {
+        let affordable = (limits.batch_fuel / REQUEST_FUEL).max(REQUESTS_MIN) as usize;
+        // A kernel that keeps up may be getting cheap requests, of one delivery each.
+        if backlog.is_behind { affordable } else { affordable.saturating_mul(10) }
+    }
+
+    /// The budget of a batch with so many requests and messages.
+    ///
+    /// A flood spends whatever budget there is, and everyone else waits for whole batches at each hop. So while
+    /// others are present, batches are only as long as they need, or as keeps the kernel busy while they are saved.
+    pub fn fuel(&self, limits: &Limits, backlog: &Backlog, inputs: u64, now: Instant) -> u64 {
+        let usual = limits.batch_fuel;
+        if now >= backlog.flood_until {
+            let most = usual.saturating_mul(LONG_BATCH_FACTOR);
+            return inputs.saturating_mul(REQUEST_FUEL).clamp(usual, most);
+        }
+        let to_keep_busy = self.saving.as_micros() as u64 * FUEL_PER_US / limits.batches_in_flight;
+        let wanted = backlog.others_fuel.saturating_mul(2).max(to_keep_busy);
+        wanted.clamp(usual.div_ceil(SHORT_BATCH_DIVISOR), usual)
+    }
+
+    fn measure(&mut self, limits: &Limits, now: Instant) {
+        let elapsed = now - self.since;
+        if elapsed < WINDOW {
+            return;
+        }
+        if let Some(latest) = self.waited.checked_div(self.inputs) {
+            self.saving = (self.saving * 3 + latest) / 4;
+        }
+        let at_once = (self.waited.as_micros() * 100 / elapsed.as_micros()) as u64;
+        let whole = (self.saving / 2).clamp(limits.beat, limits.beat * PERIOD_FACTOR_MAX);
+        let period_us =
+            whole.as_micros() as u64 * (at_once.clamp(QUIET, BUSY) - QUIET) / (BUSY - QUIET);
+        self.period = Duration::from_micros(period_us / STEP_US * STEP_US);
+        (self.since, self.inputs, self.waited) = (now, 0, Duration::ZERO);
+    }
+}
+
+impl Backlog {
+    /// Learns from a batch that was run.
+    pub fn ran(&mut self, outputs: &Outputs, now: Instant) {
+        let others_fuel = outputs.fuel_used - outputs.flood_fuel;
+        if outputs.flood_fuel > 0 && others_fuel > 0 {
+            self.flood_until = now + FLOOD_LASTS;
+        }
+        self.others_fuel = self.others_fuel - self.others_fuel.div_ceil(16) + others_fuel / 16;
+        self.is_behind = outputs.pressure.runnable;
+    }
+}
