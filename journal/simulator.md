@@ -160,7 +160,18 @@ These rates are from seed 0, in the dev profile.
 | `read-counts-merged-branch-twice` | 41 | 3 / 400 | a read that no set of trades gives |
 | `held-up-call-is-logged` | 37 | 8 / 793 | a timely repeat that ran again |
 
-The earlier planted bugs still apply, but their rates were not measured again with this workload.
+The 24 earlier planted bugs were run again with this workload, on `eccecf9` in the dev profile, each until its first failure. So no rates were measured.
+The simulator found 23, and each of these seeds passes without the bug.
+
+| Seed that found it | Planted bugs |
+|---|---|
+| 0 | `ack-before-sync`, `answer-before-commit`, `checkpoint-omits-keys`, `checkpoint-omits-lanes`, `door-waits-for-ever`, `gate-ignores-hashes`, `log-cut-before-history`, `stream-ack-before-commit` |
+| Below 50 | `leader-trusts-its-clock` (3), `halt-forgotten` (4), `joint-counts-one-half` (4), `forward-taken-twice` (7), `absent-kernel-misses-release` (9), `no-stream-deduplication` (15), `rejoin-trusts-own-members` (31), `slow-archive-stops-checkpoints` (48) |
+| Later | `dismissed-before-history` (226), `wiped-replica-votes` (408), `repair-parks-another-vat` (416), `deposed-leader-reads` (671), `slow-archive-keeps-whole-log` (915), `names-not-counted-in-batch` (1,184), `copy-outlives-its-key` (1,246) |
+
+**`write-off-counts-foreign-reply` was not found** by seeds 1,000 to 4,999, nor in a minute's search from seed 0, so `cargo xtask planted` probably fails on it.
+The judge still sees it: with `--only majority-wipe,paused-vat,rollback`, the twin finds it at seed 299. It needs another kernel's reply to be queued at a forced
+recovery, and the drawn faults make that too rare. That is not fixed.
 
 | Sweep | Failed |
 |---|---|
