@@ -4,6 +4,7 @@
 //! more than their bytes, and a crank costs what it touches. A crank writes in place, so that its own
 //! reads and scans need no overlay, and a journal takes the writes back if it fails.
 
+mod busy;
 mod page;
 mod place;
 mod shelf;
@@ -11,9 +12,11 @@ mod store;
 
 use std::ops::Range;
 
+use crank_abi::Address;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::page::Value;
+use self::place::Sought;
 pub(crate) use self::place::{ActorName, Place, RowName};
 use self::store::{Held, Store};
 use crate::Fault;
@@ -65,20 +68,30 @@ impl Actors {
     }
 
     pub fn root(&self, actor: &ActorName) -> Result<Option<&[u8]>, Fault> {
-        self.get(actor, &Place::Root)
+        self.read(actor, Sought::ROOT)
     }
 
     /// Whether an actor has anything stored.
     pub fn exists(&self, actor: &ActorName) -> bool {
-        self.store.range(actor, Place::Root, None).next().is_some()
+        self.store.exists(actor)
     }
 
-    pub fn row(&self, actor: &ActorName, row: &RowName) -> Result<Option<&[u8]>, Fault> {
-        self.get(actor, &Place::Row(row.clone()))
+    /// False only if no branch of this actor has anything stored. It costs far less than [`Self::exists`].
+    pub fn may_have_branch(&self, actor: Address<'_>) -> bool {
+        self.store.may_have_branch(actor)
+    }
+
+    pub fn row(&self, actor: &ActorName, map: &str, key: &[u8]) -> Result<Option<&[u8]>, Fault> {
+        self.read(actor, Sought::row(map.as_bytes(), key))
     }
 
     pub fn get(&self, actor: &ActorName, place: &Place) -> Result<Option<&[u8]>, Fault> {
-        self.store.get(actor, place).map(|held| held.value().read()).transpose()
+        self.read(actor, place.path(&mut [0; 8]).sought())
+    }
+
+    #[inline(always)]
+    fn read(&self, actor: &ActorName, sought: Sought<'_>) -> Result<Option<&[u8]>, Fault> {
+        self.store.get(actor, sought).map(|held| held.value().read()).transpose()
     }
 
     pub fn range(&self, actor: &ActorName, span: &Span<'_>) -> Result<crank_abi::Rows<'_>, Fault> {
@@ -188,6 +201,10 @@ impl Actors {
     /// What stands for an actor in [`Self::prefetch`].
     pub fn tag(&self, actor: &ActorName) -> Tag {
         self.store.tag(actor)
+    }
+
+    pub fn prefetch_tables(&self) {
+        self.store.prefetch_tables();
     }
 
     pub fn prefetch(&mut self, actors: &[Tag]) {

@@ -124,11 +124,14 @@ impl State {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
-        let is_stored = |vat, id| self.actors.exists(&ActorName::new(vat, Address { id, ..actor }));
-        let branch = branch_id(actor.id, self.id.0);
-        let vat = rule.vat_of(&branch);
-        if is_stored(vat, &branch) {
-            return (Location::Branch(self.id.0), Some(vat));
+        let is_stored =
+            |vat, id: &str| self.actors.exists(&ActorName::new(vat, Address { id, ..actor }));
+        if self.actors.may_have_branch(actor) {
+            let branch = branch_id(actor.id, self.id.0);
+            let vat = rule.vat_of(&branch);
+            if is_stored(vat, &branch) {
+                return (Location::Branch(self.id.0), Some(vat));
+            }
         }
         let vat = rule.vat_of(actor.id);
         let location = match self.mail.slots.owner(vat) == self.id {

@@ -21,6 +21,14 @@ const SHARD_ENTRIES: usize = 4096;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Tag(u32);
 
+impl Tag {
+    /// Makes a tag of a hash with a secret seed.
+    #[inline]
+    pub fn of(hash: u64) -> Self {
+        Self(((hash >> 32) as u32 ^ hash as u32).max(1))
+    }
+}
+
 pub(crate) struct Index {
     /// Never empty.
     shards: Vec<Shard>,
@@ -50,8 +58,22 @@ impl Index {
     }
 
     pub fn tag(&self, name: &(impl Hash + ?Sized)) -> Tag {
-        let hash = self.hasher.hash_one(name);
-        Tag(((hash >> 32) as u32 ^ hash as u32).max(1))
+        Tag::of(self.hasher.hash_one(name))
+    }
+
+    /// Fetches the list of shards, unless it is so long that most of it would not be used.
+    pub fn prefetch_shards(&self) {
+        if self.shards.len() <= 64 {
+            prefetch(&self.shards[..]);
+        }
+    }
+
+    /// Fetches every entry, if there are only a few lines of them.
+    pub fn prefetch_if_small(&self) {
+        if self.len <= 32 {
+            let slots = &self.shards[0].slots;
+            prefetch(&slots[..slots.len().min(96)]);
+        }
     }
 
     pub fn prefetch(&self, tag: Tag) {
@@ -61,6 +83,7 @@ impl Index {
     }
 
     /// Every number that was added under a tag.
+    #[inline]
     pub fn get_all(&self, tag: Tag) -> impl Iterator<Item = u32> {
         let shard = &self.shards[self.shard_of(tag)];
         let mut at = shard.home(tag);

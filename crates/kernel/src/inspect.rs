@@ -32,8 +32,8 @@ impl Kernel {
         let (actors, name) = (&self.state.actors, ActorName::new(vat, actor.address()));
         let mut rows = Vec::new();
         for place in actors.places(&name).take(rows_max) {
-            if let Place::Row(row) = place
-                && let Some(value) = actors.row(&name, &row)?
+            if let Place::Row(row) = &place
+                && let Some(value) = actors.get(&name, &place)?
             {
                 let (map, key) = row.map_and_key();
                 let map = String::from_utf8_lossy(map).into_owned();

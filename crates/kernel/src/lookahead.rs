@@ -21,7 +21,7 @@ const NEEDS_MAX: usize = 320;
 /// What the messages that a batch has taken in are for.
 #[derive(Default)]
 pub(crate) struct Needs {
-    actors: Vec<ActorName>,
+    actors: Vec<(VatId, ActorName)>,
     tasks: Vec<TaskId>,
 }
 
@@ -42,7 +42,7 @@ impl Needs {
 
     fn note_actor(&mut self, vat: VatId, actor: Address<'_>) {
         if actor.actor_type.len() <= NAME_BYTES_MAX {
-            self.actors.push(ActorName::new(vat, actor));
+            self.actors.push((vat, ActorName::new(vat, actor)));
         }
     }
 }
@@ -51,6 +51,7 @@ impl State {
     /// Fetches what taking in these inputs will touch. Returns the claims of those that are requests.
     pub fn look_at_inputs(&mut self, inputs: &[Input]) -> (Vec<Claim>, Needs) {
         prefetch(self);
+        self.actors.prefetch_tables();
         let packets = inputs.iter().filter_map(|input| match input {
             Input::Packet(packet) => Some(packet),
             _ => None,
@@ -71,15 +72,27 @@ impl State {
 
     /// Fetches the tasks and the actors that the cranks will run.
     pub fn look_ahead(&mut self, Needs { actors, tasks }: Needs) {
-        let mut tags = Vec::with_capacity(actors.len() + tasks.len());
+        let mut tags = Vec::with_capacity(2 * actors.len() + tasks.len());
         let mut waiting = Vec::with_capacity(tasks.len());
         waiting.extend(tasks.iter().filter_map(|id| self.tasks.get(id)));
         waiting.iter().for_each(|task| prefetch_shared(task));
-        tags.extend(actors.iter().map(|actor| self.actors.tag(actor)));
+        for (vat, actor) in &actors {
+            tags.push(self.actors.tag(actor));
+            tags.extend(self.neighbor(*vat, actor).map(|neighbor| self.actors.tag(&neighbor)));
+        }
         tags.extend(waiting.iter().map(|task| task.prefetch()));
         // A busy actor is named many times over.
         tags.sort_unstable();
         tags.dedup();
         self.actors.prefetch(&tags);
+    }
+
+    /// The actor that this one is placed beside, and so is likely to call within the batch.
+    fn neighbor(&self, vat: VatId, actor: &ActorName) -> Option<ActorName> {
+        let Address { actor_type, id } = actor.address()?;
+        let (id, _) = id.split_once(':')?;
+        let beside = &self.apps.active_for(actor_type)?.manifest.actor_type(actor_type)?.beside;
+        // A name holds only the vat's slot, which the two share.
+        Some(ActorName::new(vat, Address { actor_type: beside.as_ref()?, id }))
     }
 }

@@ -3,7 +3,7 @@
 use crank_abi::{Ask, Cause, Entry, Failure, FailureKind, LogLevel, Rows, Scene};
 use crank_sandbox::{End, Host, Module, Stop};
 
-use crate::actors::{Place, RowName, Span};
+use crate::actors::Span;
 use crate::branches::Branches;
 use crate::encoding::{append, decode, encode};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
@@ -119,8 +119,7 @@ impl Reader<'_> {
         match (ask, &self.lens) {
             (Ask::Get { map, key }, Some(lens)) => {
                 check_row(map, key)?;
-                let stored =
-                    lens.state.actors.get(lens.name, &Place::Row(RowName::new(map, key)))?;
+                let stored = lens.state.actors.row(lens.name, map, key)?;
                 let value = stored.map(|it| lens.show(Some(map), it, &mut fuel)).transpose()?;
                 append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
                 Ok(fuel)

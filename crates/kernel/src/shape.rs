@@ -17,7 +17,7 @@ use bytes::Bytes;
 use crank_abi::{Address, Conversion, Direction, Entry, Failure, FailureKind};
 
 use crate::CRANK_FUEL;
-use crate::actors::{ActorName, RowName};
+use crate::actors::ActorName;
 use crate::apps::Program;
 use crate::encoding::encode;
 use crate::reader::{Halt, Reader};
@@ -90,7 +90,7 @@ impl Lens<'_> {
         let is_newer = |active: &Program| self.shape_of(active, map) > own;
         if apps.has_migrations() && apps.active_for(self.actor.actor_type).is_some_and(is_newer) {
             let replaced = match row {
-                Some((map, key)) => self.state.actors.row(self.name, &RowName::new(map, key))?,
+                Some((map, key)) => self.state.actors.row(self.name, map, key)?,
                 None => self.state.actors.root(self.name)?,
             };
             if let Some(replaced) = replaced.map(unmark).filter(|(shape, _)| *shape > own) {

@@ -1,7 +1,8 @@
 //! Some of one actor's values, in order, in one piece of memory.
 //!
 //! ```text
-//! page  = count, the length of the actor's name, that name, where each entry ends, the entries
+//! page  = count, the length of the actor's name, that name, the table, the entries
+//! table = for each entry, where it ends and 16 bits of its path's hash
 //! entry = kind, flag and length of the path; checksum of the value; path; value
 //! ```
 //!
@@ -13,16 +14,15 @@ use std::cmp::Ordering;
 use serde::{Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::place::Path;
+use super::place::{Path, Sought};
 use crate::Fault;
 use crate::stored::Stored;
 
-/// A page is split beyond this size.
-pub(super) const PAGE_BYTES: usize = 4096;
 /// The longest name or path that a page can spell. Those that pass the rules are far shorter.
 pub(super) const SPELLING_BYTES_MAX: usize = (1 << LENGTH_BITS) - 1;
 
 const HEAD_BYTES: usize = 4;
+const TABLE_ITEM_BYTES: usize = 4;
 const ENTRY_HEAD_BYTES: usize = 6;
 const LENGTH_BITS: usize = 13;
 const ELSEWHERE: usize = 1 << LENGTH_BITS;
@@ -37,6 +37,8 @@ pub(crate) struct Value<'a> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Entry<'a> {
     pub path: Path<'a>,
+    /// Of the path. It differs between replicas.
+    pub hash: u16,
     /// Nothing if it is too large for a page, and is kept elsewhere.
     pub value: Option<Value<'a>>,
 }
@@ -45,11 +47,12 @@ pub(super) struct Entry<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct Page<'a> {
     pub actor: &'a [u8],
-    ends: &'a [[u8; 2]],
+    table: &'a [[u8; TABLE_ITEM_BYTES]],
     entries: &'a [u8],
 }
 
 impl<'a> Value<'a> {
+    #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { checksum: xxh3_64(bytes) as u32, bytes }
     }
@@ -59,6 +62,7 @@ impl<'a> Value<'a> {
     }
 
     /// The bytes, if they are still what was written.
+    #[inline]
     pub fn read(self) -> Result<&'a [u8], Fault> {
         if Self::new(self.bytes).checksum != self.checksum {
             return Err(Fault::Damaged("a stored value does not match its checksum".into()));
@@ -77,23 +81,24 @@ impl<'a> Page<'a> {
     #[inline]
     pub fn open(bytes: &'a [u8]) -> Self {
         let (actor, rest) = bytes[HEAD_BYTES..].split_at(number(&bytes[2..]));
-        let (ends, entries) = rest.split_at(2 * number(bytes));
-        Self { actor, ends: ends.as_chunks().0, entries }
+        let (table, entries) = rest.split_at(TABLE_ITEM_BYTES * number(bytes));
+        Self { actor, table: table.as_chunks().0, entries }
     }
 
     pub fn len(self) -> usize {
-        self.ends.len()
+        self.table.len()
     }
 
     #[inline(always)]
     pub fn entry(self, at: usize) -> Entry<'a> {
-        let entry = &self.entries[self.start(at)..number(&self.ends[at])];
+        let entry = &self.entries[self.start(at)..number(&self.table[at])];
         let ([low, high, checksum @ ..], rest) =
             entry.split_first_chunk::<ENTRY_HEAD_BYTES>().expect("an entry has a head");
         let (head, checksum) = (number(&[*low, *high]), u32::from_le_bytes(*checksum));
         let (name, bytes) = rest.split_at(head & SPELLING_BYTES_MAX);
         Entry {
             path: Path { kind: (head >> (LENGTH_BITS + 1)) as u8, name },
+            hash: number(&self.table[at][2..]) as u16,
             value: (head & ELSEWHERE == 0).then_some(Value { checksum, bytes }),
         }
     }
@@ -102,10 +107,22 @@ impl<'a> Page<'a> {
         (0..self.len()).map(move |at| self.entry(at))
     }
 
+    /// Where a place with this hash is. It reads no other entry, unless two hashes are the same.
+    #[inline(always)]
+    pub fn get(self, sought: Sought<'_>, hash: u16) -> Option<usize> {
+        // The root comes first, if it is there.
+        let table = if sought.kind == 0 { self.table.get(..1)? } else { self.table };
+        for (at, item) in table.iter().enumerate() {
+            if item[2..] == hash.to_le_bytes() && sought.is(self.entry(at).path) {
+                return Some(at);
+            }
+        }
+        None
+    }
+
     /// Where a path is, or else where it would go.
     pub fn find(self, path: Path<'_>) -> Result<usize, usize> {
-        // The root comes first, if it is there.
-        let (mut low, mut high) = (0, if path.kind == 0 { self.len().min(1) } else { self.len() });
+        let (mut low, mut high) = (0, self.len());
         while low < high {
             let middle = (low + high) / 2;
             match compare(self.entry(middle).path, path) {
@@ -119,7 +136,7 @@ impl<'a> Page<'a> {
 
     #[inline(always)]
     fn start(self, at: usize) -> usize {
-        at.checked_sub(1).map_or(0, |before| number(&self.ends[before]))
+        at.checked_sub(1).map_or(0, |before| number(&self.table[before]))
     }
 }
 
@@ -146,13 +163,14 @@ fn compare(left: Path<'_>, right: Path<'_>) -> Ordering {
 pub(super) fn write<'a>(actor: &[u8], entries: impl Iterator<Item = Entry<'a>> + Clone) -> Vec<u8> {
     let (count, bytes) =
         entries.clone().fold((0, 0), |(count, bytes), entry| (count + 1, bytes + entry.bytes()));
-    let mut page = Vec::with_capacity(with_slack(HEAD_BYTES + actor.len() + 2 * count + bytes));
+    let mut page =
+        Vec::with_capacity(with_slack(HEAD_BYTES + actor.len() + TABLE_ITEM_BYTES * count + bytes));
     page.extend([count, actor.len()].map(spelt).as_flattened());
     page.extend(actor);
     let mut end = 0;
     for entry in entries.clone() {
         end += entry.bytes();
-        page.extend(spelt(end));
+        page.extend([spelt(end), entry.hash.to_le_bytes()].as_flattened());
     }
     let mut at = page.len();
     page.resize(at + bytes, 0);
@@ -163,15 +181,15 @@ pub(super) fn write<'a>(actor: &[u8], entries: impl Iterator<Item = Entry<'a>> +
     page
 }
 
-/// Replaces or removes the entry that [`Page::find`] found, or adds one where it found none.
+/// Replaces or removes the entry at an `Ok` position, or adds one at an `Err`, as [`Page::find`] gives them.
 pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Option<Entry<'_>>) {
     let (old, Ok(at) | Err(at)) = (Page::open(page), found);
-    let (ends_at, count) = (HEAD_BYTES + old.actor.len(), old.len());
+    let (table_at, count) = (HEAD_BYTES + old.actor.len(), old.len());
     let (start, end) = (old.start(at), old.start(at + usize::from(found.is_ok())));
-    let (entries_at, bytes) = (ends_at + 2 * count, entry.map_or(0, Entry::bytes));
+    let (entries_at, bytes) = (table_at + TABLE_ITEM_BYTES * count, entry.map_or(0, Entry::bytes));
     let (was, is) = (usize::from(found.is_ok()), usize::from(entry.is_some()));
     let (new_count, old_bytes) = (count + is - was, page.len());
-    let new_entries_at = ends_at + 2 * new_count;
+    let new_entries_at = table_at + TABLE_ITEM_BYTES * new_count;
     let new_bytes = new_entries_at + (old_bytes - entries_at) + bytes - (end - start);
 
     if (new_count, new_bytes) != (count, old_bytes) {
@@ -179,8 +197,11 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
             page.reserve_exact(with_slack(new_bytes) - old_bytes);
         }
         page.resize(new_bytes.max(old_bytes), 0);
-        // The later ends and the earlier entries lie together, and move if the count changes.
-        let middle = (ends_at + 2 * (at + was)..entries_at + start, ends_at + 2 * (at + is));
+        // The rest of the table and the earlier entries lie together, and move if the count changes.
+        let middle = (
+            table_at + TABLE_ITEM_BYTES * (at + was)..entries_at + start,
+            table_at + TABLE_ITEM_BYTES * (at + is),
+        );
         let tail = (entries_at + end..old_bytes, new_entries_at + start + bytes);
         for (from, to) in if is > was { [tail, middle] } else { [middle, tail] } {
             if from.start != to && !from.is_empty() {
@@ -189,12 +210,15 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
         }
         page.truncate(new_bytes);
         page[..2].copy_from_slice(&spelt(new_count));
-        let (ends, _) = page[ends_at + 2 * at..new_entries_at].as_chunks_mut::<2>();
-        let (own, later) = ends.split_at_mut(is);
-        own.fill(spelt(start + bytes));
-        let shift = bytes.wrapping_sub(end - start) as u16;
-        for end in later {
-            *end = u16::from_le_bytes(*end).wrapping_add(shift).to_le_bytes();
+        let table = &mut page[table_at + TABLE_ITEM_BYTES * at..new_entries_at];
+        let (own, later) = table.as_chunks_mut::<TABLE_ITEM_BYTES>().0.split_at_mut(is);
+        if let ([own], Some(entry)) = (own, entry) {
+            own.copy_from_slice([spelt(start + bytes), entry.hash.to_le_bytes()].as_flattened());
+        }
+        // Each end stays within its 16 bits, so the hash beside it is not touched.
+        let shift = bytes.wrapping_sub(end - start) as u32;
+        for item in later {
+            *item = u32::from_le_bytes(*item).wrapping_add(shift).to_le_bytes();
         }
         if 4 * new_bytes < page.capacity() {
             page.shrink_to(with_slack(new_bytes));
@@ -208,7 +232,7 @@ pub(super) fn edit(page: &mut Vec<u8>, found: Result<usize, usize>, entry: Optio
 /// Takes the upper half, by size, out of a page of two entries or more.
 pub(super) fn split(page: &mut Vec<u8>) -> Vec<u8> {
     let whole = Page::open(page);
-    let lower = whole.ends.partition_point(|end| number(end) <= whole.entries.len() / 2);
+    let lower = whole.table.partition_point(|end| number(end) <= whole.entries.len() / 2);
     let lower = lower.clamp(1, whole.len() - 1);
     let [lower, upper] = [0..lower, lower..whole.len()]
         .map(|half| write(whole.actor, half.map(|at| whole.entry(at))));

@@ -29,6 +29,14 @@ pub(super) struct Path<'a> {
     pub name: &'a [u8],
 }
 
+/// A place to look for. A row's map and key stay apart, since a read would spend as long joining them as searching.
+#[derive(Clone, Copy)]
+pub(super) struct Sought<'a> {
+    pub kind: u8,
+    pub map: &'a [u8],
+    pub key: &'a [u8],
+}
+
 impl ActorName {
     pub fn new(vat: VatId, Address { actor_type, id }: Address<'_>) -> Self {
         let [high, low] = vat.slot().0.to_be_bytes();
@@ -71,6 +79,7 @@ impl RowName {
     }
 }
 
+#[inline(always)]
 pub(super) fn map_and_key(row: &[u8]) -> (&[u8], &[u8]) {
     let (length, rest) = row.split_first().expect("it starts with a length");
     rest.split_at(usize::from(*length))
@@ -91,7 +100,47 @@ impl Place {
     }
 }
 
-impl Path<'_> {
+impl<'a> Sought<'a> {
+    pub const ROOT: Self = Self { kind: 0, map: &[], key: &[] };
+
+    pub fn row(map: &'a [u8], key: &'a [u8]) -> Self {
+        Self { kind: 1, map, key }
+    }
+
+    #[inline(always)]
+    pub fn is(self, path: Path<'_>) -> bool {
+        let other = path.sought();
+        self.kind == other.kind && are_equal(self.key, other.key) && are_equal(self.map, other.map)
+    }
+}
+
+/// Compares a word at a time. Names are too short to be worth a call of `memcmp`.
+#[inline(always)]
+pub(super) fn are_equal(left: &[u8], right: &[u8]) -> bool {
+    if left.len() != right.len() {
+        return false;
+    }
+    match left.len() {
+        0 => true,
+        length @ 1..4 => [0, length / 2, length - 1].iter().all(|&at| left[at] == right[at]),
+        4..8 => {
+            left.first_chunk::<4>() == right.first_chunk()
+                && left.last_chunk::<4>() == right.last_chunk()
+        }
+        _ => {
+            left.last_chunk::<8>() == right.last_chunk()
+                && left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0).all(|(a, b)| a == b)
+        }
+    }
+}
+
+impl<'a> Path<'a> {
+    #[inline(always)]
+    pub fn sought(self) -> Sought<'a> {
+        let (map, key) = if self.kind == 1 { map_and_key(self.name) } else { (&[][..], self.name) };
+        Sought { kind: self.kind, map, key }
+    }
+
     pub fn place(self) -> Place {
         match self.kind {
             0 => Place::Root,

@@ -27,6 +27,10 @@ pub(super) struct Slot {
     page: Vec<u8>,
     /// Whether the slot is in `Shelf::changed`.
     changed: bool,
+    /// The number of its actor's first page.
+    pub first: u32,
+    /// For [`Busy`](super::busy::Busy).
+    pub written: u16,
     /// With an actor's first page: its others, each under the first place that belongs in it.
     #[allow(clippy::box_collection, reason = "few actors have any, and there are millions")]
     pub others: Option<Box<BTreeMap<Place, u32>>>,
@@ -76,7 +80,8 @@ impl Shelf {
         slots.filter(|(_, slot)| !slot.page.is_empty()).map(|(number, slot)| (number, slot.page()))
     }
 
-    pub fn add(&mut self, page: Vec<u8>) -> u32 {
+    /// Adds an actor's first page or, given that, another.
+    pub fn add(&mut self, page: Vec<u8>, first: Option<u32>) -> u32 {
         let number = self.vacant.pop().unwrap_or_else(|| {
             if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_SLOTS) {
                 self.chunks.push(Vec::new());
@@ -86,6 +91,7 @@ impl Shelf {
         });
         self.changed_bytes += page.len() as u64;
         *self.change(number) = page;
+        self.slot_mut(number).first = first.unwrap_or(number);
         number
     }
 
@@ -109,6 +115,11 @@ impl Shelf {
     /// About how much the next checkpoint will copy.
     pub fn changed_bytes(&self) -> u64 {
         self.changed_bytes
+    }
+
+    pub fn prefetch_chunks(&self) {
+        prefetch(&self.chunks[..self.chunks.len().min(64)]);
+        self.before.0.last().inspect(|chunk| prefetch(*chunk));
     }
 
     /// Fetches the room that the next few changes will be noted in.
@@ -143,7 +154,7 @@ impl Shelf {
     pub fn list(&self, listing: &mut Listing) {
         for (_, page) in self.pages(0) {
             let actor = ActorName::of(page.actor);
-            for Entry { path, value } in page.entries() {
+            for Entry { path, value, .. } in page.entries() {
                 let Some(value) = value else { continue };
                 match path.place() {
                     Place::Root => listing.push(Section::Roots, &actor, &value),

@@ -1,14 +1,19 @@
 //! Finds the page that a value belongs in, and keeps pages small.
 //!
-//! The index leads from an actor's name to its first page. One that outgrows that has a tree of further
-//! pages, so a search is as deep as that actor is large.
+//! One index leads from an actor's name to its first page. An actor that outgrows that has further pages,
+//! and another index leads straight to each value in them. Only scans and new values need their order,
+//! which a tree keeps.
 
+use std::cell::Cell;
+use std::hash::{BuildHasher, Hasher};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use crank_abi::TimerId;
+use crank_abi::{Address, TimerId, parse_branch_id};
+use hashbrown::DefaultHashBuilder;
 
-use super::page::{self, Entry, PAGE_BYTES, Page, SPELLING_BYTES_MAX, Value};
-use super::place::{ActorName, Path, Place, RowName};
+use super::busy::{Busy, BusyPage};
+use super::page::{self, Entry, Page, SPELLING_BYTES_MAX, Value};
+use super::place::{ActorName, Path, Place, RowName, Sought, are_equal};
 use super::shelf::Shelf;
 use crate::Fault;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
@@ -18,10 +23,26 @@ use crate::rules::PAGED_VALUE_BYTES_MAX;
 use crate::stored::Stored;
 use crate::table::Table;
 
+/// A page is split beyond this size.
+const PAGE_BYTES: usize = 4096;
+/// Of a large actor a crank wants a few scattered rows, and pays for the whole page of each. So these pages
+/// are split sooner, if they have enough entries to share the cost of being a page.
+const LARGE_ACTOR_PAGE_BYTES: usize = 1024;
+const LARGE_ACTOR_PAGE_ENTRIES_MIN: usize = 8;
+
 /// Invariants: only an actor's first page may be empty, and only while it has others. An entry without a
 /// value has one in `large`, and nothing else has.
 pub(super) struct Store {
+    /// From an actor to its first page.
     index: Index,
+    /// From each value that is not in a first page to its page.
+    values: Index,
+    /// From an actor to the first page of its branch. This is small, so it is in the cache when `index` is not.
+    branches: Index,
+    hasher: DefaultHashBuilder,
+    /// The first page that was found last. A crank asks for the same one many times.
+    recent: Cell<Option<u32>>,
+    busy: Busy,
     shelf: Shelf,
     /// Values that would make their neighbours dear to move or copy.
     large: Table<(ActorName, Place), Stored>,
@@ -49,7 +70,17 @@ impl Store {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let large = Table::<(ActorName, Place), Stored>::restore(Section::LargeValues, saved)?;
         let places: Vec<_> = large.range(..).map(|(key, _)| key.clone()).collect();
-        let mut store = Self { index: Index::new(), shelf: Shelf::default(), large, scrubbed: 0 };
+        let mut store = Self {
+            index: Index::new(),
+            values: Index::new(),
+            branches: Index::new(),
+            hasher: DefaultHashBuilder::default(),
+            recent: Cell::new(None),
+            busy: Busy::default(),
+            shelf: Shelf::default(),
+            large,
+            scrubbed: 0,
+        };
         for (key, value) in saved.each(Section::Roots) {
             store.restore_one(&key.decode()?, &Place::Root, Some(value.decode()?))?;
         }
@@ -73,13 +104,19 @@ impl Store {
         value: Option<&[u8]>,
     ) -> Result<(), Fault> {
         let room = &mut [0; 8];
-        let entry = Entry { path: place.path(room), value: value.map(Value::new) };
-        if actor.bytes().len().max(entry.path.name.len()) > SPELLING_BYTES_MAX
+        let path = place.path(room);
+        if actor.bytes().len().max(path.name.len()) > SPELLING_BYTES_MAX
             || value.is_some_and(|value| value.len() > PAGED_VALUE_BYTES_MAX)
         {
             return Err(Fault::Damaged("an actor's record is too large for its kind".into()));
         }
-        self.edit(actor, place, self.spot(actor, place), Some(entry));
+        if path.kind == 1
+            && path.name.first().is_none_or(|&map| usize::from(map) >= path.name.len())
+        {
+            return Err(Fault::Damaged("a row's name is cut short".into()));
+        }
+        let spot = self.first_page(actor).map(|first| self.spot(first, place));
+        self.edit(actor, place, spot, self.hash(path.sought()), Some(value.map(Value::new)));
         Ok(())
     }
 
@@ -87,18 +124,45 @@ impl Store {
         self.index.tag(actor)
     }
 
-    /// Fetches these actors' first pages. Each step is taken for all before the next, so that they wait
-    /// side by side.
+    /// Fetches what leads to any page, so that [`Self::prefetch`] need not wait for it.
+    pub fn prefetch_tables(&self) {
+        [&self.index, &self.values, &self.branches].into_iter().for_each(Index::prefetch_shards);
+        self.shelf.prefetch_chunks();
+        prefetch(self.busy.pages());
+    }
+
+    /// Begins a batch, and fetches these actors' first pages and some busy pages. Each step is taken for all
+    /// before the next, so that they wait side by side.
     pub fn prefetch(&mut self, actors: &[Tag]) {
         actors.iter().for_each(|&tag| self.index.prefetch(tag));
         self.shelf.prefetch_room(64 * actors.len());
-        let slots = actors.iter().filter_map(|&tag| self.index.get_all(tag).next());
-        let slots = slots.map(|number| self.shelf.slot(number)).inspect(|slot| prefetch(*slot));
-        slots.collect::<Vec<_>>().iter().for_each(|slot| slot.prefetch_page());
+        self.busy.begin_batch();
+        let mut pages = Vec::with_capacity(3 * actors.len());
+        // A small batch would not use most of them.
+        for busy in self.busy.pages().iter().take(actors.len()) {
+            self.index.prefetch(busy.actor);
+            self.values.prefetch(busy.value);
+            pages.extend([busy.first, busy.page]);
+        }
+        self.branches.prefetch_if_small();
+        pages.extend(actors.iter().filter_map(|&tag| self.index.get_all(tag).next()));
+        pages.iter().for_each(|&number| prefetch(self.shelf.slot(number)));
+        pages.iter().for_each(|&number| self.shelf.slot(number).prefetch_page());
     }
 
-    pub fn get(&self, actor: &ActorName, place: &Place) -> Option<Held<'_>> {
-        self.held(actor, self.spot(actor, place)?)
+    pub fn exists(&self, actor: &ActorName) -> bool {
+        self.first_page(actor).is_some()
+    }
+
+    /// False only if no branch of this actor has anything stored.
+    pub fn may_have_branch(&self, actor: Address<'_>) -> bool {
+        self.branches.get_all(self.branch_tag(actor)).next().is_some()
+    }
+
+    #[inline(always)]
+    pub fn get(&self, actor: &ActorName, sought: Sought<'_>) -> Option<Held<'_>> {
+        let (_, page, at) = self.find(self.first_page(actor)?, sought, self.hash(sought))?;
+        Some(self.held_by(actor, page.entry(at)))
     }
 
     /// Writes or removes a value. First it shows `differs` the one that is there, and does nothing
@@ -110,12 +174,21 @@ impl Store {
         value: Option<Held<'_>>,
         differs: impl FnOnce(Option<Held<'_>>) -> bool,
     ) {
-        let spot = self.spot(actor, place);
-        let before = spot.and_then(|spot| self.held(actor, spot));
+        let room = &mut [0; 8];
+        let sought = place.path(room).sought();
+        let (first, hash) = (self.first_page(actor), self.hash(sought));
+        let (mut spot, mut before) = (None, None);
+        if let Some(first) = first
+            && let Some((number, page, at)) = self.find(first, sought, hash)
+        {
+            spot = Some(Spot { first, page: number, found: Ok(at) });
+            before = Some(self.held_by(actor, page.entry(at)));
+        }
         let was_large = matches!(before, Some(Held::Large(_)));
         if !differs(before) || (before.is_none() && value.is_none()) {
             return;
         }
+        let spot = spot.or_else(|| Some(self.spot(first?, place)));
         let (paged, large) = match value {
             Some(Held::Paged(value)) => (Some(value), None),
             Some(Held::Large(stored)) => (None, Some(stored)),
@@ -124,13 +197,7 @@ impl Store {
         if was_large || large.is_some() {
             self.large.set(&(actor.clone(), place.clone()), large.cloned());
         }
-        let room = &mut [0; 8];
-        self.edit(
-            actor,
-            place,
-            spot,
-            value.map(|_| Entry { path: place.path(room), value: paged }),
-        );
+        self.edit(actor, place, spot, hash, value.map(|_| paged));
     }
 
     /// An actor's values from one place on, and before another.
@@ -140,7 +207,7 @@ impl Store {
         from: Place,
         until: Option<Place>,
     ) -> impl DoubleEndedIterator<Item = (Path<'a>, Held<'a>)> + use<'a, 'b> {
-        let spot = self.spot(actor, &from);
+        let spot = self.first_page(actor).map(|first| self.spot(first, &from));
         let others = spot.and_then(|spot| self.shelf.slot(spot.first).others.as_deref());
         let later = (Excluded(&from), until.as_ref().map_or(Unbounded, Excluded));
         let later = others.map(|others| others.range(later)).unwrap_or_default();
@@ -186,26 +253,83 @@ impl Store {
         self.shelf.changed_bytes()
     }
 
-    /// Nothing if the actor has no page.
-    #[inline]
-    fn spot(&self, actor: &ActorName, place: &Place) -> Option<Spot> {
-        let (first, slot) = (self.index.get_all(self.tag(actor)))
-            .map(|number| (number, self.shelf.slot(number)))
-            .find(|(_, slot)| slot.page().actor == actor.bytes())?;
-        let others = slot.others.as_deref().filter(|_| *place != Place::Root);
-        let (page, slot) = match others.and_then(|others| others.range(..=place).next_back()) {
-            Some((_, &other)) => (other, self.shelf.slot(other)),
-            None => (first, slot),
-        };
-        Some(Spot { first, page, found: slot.page().find(place.path(&mut [0; 8])) })
+    #[inline(always)]
+    fn first_page(&self, actor: &ActorName) -> Option<u32> {
+        match self.recent.get() {
+            Some(number) if self.is_own(actor, number) => Some(number),
+            _ => self.look_up(actor),
+        }
     }
 
-    #[inline]
-    fn held(&self, actor: &ActorName, spot: Spot) -> Option<Held<'_>> {
-        Some(self.held_by(actor, self.shelf.slot(spot.page).page().entry(spot.found.ok()?)))
+    #[inline(always)]
+    fn is_own(&self, actor: &ActorName, page: u32) -> bool {
+        are_equal(self.shelf.slot(page).page().actor, actor.bytes())
     }
 
-    #[inline]
+    #[inline(never)]
+    fn look_up(&self, actor: &ActorName) -> Option<u32> {
+        let number = self.index.get_all(self.tag(actor)).find(|&number| {
+            self.shelf.slot(number).prefetch_page();
+            self.is_own(actor, number)
+        })?;
+        self.recent.set(Some(number));
+        Some(number)
+    }
+
+    /// The page of a value, with its number, and the value's position there.
+    #[inline(always)]
+    fn find(&self, first: u32, sought: Sought<'_>, hash: u64) -> Option<(u32, Page<'_>, usize)> {
+        let slot = self.shelf.slot(first);
+        let page = slot.page();
+        if let Some(at) = page.get(sought, hash as u16) {
+            return Some((first, page, at));
+        }
+        if slot.others.is_none() || sought.kind == 0 {
+            return None;
+        }
+        for number in self.values.get_all(value_tag(first, hash)) {
+            let slot = self.shelf.slot(number);
+            if slot.first == first {
+                slot.prefetch_page();
+                let page = slot.page();
+                if let Some(at) = page.get(sought, hash as u16) {
+                    return Some((number, page, at));
+                }
+            }
+        }
+        None
+    }
+
+    /// Searches by order, so it also says where a value would go.
+    fn spot(&self, first: u32, place: &Place) -> Spot {
+        let others = self.shelf.slot(first).others.as_deref();
+        let page = others.and_then(|others| others.range(..=place).next_back());
+        let page = page.map_or(first, |(_, &other)| other);
+        Spot { first, page, found: self.shelf.slot(page).page().find(place.path(&mut [0; 8])) }
+    }
+
+    #[inline(always)]
+    fn hash(&self, Sought { kind, map, key }: Sought<'_>) -> u64 {
+        if kind == 0 {
+            return 0;
+        }
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(map);
+        hasher.write(key);
+        hasher.finish()
+    }
+
+    fn branch_tag(&self, Address { actor_type, id }: Address<'_>) -> Tag {
+        self.branches.tag(&(actor_type, id))
+    }
+
+    /// The tag of the actor that this one is a branch of, if it is a branch.
+    fn home_tag(&self, actor: &ActorName) -> Option<Tag> {
+        let branch = actor.address()?;
+        Some(self.branch_tag(Address { id: parse_branch_id(branch.id)?.0, ..branch }))
+    }
+
+    #[inline(always)]
     fn held_by<'a>(&'a self, actor: &ActorName, entry: Entry<'a>) -> Held<'a> {
         entry.value.map_or_else(|| self.large_value(actor, entry.path), Held::Paged)
     }
@@ -215,28 +339,65 @@ impl Store {
         Held::Large(self.large.get(&(actor.clone(), path.place())).expect("its page says so"))
     }
 
+    /// Writes an entry, with a value or without, or removes one. There is no spot if the actor has no page.
+    #[inline]
     fn edit(
         &mut self,
         actor: &ActorName,
         place: &Place,
         spot: Option<Spot>,
-        to: Option<Entry<'_>>,
+        hash: u64,
+        to: Option<Option<Value<'_>>>,
     ) {
+        let room = &mut [0; 8];
+        let path = place.path(room);
+        let to = to.map(|value| Entry { path, hash: hash as u16, value });
         let Some(Spot { first, page: number, found }) = spot else {
-            let number = self.shelf.add(page::write(actor.bytes(), to.into_iter()));
+            let number = self.shelf.add(page::write(actor.bytes(), to.into_iter()), None);
+            if let Some(tag) = self.home_tag(actor) {
+                self.branches.add(tag, number);
+            }
             return self.index.add(self.tag(actor), number);
         };
+        match (found, to) {
+            (Err(_), Some(_)) if number != first => self.values.add(value_tag(first, hash), number),
+            (Ok(_), None) if number != first => self.values.remove(value_tag(first, hash), number),
+            _ => {}
+        }
+        if self.shelf.slot(first).others.is_some() {
+            self.busy.note_write(number, &mut self.shelf.slot_mut(number).written, |written| {
+                let (actor, value) = (self.index.tag(actor), value_tag(first, hash));
+                BusyPage { actor, value, first, page: number, written }
+            });
+        }
         let page = self.shelf.change(number);
         page::edit(page, found, to);
-        match Page::open(page).len() {
-            0 => self.drop_page(actor, place, first, number),
-            2.. if page.len() > PAGE_BYTES => {
-                let upper = page::split(page);
-                let from = Page::open(&upper).entry(0).path.place();
-                let upper = self.shelf.add(upper);
-                self.shelf.slot_mut(first).others.get_or_insert_default().insert(from, upper);
+        match (Page::open(page).len(), page.len()) {
+            (0, _) => self.drop_page(actor, place, first, number),
+            (2.., bytes) if bytes > PAGE_BYTES => self.split_page(first, number),
+            (LARGE_ACTOR_PAGE_ENTRIES_MIN.., bytes)
+                if bytes > LARGE_ACTOR_PAGE_BYTES && self.shelf.slot(first).others.is_some() =>
+            {
+                self.split_page(first, number);
             }
             _ => {}
+        }
+    }
+
+    #[cold]
+    fn split_page(&mut self, first: u32, number: u32) {
+        let upper = page::split(self.shelf.change(number));
+        let from = Page::open(&upper).entry(0).path.place();
+        let moved = Page::open(&upper).entries();
+        let moved = moved.map(|entry| value_tag(first, self.hash(entry.path.sought())));
+        let moved: Vec<_> = moved.inspect(|&tag| self.values.prefetch(tag)).collect();
+        let upper = self.shelf.add(upper, Some(first));
+        self.shelf.slot_mut(first).others.get_or_insert_default().insert(from, upper);
+        for tag in moved {
+            if number != first {
+                self.values.remove(tag, number);
+            }
+            self.values.add(tag, upper);
         }
     }
 
@@ -253,8 +414,18 @@ impl Store {
         if slot.others.is_none() && slot.page().len() == 0 {
             self.shelf.remove(first);
             self.index.remove(self.tag(actor), first);
+            if let Some(tag) = self.home_tag(actor) {
+                self.branches.remove(tag, first);
+            }
+            self.recent.set(None);
         }
     }
+}
+
+/// What stands for a value in `Store::values`. Many actors have rows of the same name.
+#[inline(always)]
+fn value_tag(first: u32, hash: u64) -> Tag {
+    Tag::of((hash ^ u64::from(first)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 /// Where a value is, or would go.
@@ -274,15 +445,34 @@ impl Part for Store {
 
     fn list(&self, listing: &mut Listing) {
         // How values are spread over pages changes no result, as long as each of them is found.
-        let Self { index: _, shelf, large, scrubbed: _ } = self;
+        let Self {
+            index: _,
+            values,
+            branches,
+            hasher: _,
+            recent: _,
+            busy: _,
+            shelf,
+            large,
+            scrubbed: _,
+        } = self;
         shelf.list(listing);
         large.list(listing);
-        listing.unsaved("the number of values that Store::index does not lead to", || {
+        listing.unsaved("the number of values that the indexes do not lead to", || {
             let count_lost = |(_, page): (_, Page<'_>)| {
                 let actor = ActorName::of(page.actor);
-                page.entries().filter(|it| self.get(&actor, &it.path.place()).is_none()).count()
+                page.entries().filter(|it| self.get(&actor, it.path.sought()).is_none()).count()
             };
             shelf.pages(0).map(count_lost).sum::<usize>()
         });
+        listing.unsaved(
+            "whether Store::values has an entry for each value outside a first page",
+            || {
+                let others =
+                    shelf.pages(0).filter(|(number, _)| shelf.slot(*number).first != *number);
+                values.len() == others.map(|(_, page)| page.len()).sum::<usize>()
+            },
+        );
+        listing.unsaved("the size of Store::branches", || branches.len());
     }
 }

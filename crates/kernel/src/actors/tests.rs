@@ -181,3 +181,41 @@ fn pages_hold_what_a_tree_would_through_splits_roll_backs_and_restores() {
         assert!(found.iter().map(|(_, value)| *value).eq(expected));
     }
 }
+
+/// With so many short rows, some pages hold two whose hashes are the same.
+#[test]
+fn large_actors_with_the_same_keys_find_their_own_rows_as_those_come_and_go() {
+    let mut actors = Actors::restore(&mut Saved::default()).unwrap();
+    let keys = || (0..30_000_u32).map(|number| number.wrapping_mul(0x9e37_79b9).to_be_bytes());
+    let value = |id: &str, key: [u8; 4]| [id.as_bytes()[0], key[3]];
+    for (id, key) in keys().flat_map(|key| [("a", key), ("b", key)]) {
+        actors.write(&actor(id), row("m", &key), Some(&value(id, key)));
+    }
+    let is_removed = |key: &[u8; 4]| key[0] < 100 || key[3] < 100;
+    keys().filter(is_removed).for_each(|key| _ = actors.write(&actor("a"), row("m", &key), None));
+    actors.commit();
+    for (id, key) in keys().flat_map(|key| [("a", key), ("b", key)]) {
+        let expected = Some(value(id, key)).filter(|_| id == "b" || !is_removed(&key));
+        assert_eq!(actors.row(&actor(id), "m", &key).unwrap(), expected.as_ref().map(|it| &it[..]));
+    }
+    let mut listing = Listing { unsaved: Some(Vec::new()), ..Listing::default() };
+    actors.list(&mut listing);
+    assert!(listing.unsaved.unwrap().iter().all(|line| !line.ends_with("false")));
+}
+
+#[test]
+fn an_actor_may_have_a_branch_for_as_long_as_that_has_anything_stored() {
+    let (mut actors, mut shadow) = (filled(), Shadow::default());
+    let (home, branch) =
+        (Address { actor_type: "t", id: "a" }, actor(&crank_abi::branch_id("a", 7)));
+    assert!(!actors.may_have_branch(home));
+    actors.write(&branch, row("m", b"k"), Some(b"1"));
+    actors.commit();
+    shadow.follow(&mut actors);
+    assert!(actors.may_have_branch(home) && actors.exists(&branch));
+    assert!(Actors::restore(&mut shadow.saved()).unwrap().may_have_branch(home));
+    actors.write(&branch, row("m", b"k"), None);
+    assert!(!actors.may_have_branch(home) && !actors.exists(&branch));
+    actors.roll_back();
+    assert!(actors.may_have_branch(home));
+}
