@@ -5,8 +5,9 @@ use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::encoding::{Data, decode, encode};
+use crate::encoding::{Data, decode};
 use crate::migration::Step;
+use crate::question::{Question, Tag};
 use crate::{Error, Result, host};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
@@ -111,8 +112,12 @@ pub fn unknown_method(actor_type: &str, method: &str) -> ! {
 /// Spends the reply handle on a handler's result.
 pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
     match result {
-        Ok(Answer::Value(value)) => host::tell(&Ask::Return(&encode(&value))),
-        Ok(Answer::Forward(call)) => host::tell(&Ask::Forward(call.into_message().envelope())),
+        Ok(Answer::Value(value)) => {
+            let mut question = Question::new(Tag::Return);
+            question.value(&value);
+            question.tell();
+        }
+        Ok(Answer::Forward(call)) => call.into_message().tell(Tag::Forward),
         Ok(Answer::Undone(error)) => host::tell(&Ask::Undone(error.message())),
         // An error passed on from a callee loses its kind: that the callee could not decode its
         // argument says nothing about ours.

@@ -7,7 +7,7 @@ use crank_abi::{ActorType, Ask, Conversion, DONE, Entry, FailureKind, Manifest, 
 
 use crate::migration::Step;
 use crate::told::{Cause, Told};
-use crate::{Actor, crank, host, task};
+use crate::{Actor, crank, host, question, task};
 
 /// Makes an app of some actor types: `crankworks::app!("tidewater": Firm, Contract);`.
 ///
@@ -75,6 +75,7 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
 
     // What is left in memory now is stored, hashed and copied until the task resumes.
     crank::end();
+    question::free_spare();
     drop(ManuallyDrop::into_inner(entry));
     WAITING
 }

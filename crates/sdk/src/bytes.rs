@@ -1,27 +1,9 @@
 //! Copying, comparing and searching short bytes, a word at a time.
 //!
-//! In WebAssembly the standard library does these a byte at a time, or with a call out of the guest.
-
-use std::mem::MaybeUninit;
+//! In WebAssembly the standard library does these a byte at a time.
 
 const LOW_BITS: u64 = u64::from_le_bytes([0x01; 8]);
 const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
-
-/// Names are short, so they are copied as two pieces of a known length, which may overlap.
-#[inline(always)]
-pub fn copy(target: &mut [MaybeUninit<u8>], bytes: &[u8]) {
-    let mut both_ends = |piece: usize| {
-        let tail = bytes.len() - piece;
-        target[..piece].write_copy_of_slice(&bytes[..piece]);
-        target[tail..][..piece].write_copy_of_slice(&bytes[tail..][..piece]);
-    };
-    match bytes.len() {
-        33.. | ..4 => _ = target.write_copy_of_slice(bytes),
-        16.. => both_ends(16),
-        8.. => both_ends(8),
-        4.. => both_ends(4),
-    }
-}
 
 /// Appends two slices, with one check for room and one change of length.
 #[inline(always)]
@@ -53,6 +35,16 @@ pub fn equal(left: &[u8], right: &[u8]) -> bool {
     let ((words, rest), (other_words, other_rest)) = (left.as_chunks(), right.as_chunks());
     let same = |(left, right): (&[u8; 8], &[u8; 8])| word(left) == word(right);
     left.len() == right.len() && words.iter().zip(other_words).all(same) && rest == other_rest
+}
+
+/// Compares two names that have the same length, of 4 to 16 bytes.
+#[inline(always)]
+pub fn equal_name(left: &[u8], right: &[u8]) -> bool {
+    debug_assert!(left.len() == right.len() && (4..=16).contains(&right.len()));
+    let long = |name: &[u8]| Some((word(name.first_chunk()?), word(name.last_chunk()?)));
+    let half = |half: Option<&[u8; 4]>| half.copied().map(u32::from_le_bytes);
+    let short = |name: &[u8]| (half(name.first_chunk()), half(name.last_chunk()));
+    if right.len() < 8 { short(left) == short(right) } else { long(left) == long(right) }
 }
 
 /// The union of `look` over words that hold every byte at least once, and otherwise only ones.
@@ -90,6 +82,7 @@ mod tests {
                 odd[at] = byte;
                 assert_eq!((is_ascii(&odd), has_zero(&odd)), (byte < 0x80, byte == 0));
                 assert!(!equal(&odd, &plain));
+                assert!(!(4..=16).contains(&length) || !equal_name(&odd, &plain));
             }
         }
     }

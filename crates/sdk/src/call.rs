@@ -1,16 +1,18 @@
 //! A message to an actor, and the ways to send it.
 
 use std::marker::PhantomData;
+use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use crank_abi::{Address, Ask, Envelope, FailureKind, branch_id, parse_branch_id};
+use crank_abi::{Address, Envelope, FailureKind, branch_id, parse_branch_id};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::actor::Handle;
-use crate::encoding::{decode, encode};
+use crate::encoding::decode;
+use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::{Answer, Error, Result, crank, host};
 
@@ -41,22 +43,23 @@ struct Draft {
     undo: Option<Message>,
 }
 
-pub(crate) struct Message {
-    actor_type: &'static str,
-    id: String,
-    method: &'static str,
-    argument: Vec<u8>,
-}
+/// An envelope, already encoded as the start of whichever ask it will go in.
+pub(crate) struct Message(Question);
 
 impl Message {
     pub fn envelope(&self) -> Envelope<'_> {
-        let to = Address { actor_type: self.actor_type, id: &self.id };
-        Envelope { to, method: self.method, argument: &self.argument }
+        self.0.envelope()
+    }
+
+    /// Makes an ask that has no field but the envelope.
+    pub fn tell(mut self, tag: Tag) {
+        self.0.retag(tag);
+        self.0.tell();
     }
 
     /// Makes this the undo of the call or request that was sent last.
-    pub fn attach_as_undo(&self) {
-        host::tell(&Ask::AttachUndo(self.envelope()));
+    pub fn attach_as_undo(self) {
+        self.tell(Tag::AttachUndo);
     }
 }
 
@@ -74,12 +77,21 @@ impl<'a> Handle<'a> {
 
     /// Writes a message to this actor.
     pub fn call<T>(&self, method: &'static str, argument: &impl Serialize) -> Call<T> {
-        let id = self.id.unwrap_or_else(|| crank::with(|crank| crank.id));
-        let id = self.branch.map_or_else(|| id.to_owned(), |kernel| branch_id(id, kernel));
-        let message =
-            Message { actor_type: self.actor_type, id, method, argument: encode(argument) };
+        let mut question = self.begin_call(method);
+        question.value(argument);
+        let message = Message(question);
         let draft = Box::new(Draft { message, timeout_ms: None, undo: None });
         Call { stage: Stage::Written(draft), result: PhantomData }
+    }
+
+    fn begin_call(&self, method: &str) -> Question {
+        let id = self.id.unwrap_or_else(|| crank::with(|crank| crank.id));
+        let branch = self.branch.map(|kernel| branch_id(id, kernel));
+        let mut question = Question::new(Tag::Call);
+        question
+            .address(Address { actor_type: self.actor_type, id: branch.as_deref().unwrap_or(id) });
+        question.bytes(method);
+        question
     }
 }
 
@@ -89,7 +101,7 @@ impl<T> Call<T> {
         let draft = self.draft();
         let is_plain = draft.timeout_ms.is_none() && draft.undo.is_none();
         assert!(is_plain, "only a call that is awaited can have a timeout or an undo");
-        host::tell(&Ask::Send(draft.message.envelope()));
+        self.into_message().tell(Tag::Send);
     }
 
     /// Leaves the answering to the receiver, whose result goes straight to our caller.
@@ -134,11 +146,14 @@ impl<T> Call<T> {
 
 impl Stage {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<Vec<u8>>> {
-        if let Self::Written(draft) = self {
-            let ask = Ask::Call { message: draft.message.envelope(), timeout_ms: draft.timeout_ms };
-            let reply = Reply::to(&ask);
-            draft.undo.iter().for_each(Message::attach_as_undo);
-            *self = Self::Sent(reply);
+        if let Self::Written(_) = self
+            && let Self::Written(draft) = mem::replace(self, Self::Answered)
+        {
+            let Draft { message: Message(mut question), timeout_ms, undo } = *draft;
+            question.flag(timeout_ms.is_some());
+            timeout_ms.into_iter().for_each(|limit_ms| question.number(limit_ms));
+            *self = Self::Sent(Reply::expect(question.ask(|answer| answer.call())));
+            undo.into_iter().for_each(Message::attach_as_undo);
         }
         let Self::Sent(reply) = self else { panic!("the call was already answered") };
         let reply = ready!(Pin::new(reply).poll(context));

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::actor::Handle;
 use crate::call::milliseconds;
 use crate::encoding::encode;
+use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::{Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, root};
 
@@ -108,7 +109,9 @@ impl<A: Actor> Context<A> {
     /// The same, but if that actor is split, its branch on this kernel. A branch has no state but its
     /// [escrow](Self::escrow), so call only methods that need no other.
     pub fn nearest<B: Actor>(self, id: &str) -> Nearest<'_, B> {
-        let location = host::parse(&host::ask(&Ask::Locate(Address { actor_type: B::NAME, id })));
+        let mut question = Question::new(Tag::Locate);
+        question.address(Address { actor_type: B::NAME, id });
+        let location = question.ask(|answer| answer.location());
         let branch = if let Location::Branch(kernel) = location { Some(kernel) } else { None };
         Nearest { location, actor: Handle { actor_type: B::NAME, id: Some(id), branch }.into() }
     }
@@ -134,12 +137,12 @@ impl<A: Actor> Context<A> {
     /// Register it beside a change to our own state, or just after a call has succeeded. It is sent
     /// whatever becomes of later calls, so for a call that is still to be made use [`Call::undo_with`].
     pub fn undo<T>(self, undo: Call<T>) {
-        host::tell(&Ask::Undo(undo.into_message().envelope()));
+        undo.into_message().tell(Tag::Undo);
     }
 
     /// Forgets every undo. Should the handler fail in a later crank, it stalls, for an operator.
     pub fn point_of_no_return(self) {
-        host::tell(&Ask::ClearUndo);
+        Question::new(Tag::ClearUndo).tell();
     }
 }
 
@@ -205,7 +208,9 @@ impl<A: Actor> Context<A> {
     /// Like [`random`](Self::random), but enough to seed a generator.
     pub fn random_bytes(self) -> [u8; 32] {
         // An array is encoded as its bare bytes.
-        host::ask(&Ask::Random).try_into().expect("the host draws 32 bytes")
+        Question::new(Tag::Random)
+            .ask(|answer| answer.0.try_into())
+            .expect("the host draws 32 bytes")
     }
 
     /// Publishes an event to the world outside.

@@ -18,8 +18,25 @@ pub trait Data: Serialize + DeserializeOwned + JsonSchema {}
 
 impl<T: Serialize + DeserializeOwned + JsonSchema> Data for T {}
 
+/// Holds most values whole, so that encoding one allocates once.
+const USUAL_VALUE_BYTES: usize = 128;
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    cbor::encode(value).unwrap_or_else(|error| panic!("a value cannot be encoded: {error}"))
+    let mut bytes = Vec::with_capacity(USUAL_VALUE_BYTES);
+    encode_onto(&mut bytes, value);
+    bytes
+}
+
+#[inline(always)]
+pub fn encode_onto<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    if let Err(error) = cbor::encode_onto(bytes, value) {
+        unencodable(error);
+    }
+}
+
+#[cold]
+fn unencodable(error: cbor::Error) -> ! {
+    panic!("a value cannot be encoded: {error}")
 }
 
 /// Decodes what this actor stored, which only a change to its types can make fail.

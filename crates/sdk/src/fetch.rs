@@ -91,7 +91,7 @@ impl Future for Fetching {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         if let Some(fetch) = self.unsent.take() {
             self.reply = Some(Reply::to(&Ask::Fetch(&encode(&fetch.request))));
-            fetch.undo.iter().for_each(Message::attach_as_undo);
+            fetch.undo.into_iter().for_each(Message::attach_as_undo);
         }
         let reply = self.reply.as_mut().expect("the request was already answered");
         let answer = ready!(Pin::new(reply).poll(context));

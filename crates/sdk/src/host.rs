@@ -1,22 +1,18 @@
 //! The two imports: the only way out of the sandbox.
 
-use std::mem::MaybeUninit;
-
 use crank_abi::{Ask, Failure, FailureKind};
 use serde::Deserialize;
 
-use crate::question;
+pub use self::imports::{put, take_into};
 
-/// Has the host do something that needs no answer.
-#[inline(always)]
+/// Has the host do something that needs no answer. The usual asks are a [`Question`](crate::question::Question).
 pub fn tell(ask: &Ask<'_>) {
-    put(ask);
+    put_rare(ask);
 }
 
 /// Puts a question to the host, and returns its answer, still encoded.
-#[inline(always)]
 pub fn ask(ask: &Ask<'_>) -> Vec<u8> {
-    take(put(ask))
+    take(put_rare(ask))
 }
 
 /// Decodes what the host said.
@@ -33,22 +29,15 @@ pub fn fail(kind: FailureKind, message: impl Into<String>) -> ! {
 
 /// Fetches the bytes that the host holds ready.
 pub fn take(length: usize) -> Vec<u8> {
-    imports::take_pending(length)
+    let mut bytes = Vec::with_capacity(length);
+    take_into(&mut bytes, length);
+    bytes
 }
 
 /// Returns the length of the answer.
-#[inline(always)]
-fn put(ask: &Ask<'_>) -> usize {
-    match question::encode(ask, &mut [MaybeUninit::uninit(); _]) {
-        Some(question) => imports::put_question(question),
-        None => put_rare(ask),
-    }
-}
-
-#[cold]
 fn put_rare(ask: &Ask<'_>) -> usize {
     let question = postcard::to_extend(ask, Vec::with_capacity(256));
-    imports::put_question(&question.expect("every ask can be encoded"))
+    put(&question.expect("every ask can be encoded"))
 }
 
 #[cfg(target_arch = "wasm32")]
@@ -60,19 +49,23 @@ mod imports {
         fn take(into: *mut u8);
     }
 
-    pub fn put_question(question: &[u8]) -> usize {
+    /// Returns the length of the answer.
+    #[inline(always)]
+    pub fn put(question: &[u8]) -> usize {
         // SAFETY: the host only reads the slice.
         unsafe { ask(question.as_ptr(), question.len()) }
     }
 
-    pub fn take_pending(length: usize) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(length);
+    /// Replaces the bytes with those that the host holds ready.
+    #[inline(always)]
+    pub fn take_into(bytes: &mut Vec<u8>, length: usize) {
+        bytes.clear();
+        bytes.reserve(length);
         // SAFETY: the host writes exactly as many bytes as it last announced, which is `length`.
         unsafe {
             take(bytes.as_mut_ptr());
             bytes.set_len(length);
         }
-        bytes
     }
 }
 
@@ -81,11 +74,11 @@ mod imports {
 mod imports {
     const OUTSIDE: &str = "actor code reaches its kernel only from WebAssembly: use `crank build`";
 
-    pub fn put_question(_question: &[u8]) -> usize {
+    pub fn put(_question: &[u8]) -> usize {
         panic!("{OUTSIDE}")
     }
 
-    pub fn take_pending(_length: usize) -> Vec<u8> {
+    pub fn take_into(_bytes: &mut Vec<u8>, _length: usize) {
         panic!("{OUTSIDE}")
     }
 }

@@ -10,11 +10,11 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::Poll;
 
-use crank_abi::Ask;
 use futures_util::future::maybe_done;
 use serde::de::DeserializeOwned;
 
-use crate::{Call, host};
+use crate::Call;
+use crate::question::{Question, Tag};
 
 /// What can be joined: a [`Call`], or any future.
 pub trait Branch: IntoFuture {
@@ -33,7 +33,7 @@ impl<T: DeserializeOwned> Branch for Call<T> {
 pub async fn join<A: Branch, B: Branch>(first: A, second: B) -> (A::Output, B::Output) {
     let both = futures_util::future::join(first.into_future(), second.into_future());
     if A::IS_CALL && B::IS_CALL {
-        host::tell(&Ask::Together(2));
+        await_together(2);
     }
     both.await
 }
@@ -45,7 +45,7 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
     let futures = branches.into_iter().map(B::into_future);
     let mut branches: Vec<_> = futures.map(maybe_done).map(Box::pin).collect();
     if B::IS_CALL && branches.len() > 1 {
-        host::tell(&Ask::Together(branches.len() as u32));
+        await_together(branches.len());
     }
     poll_fn(|context| {
         let mut finished = true;
@@ -56,4 +56,10 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
     })
     .await;
     branches.iter_mut().filter_map(|branch| branch.as_mut().take_output()).collect()
+}
+
+fn await_together(calls: usize) {
+    let mut question = Question::new(Tag::Together);
+    question.number(calls as u64);
+    question.tell();
 }

@@ -4,13 +4,11 @@ use std::borrow::Borrow;
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
-use crank_abi::Ask;
 use schemars::JsonSchema;
 
 use crate::actor::schema;
-use crate::encoding::{decode_stored, encode};
-use crate::told::Told;
-use crate::{Data, Key, Scan, WriteKey, host, key, root};
+use crate::encoding::decode_stored;
+use crate::{Data, Key, Scan, WriteKey, key, question, root};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
 ///
@@ -41,8 +39,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        let answer = host::ask(&Ask::Get { map: N::NAME, key: &key::encode(key) });
-        Told(&answer).optional().map(|value| decode_stored(value, N::NAME))
+        question::get(N::NAME, key, |value| decode_stored(value, N::NAME))
     }
 
     /// Writes a row, over any that has the same key.
@@ -50,7 +47,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: Some(&encode(value)) });
+        question::put(N::NAME, key, Some(value));
         root::note_row();
     }
 
@@ -59,7 +56,7 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        host::tell(&Ask::Put { map: N::NAME, key: &key::encode(key), value: None });
+        question::put::<V>(N::NAME, key, None);
     }
 
     /// Removes a row and returns its value.

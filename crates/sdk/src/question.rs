@@ -2,144 +2,262 @@
 //!
 //! The bytes are postcard's. Going through serde for them was a sixth of a guest's time: in the sandbox
 //! every call is metered and every store marked, and serde makes several of each for every field.
+//!
+//! Keys and values are encoded straight into the question, the answer overwrites it, and the next question
+//! uses the same buffer. So reading or writing a row allocates nothing.
 
-use std::mem::MaybeUninit;
+use std::cell::Cell;
+use std::mem::ManuallyDrop;
 
-use crank_abi::{Ask, Envelope};
+use crank_abi::{Address, Envelope};
+use serde::Serialize;
 
-use crate::bytes::copy;
+use crate::bytes::append;
+use crate::encoding::encode_onto;
+use crate::told::Told;
+use crate::{WriteKey, host};
 
-/// Holds most asks whole, on the stack, which need not be zeroed afterwards.
-const ROOM_BYTES: usize = 384;
-/// The most that an ask has besides the bytes of its parts: a tag, four lengths and a flag.
-const FRAMING_BYTES: usize = 10;
+/// Holds most questions and answers whole.
+const USUAL_BYTES: usize = 256;
+/// A larger buffer is freed, since a call that is not yet sent could take it into a waiting task.
+const KEPT_BYTES_MAX: usize = 1024;
+/// A number below this takes one byte.
+const SHORT: usize = 0x80;
 
-pub type Room = [MaybeUninit<u8>; ROOM_BYTES];
+thread_local! {
+    static SPARE: Cell<ManuallyDrop<Vec<u8>>> = const { Cell::new(ManuallyDrop::new(Vec::new())) };
+}
 
-/// Nothing for an ask that is long or rare. Inlined, so that the choice is made by the compiler.
+/// The first byte of an [`Ask`](crank_abi::Ask), which says which it is.
+#[derive(Clone, Copy)]
+pub enum Tag {
+    SetRoot = 0,
+    Get = 1,
+    Put = 2,
+    Send = 5,
+    Call = 6,
+    Undo = 8,
+    ClearUndo = 9,
+    Random = 12,
+    Return = 15,
+    Forward = 16,
+    Together = 18,
+    AttachUndo = 20,
+    Locate = 23,
+}
+
+/// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.
+pub struct Question(Vec<u8>);
+
+impl Question {
+    #[inline(always)]
+    pub fn new(tag: Tag) -> Self {
+        let mut bytes = ManuallyDrop::into_inner(SPARE.take());
+        if bytes.capacity() == 0 {
+            bytes = Vec::with_capacity(USUAL_BYTES);
+        }
+        bytes.clear();
+        bytes.push(tag as u8);
+        Self(bytes)
+    }
+
+    /// Makes it another ask that begins with the same fields.
+    #[inline(always)]
+    pub fn retag(&mut self, tag: Tag) {
+        self.0[0] = tag as u8;
+    }
+
+    /// Adds a `bool`, or says whether an option has a value.
+    #[inline(always)]
+    pub fn flag(&mut self, is_set: bool) {
+        self.0.push(is_set.into());
+    }
+
+    pub fn number(&mut self, mut number: u64) {
+        while number >= SHORT as u64 {
+            self.0.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.0.push(number as u8);
+    }
+
+    /// Inlined, so that a constant name becomes a few stores.
+    #[inline(always)]
+    pub fn bytes(&mut self, bytes: impl AsRef<[u8]>) {
+        match bytes.as_ref() {
+            bytes if bytes.len() < SHORT => append(&mut self.0, &[bytes.len() as u8], bytes),
+            bytes => self.long_bytes(bytes),
+        }
+    }
+
+    #[inline(never)]
+    fn long_bytes(&mut self, bytes: &[u8]) {
+        self.number(bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
+    }
+
+    #[inline(always)]
+    pub fn address(&mut self, address: Address<'_>) {
+        self.bytes(address.actor_type);
+        self.bytes(address.id);
+    }
+
+    /// Adds a value's CBOR.
+    #[inline(always)]
+    pub fn value<T: Serialize + ?Sized>(&mut self, value: &T) {
+        self.measured(|bytes| encode_onto(bytes, value));
+    }
+
+    /// Adds bytes whose length is known only once they are written.
+    #[inline(always)]
+    fn measured(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let length_at = self.0.len();
+        self.0.push(0);
+        write(&mut self.0);
+        match self.0.len().wrapping_sub(length_at).wrapping_sub(1) {
+            length @ ..SHORT => self.0[length_at] = length as u8,
+            length => self.widen(length_at, length),
+        }
+    }
+
+    /// Puts a length of several bytes where one byte was left for it.
+    #[inline(never)]
+    fn widen(&mut self, length_at: usize, length: usize) {
+        let end = self.0.len();
+        self.number(length as u64);
+        let (mut encoded, width) = ([0; 10], self.0.len() - end);
+        encoded[..width].copy_from_slice(&self.0[end..]);
+        self.0.copy_within(length_at + 1..end, length_at + width);
+        self.0[length_at..][..width].copy_from_slice(&encoded[..width]);
+        self.0.pop();
+    }
+
+    /// The message in an ask that begins with one.
+    pub fn envelope(&self) -> Envelope<'_> {
+        host::parse(&self.0[1..])
+    }
+
+    /// Has the host do something that needs no answer.
+    #[inline(always)]
+    pub fn tell(self) {
+        host::put(&self.0);
+        self.finish();
+    }
+
+    /// Puts the question to the host, and has its answer read.
+    #[inline(always)]
+    pub fn ask<T>(mut self, read: impl FnOnce(&mut Told<'_>) -> T) -> T {
+        let length = host::put(&self.0);
+        host::take_into(&mut self.0, length);
+        let answer = read(&mut Told(&self.0));
+        self.finish();
+        answer
+    }
+
+    #[inline(always)]
+    fn finish(self) {
+        if self.0.capacity() <= KEPT_BYTES_MAX {
+            ManuallyDrop::into_inner(SPARE.replace(ManuallyDrop::new(self.0)));
+        }
+    }
+
+    /// The start of a `Get` or a `Put`.
+    #[inline(always)]
+    fn of_row(tag: Tag, map: &str, key: &(impl WriteKey + ?Sized)) -> Self {
+        let mut question = Self::new(tag);
+        question.bytes(map);
+        question.measured(|bytes| key.write_key(bytes));
+        question
+    }
+
+    #[inline(always)]
+    fn of_put<T: Serialize>(map: &str, key: &(impl WriteKey + ?Sized), value: Option<&T>) -> Self {
+        let mut question = Self::of_row(Tag::Put, map, key);
+        question.flag(value.is_some());
+        if let Some(value) = value {
+            question.value(value);
+        }
+        question
+    }
+}
+
+/// Reads a row of one of the running actor's maps.
 #[inline(always)]
-pub fn encode<'a>(ask: &Ask<'_>, room: &'a mut Room) -> Option<&'a [u8]> {
-    match *ask {
-        Ask::SetRoot(value) => plain(room, 0, value),
-        Ask::Get { map, key } => row(room, 1, map, key, None),
-        Ask::Put { map, key, value } => row(room, 2, map, key, Some(value)),
-        Ask::Send(message) => envelope(room, 5, &message, false),
-        Ask::Call { message, timeout_ms: None } => envelope(room, 6, &message, true),
-        Ask::Undo(message) => envelope(room, 8, &message, false),
-        Ask::ClearUndo => Some(&[9]),
-        Ask::Random => Some(&[12]),
-        Ask::Return(result) => plain(room, 15, result),
-        Ask::Together(2) => Some(&[18, 2]),
-        Ask::AttachUndo(message) => envelope(room, 20, &message, false),
-        _ => None,
-    }
-}
-
-fn plain<'a>(room: &'a mut Room, tag: u8, value: &[u8]) -> Option<&'a [u8]> {
-    Some(Writer::new(room, tag, value.len())?.part(value).finish())
-}
-
-fn row<'a>(
-    room: &'a mut Room,
-    tag: u8,
+pub fn get<T>(
     map: &str,
-    key: &[u8],
-    put: Option<Option<&[u8]>>,
-) -> Option<&'a [u8]> {
-    let bytes = map.len() + key.len() + put.flatten().map_or(0, <[u8]>::len);
-    let writer = Writer::new(room, tag, bytes)?.part(map.as_bytes()).part(key);
-    Some(match put {
-        None => writer.finish(),
-        Some(None) => writer.byte(0).finish(),
-        Some(Some(value)) => writer.byte(1).part(value).finish(),
-    })
+    key: &(impl WriteKey + ?Sized),
+    decode: impl FnOnce(&[u8]) -> T,
+) -> Option<T> {
+    Question::of_row(Tag::Get, map, key).ask(|answer| answer.optional().map(decode))
 }
 
-fn envelope<'a>(
-    room: &'a mut Room,
-    tag: u8,
-    &Envelope { to, method, argument }: &Envelope<'_>,
-    is_call: bool,
-) -> Option<&'a [u8]> {
-    let bytes = to.actor_type.len() + to.id.len() + method.len() + argument.len();
-    let writer = Writer::new(room, tag, bytes)?.part(to.actor_type.as_bytes());
-    let writer = writer.part(to.id.as_bytes()).part(method.as_bytes()).part(argument);
-    // A call goes on to say that it has no timeout.
-    Some(if is_call { writer.byte(0).finish() } else { writer.finish() })
+/// Writes one or, with no value, removes it.
+#[inline(always)]
+pub fn put<T: Serialize>(map: &str, key: &(impl WriteKey + ?Sized), value: Option<&T>) {
+    Question::of_put(map, key, value).tell();
 }
 
-/// Passed by value, so that it stays out of memory.
-///
-/// Invariant: the first `length` bytes of `room` are written.
-struct Writer<'a> {
-    room: &'a mut Room,
-    length: usize,
-}
-
-impl<'a> Writer<'a> {
-    #[inline(always)]
-    fn new(room: &'a mut Room, tag: u8, bytes: usize) -> Option<Self> {
-        (bytes <= ROOM_BYTES - FRAMING_BYTES).then(|| Self { room, length: 0 }.byte(tag))
-    }
-
-    #[inline(always)]
-    fn byte(self, byte: u8) -> Self {
-        self.room[self.length].write(byte);
-        Self { length: self.length + 1, ..self }
-    }
-
-    #[inline(always)]
-    fn part(self, bytes: &[u8]) -> Self {
-        let Self { room, length } = match bytes.len() {
-            length @ ..0x80 => self.byte(length as u8),
-            length => self.byte(length as u8 | 0x80).byte((length >> 7) as u8),
-        };
-        copy(&mut room[length..][..bytes.len()], bytes);
-        Self { room, length: length.wrapping_add(bytes.len()) }
-    }
-
-    #[inline(always)]
-    #[allow(unsafe_code, reason = "to zero the room first would be a call out of the guest")]
-    fn finish(self) -> &'a [u8] {
-        // SAFETY: by the invariant.
-        unsafe { self.room[..self.length].assume_init_ref() }
-    }
+/// Frees the spare buffer, so that a waiting task does not keep what was last in it.
+pub fn free_spare() {
+    ManuallyDrop::into_inner(SPARE.take());
 }
 
 #[cfg(test)]
 mod tests {
-    use crank_abi::Address;
+    use crank_abi::Ask;
 
     use super::*;
+    use crate::encoding::encode;
+    use crate::key;
+
+    fn written(tag: Tag, write: impl FnOnce(&mut Question)) -> Question {
+        let mut question = Question::new(tag);
+        write(&mut question);
+        question
+    }
 
     #[test]
     fn the_bytes_are_postcards_at_every_length() {
-        let text: String = ('a'..='z').cycle().take(500).collect();
-        let mut encoded = 0;
-        for (short, long) in (0..130).flat_map(|short| (0..400).map(move |long| (short, long))) {
-            let (name, value) = (&text[..short], &text.as_bytes()[1..=long]);
+        let text: String = ('a'..='z').cycle().take(17_000).collect();
+        let longs = (0..300).chain(16_375..16_390);
+        for (short, long) in longs.flat_map(|long| (0..130).map(move |short| (short, long))) {
+            let (name, long) = (&text[..short], &text[1..=long]);
+            let (key, value) = (&key::encode(name)[..], &encode(long)[..]);
             let to = Address { actor_type: "t", id: name };
             let message = Envelope { to, method: name, argument: value };
-            for ask in [
-                Ask::SetRoot(value),
-                Ask::Get { map: name, key: value },
-                Ask::Put { map: name, key: value, value: None },
-                Ask::Put { map: name, key: name.as_bytes(), value: Some(value) },
-                Ask::Send(message),
-                Ask::Call { message, timeout_ms: None },
-                Ask::Undo(message),
-                Ask::ClearUndo,
-                Ask::Random,
-                Ask::Return(value),
-                Ask::Together(2),
-                Ask::AttachUndo(message),
+            let envelope = |question: &mut Question| {
+                question.address(to);
+                question.bytes(name);
+                question.value(long);
+            };
+            let call = |question: &mut Question| {
+                envelope(question);
+                question.flag(true);
+                question.number(u64::MAX >> (short / 3));
+            };
+            let timeout_ms = Some(u64::MAX >> (short / 3));
+            for (question, ask) in [
+                (written(Tag::SetRoot, |it| it.bytes(value)), Ask::SetRoot(value)),
+                (Question::of_row(Tag::Get, name, name), Ask::Get { map: name, key }),
+                (Question::of_put::<()>("m", name, None), Ask::Put { map: "m", key, value: None }),
+                (
+                    Question::of_put("m", name, Some(&long)),
+                    Ask::Put { map: "m", key, value: Some(value) },
+                ),
+                (written(Tag::Send, envelope), Ask::Send(message)),
+                (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
+                (written(Tag::Undo, envelope), Ask::Undo(message)),
+                (Question::new(Tag::ClearUndo), Ask::ClearUndo),
+                (Question::new(Tag::Random), Ask::Random),
+                (written(Tag::Return, |it| it.value(long)), Ask::Return(value)),
+                (written(Tag::Forward, envelope), Ask::Forward(message)),
+                (written(Tag::Together, |it| it.number(300)), Ask::Together(300)),
+                (written(Tag::AttachUndo, envelope), Ask::AttachUndo(message)),
+                (written(Tag::Locate, |it| it.address(to)), Ask::Locate(to)),
             ] {
-                if let Some(bytes) = encode(&ask, &mut [MaybeUninit::uninit(); _]) {
-                    assert_eq!(bytes, postcard::to_allocvec(&ask).unwrap(), "{ask:?}");
-                    encoded += 1;
-                }
+                assert_eq!(question.0, postcard::to_allocvec(&ask).unwrap(), "{ask:?}");
+                question.finish();
             }
         }
-        assert!(encoded > 400_000);
     }
 }

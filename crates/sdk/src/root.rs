@@ -8,6 +8,7 @@ use std::cell::Cell;
 use crank_abi::Ask;
 
 use crate::encoding::{decode_stored, encode};
+use crate::question::{Question, Tag};
 use crate::{Actor, Error, Result, bytes, crank, ensure, escrow, host};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,7 +107,9 @@ fn load<A: Actor>() -> Result<A> {
 }
 
 fn store(root: Vec<u8>) {
-    host::tell(&Ask::SetRoot(&root));
+    let mut question = Question::new(Tag::SetRoot);
+    question.bytes(&root);
+    question.tell();
     crank::with(|crank| crank.root = Some(root.into()));
 }
 

@@ -36,6 +36,8 @@ pub fn spawn(handler: impl Future<Output = ()> + 'static) {
 pub fn advance() -> bool {
     let Some(mut handler) = HANDLER.take() else { return false };
     if handler.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+        // It has dropped all that it held, and the host is about to reset the heap.
+        std::mem::forget(handler);
         return false;
     }
     let expected = |(_, slot): &(CallId, Slot)| matches!(slot, Slot::Waiting(_));
@@ -67,13 +69,13 @@ fn find(slots: &[(CallId, Slot)], call: CallId) -> Result<usize, usize> {
 pub struct Reply(CallId);
 
 impl Reply {
-    /// Asks for a call or a sleep.
-    #[inline(always)]
+    /// Asks for a sleep or a request to the outside.
     pub fn to(ask: &Ask<'_>) -> Self {
         Self::expect(Told(&host::ask(ask)).call())
     }
 
-    fn expect(call: CallId) -> Self {
+    /// Awaits what the host has just given this id.
+    pub fn expect(call: CallId) -> Self {
         SLOTS.with_borrow_mut(|slots| {
             let index = find(slots, call).expect_err("the host never repeats a live call's id");
             slots.insert(index, (call, Slot::Waiting(None)));

@@ -2,7 +2,7 @@
 //!
 //! The bytes are postcard's, as in [`question`](crate::question). The host is trusted: its text is UTF-8.
 
-use crank_abi::{Address, CallId, Caller, Failure, Scene};
+use crank_abi::{Address, CallId, Caller, Failure, Location, Scene};
 
 const MALFORMED: &str = "the host speaks this SDK's version of the interface";
 
@@ -57,6 +57,16 @@ impl<'a> Told<'a> {
     }
 
     #[inline(always)]
+    pub fn location(&mut self) -> Location {
+        match self.byte() {
+            0 => Location::Here,
+            1 => Location::Absent,
+            2 => Location::Elsewhere,
+            _ => Location::Branch(self.number() as u32),
+        }
+    }
+
+    #[inline(always)]
     pub fn optional(&mut self) -> Option<&'a [u8]> {
         (self.byte() != 0).then(|| self.bytes())
     }
@@ -101,6 +111,15 @@ mod tests {
     use crank_abi::{Entry, FailureKind};
 
     use super::*;
+
+    #[test]
+    fn a_location_is_read_as_postcard_wrote_it() {
+        for location in
+            [Location::Here, Location::Absent, Location::Elsewhere, Location::Branch(300)]
+        {
+            assert_eq!(Told(&postcard::to_allocvec(&location).unwrap()).location(), location);
+        }
+    }
 
     #[test]
     fn a_delivery_is_read_as_postcard_wrote_it() {

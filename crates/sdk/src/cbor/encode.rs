@@ -1,17 +1,20 @@
 //! Values to bytes. Integers and lengths take their shortest form; members keep their order.
 
+use std::mem;
+
 use serde::ser::{self, Serialize};
 
 use super::{Error, MAX_DEPTH, Result, major, marker};
 use crate::bytes::append;
 
-/// Holds most values whole, so that encoding one allocates once.
-const USUAL_VALUE_BYTES: usize = 128;
-
-pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Vec<u8>> {
-    let mut encoder = Encoder { bytes: Vec::with_capacity(USUAL_VALUE_BYTES), depth: 0 };
-    value.serialize(&mut encoder)?;
-    Ok(encoder.bytes)
+/// Appends a value to the bytes.
+#[inline(always)]
+pub fn encode_onto<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) -> Result<()> {
+    let mut encoder = Encoder { bytes: mem::take(bytes), depth: 0 };
+    let result = value.serialize(&mut encoder);
+    // It is the empty vector that was left above.
+    mem::forget(mem::replace(bytes, encoder.bytes));
+    result
 }
 
 struct Encoder {

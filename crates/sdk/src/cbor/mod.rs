@@ -9,13 +9,15 @@
 
 mod decode;
 mod encode;
+mod integers;
 #[cfg(test)]
 mod tests;
 
 use std::fmt;
 
 pub use decode::decode;
-pub use encode::encode;
+pub use encode::encode_onto;
+pub use integers::Integers;
 
 /// How deep values may nest, well within the guest's stack. It binds the encoder too, or an actor
 /// could store a state that it can never read.

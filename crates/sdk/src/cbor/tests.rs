@@ -9,7 +9,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{MAX_DEPTH, decode, encode};
+use super::{Error, MAX_DEPTH, decode, encode_onto};
+
+fn encode(value: &impl Serialize) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    encode_onto(&mut bytes, value).map(|()| bytes)
+}
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Shape {

@@ -2,15 +2,16 @@
 
 use std::ops::Range;
 
-use crank_abi::{Address, Ask, Envelope, LogLevel, branch_id, home_id};
+use crank_abi::{Address, Ask, LogLevel, branch_id, home_id};
 
 use super::account::Account;
 use super::message::Message;
 use super::status::Status;
 use super::store::Store;
 use crate::actor::schema;
+use crate::cbor::Integers;
 use crate::encoding::{decode_stored, encode};
-use crate::told::Told;
+use crate::question::{self, Question, Tag};
 use crate::{Data, Scan, crank, host, key};
 
 /// The method through which the parts of an actor talk.
@@ -19,7 +20,7 @@ pub const METHOD: &str = "escrow";
 const ACCOUNTS: &str = "escrow";
 /// A map whose only row is the status, under the key `false`.
 const STATUS: &str = "escrow_status";
-const STATUS_KEY: &[u8] = &[0];
+const STATUS_KEY: bool = false;
 
 /// The running part of an actor of this type.
 pub struct Rows(pub &'static str);
@@ -39,19 +40,22 @@ pub fn maps() -> [crank_abi::Map; 2] {
 
 impl Store for Rows {
     fn status(&self) -> Option<Status> {
-        get(STATUS, STATUS_KEY)
+        question::get(STATUS, &STATUS_KEY, |row| {
+            usual_status(row).unwrap_or_else(|| unusual(row, STATUS))
+        })
     }
 
     fn set_status(&mut self, status: Option<&Status>) {
-        put(STATUS, STATUS_KEY, status);
+        question::put(STATUS, &STATUS_KEY, status);
     }
 
     fn account(&self, asset: &str) -> Account {
-        get(ACCOUNTS, &key::encode(asset)).unwrap_or_default()
+        let decode = |row: &[u8]| usual_account(row).unwrap_or_else(|| unusual(row, ACCOUNTS));
+        question::get(ACCOUNTS, asset, decode).unwrap_or_default()
     }
 
     fn set_account(&mut self, asset: &str, account: &Account) {
-        put(ACCOUNTS, &key::encode(asset), Some(account).filter(|it| **it != Account::default()));
+        question::put(ACCOUNTS, asset, Some(account).filter(|it| **it != Account::default()));
     }
 
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
@@ -90,16 +94,93 @@ impl Store for Rows {
 
 impl Rows {
     fn send(&self, id: &str, argument: &[u8]) {
-        let to = Address { actor_type: self.0, id };
-        host::tell(&Ask::Send(Envelope { to, method: METHOD, argument }));
+        let mut question = Question::new(Tag::Send);
+        question.address(Address { actor_type: self.0, id });
+        question.bytes(METHOD);
+        question.bytes(argument);
+        question.tell();
     }
 }
 
-fn get<T: Data>(map: &'static str, key: &[u8]) -> Option<T> {
-    let answer = host::ask(&Ask::Get { map, key });
-    Told(&answer).optional().map(|value| decode_stored(value, map))
+/// Reads an account, unless it is recalled. Every change reads two or so, and the status.
+#[inline(always)]
+fn usual_account(row: &[u8]) -> Option<Account> {
+    let mut members = Integers::new(row);
+    let account = Account {
+        owned: members.take("owned")?,
+        outgoing: members.take("outgoing").unwrap_or(0),
+        incoming: members.take("incoming").unwrap_or(0),
+        ..Account::default()
+    };
+    members.is_done().then_some(account)
 }
 
-fn put<T: Data>(map: &'static str, key: &[u8], value: Option<&T>) {
-    host::tell(&Ask::Put { map, key, value: value.map(encode).as_deref() });
+/// Reads a status, unless a count, a merge or a recovery is under way.
+#[inline(always)]
+fn usual_status(row: &[u8]) -> Option<Status> {
+    let mut members = Integers::new(row);
+    let status = Status {
+        holds: members.take("holds").unwrap_or(0),
+        changes: members.take("changes")?,
+        since_ms: members.take("since_ms").unwrap_or(0),
+        generation: members.take("generation").unwrap_or(0),
+        branch_room: members.take("branch_room").unwrap_or(0),
+        branches: members.take("branches").unwrap_or(0),
+        recovery: members.take("recovery").unwrap_or(0),
+        useful_share: members.take("useful_share").unwrap_or(0),
+        ..Status::default()
+    };
+    members.is_done().then_some(status)
+}
+
+#[cold]
+#[inline(never)]
+fn unusual<T: Data>(row: &[u8], map: &str) -> T {
+    decode_stored(row, map)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::decode;
+
+    /// The row is read by hand, and so is no damaged or shortened copy of it unless serde reads that the same.
+    fn check<T: Data + PartialEq + std::fmt::Debug>(value: T, usual: fn(&[u8]) -> Option<T>) {
+        let row = encode(&value);
+        assert_eq!(usual(&row), Some(value));
+        for (at, bit) in (0..row.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+            let mut damaged = row.clone();
+            damaged[at] ^= 1 << bit;
+            for bytes in [&damaged[..], &row[..at]] {
+                assert!(usual(bytes).is_none() || usual(bytes) == decode(bytes).ok(), "{bytes:x?}");
+            }
+        }
+    }
+
+    #[test]
+    fn usual_rows_are_read_as_serde_reads_them() {
+        let sizes = [0, 1, 23, 24, 255, 256, 65_535, 65_536, u32::MAX.into(), 1 << 32, i64::MAX];
+        for (size, other) in sizes.into_iter().flat_map(|size| sizes.map(|other| (size, other))) {
+            check(
+                Account { owned: size, outgoing: !other, incoming: other, recall: None },
+                usual_account,
+            );
+            check(Account { owned: !size, incoming: !other, ..Account::default() }, usual_account);
+            let (changes, generation) = (size.cast_unsigned(), other.cast_unsigned());
+            let status = Status { changes, generation, branch_room: size, ..Status::default() };
+            check(status, usual_status);
+            let (since_ms, recovery, branches) = (generation, changes, other as u32);
+            check(
+                Status {
+                    holds: !size,
+                    since_ms,
+                    recovery,
+                    branches,
+                    useful_share: other,
+                    ..status
+                },
+                usual_status,
+            );
+        }
+    }
 }
