@@ -69,3 +69,8 @@ them, and starts with the branches. That alone would make a merged actor unreada
 plain view, beside the branches, and an answer from it ends the pass.
 
 Plain views share too: a kernel runs identical views once if they are in the same run, where they would see the same state anyway.
+
+## Measured
+
+On 20 separate machines, with 150,000 requests a second and skewed reads of `cash`, one run each: the reads' p99 was 68 ms with a linearizable last step (`0db8fa6`),
+and 52 ms without (`3de5f8d`). That of trades was 46 and 40 ms in the same runs, so about 6 ms of the gain is the machines' own variation or the paged split.

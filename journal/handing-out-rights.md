@@ -35,7 +35,7 @@ machine, and the same crank's varied by half between runs, so trust the fuel.
 | A branch in all | 9.3 million | 13.0 million |
 
 So five firms that split together took six batches' worth of fuel from every replica of every kernel at the same moment. Pages spread that over a second, for
-about half as much fuel again. These cranks are short beside 120 ms, so only a run on separate machines can show how much of the slow second they were.
+about half as much fuel again. These cranks are short beside 120 ms, but they were the cause: on 20 separate machines that second's p99 went from 144 ms to 55, where the usual one had 38.
 
 The first crank still reads every account, since the room that branches begin with is safe only then, and it still marks the assets that stay at the home.
 A later page is only a gift of rights to spend, like a grant, so nothing waits for it and no answer depends on it. It skips an asset that is recalled,
@@ -86,10 +86,13 @@ Whether one thread keeps up with that depends on the machine.
 | Both of those flags | B | 437 ms | 4.4 s |
 | As it is | C | 4,093 ms | 4.7 s |
 | A trade between two split firms goes to a random branch (`623980f`) | C | 3,164 ms | 4.6 s |
+| As it is | E | 2,701 ms | 4.5 s |
+| Rights in pages, the [beat](the-beat.md), 12 batches in flight and no couriers (`389672d`) | F | 1,044 ms; three changes of six were absorbed within a second | 4.2 s |
 
 The random branch should move over half of that kernel's fuel away, yet the kernel still fell behind. So fuel is not all of its cost: we suspect its packets to 63 other
 kernels, and admission, but did not profile them. It would also make trades wait for a kernel that is down and holds nothing that they need, so it was removed.
-A profile of the kernel alone is flat, with a quarter of the time in the guest. What is left is cheaper deliveries and packets, or moving a hot vat of contracts.
+On E the threads that run kernels spent 63 µs on a settlement on each replica, on average over all kernels. The busiest one has 22,000 settlements a second, so one thread is
+not enough unless each takes under 45 µs. That is the cause. A profile of the kernel alone is flat, with a quarter of the time in the guest. What is left is cheaper deliveries and packets, or moving a hot vat of contracts.
 
 ## Choices that were reasoned about, not measured
 
