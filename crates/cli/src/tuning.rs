@@ -34,21 +34,9 @@ pub struct Tuning {
     /// Requests that one kernel lets wait for their turn
     #[arg(long, env = "CRANK_QUEUED_REQUESTS", value_name = "N")]
     queued_requests: Option<NonZeroUsize>,
-    /// Batches of one kernel that are cut but have not passed the gate
-    #[arg(long, env = "CRANK_BATCHES_IN_FLIGHT", value_name = "N")]
-    batches_in_flight: Option<NonZeroU64>,
-    /// The longest that a busy kernel lets inputs gather between two batches
-    #[arg(long, env = "CRANK_GATHER_US", value_name = "US")]
-    gather_us: Option<u64>,
-    /// Packets a second that one replica should send to other kernels
-    #[arg(long, env = "CRANK_PACKETS", value_name = "N")]
-    packets: Option<u64>,
     /// A batch takes no more inputs once it is this large
     #[arg(long, env = "CRANK_BATCH_BYTES", value_name = "BYTES")]
     batch_bytes: Option<NonZeroUsize>,
-    /// Each batch's fuel budget
-    #[arg(long, env = "CRANK_BATCH_FUEL", value_name = "FUEL")]
-    batch_fuel: Option<NonZeroU64>,
     /// Take a checkpoint once the batches since the last are this large
     #[arg(long, env = "CRANK_CHECKPOINT_BYTES", value_name = "BYTES")]
     checkpoint_bytes: Option<NonZeroU64>,
@@ -132,12 +120,7 @@ impl Tuning {
         let mut limits = Limits::default();
         set(&mut limits.operations, self.operations);
         set(&mut limits.queued_requests, self.queued_requests);
-        set(&mut limits.batches_in_flight, self.batches_in_flight);
-        set(&mut limits.packets, self.packets);
-
-        set(&mut limits.beat, self.gather_us.map(Duration::from_micros));
         set(&mut limits.batch_bytes, self.batch_bytes);
-        set(&mut limits.batch_fuel, self.batch_fuel);
         set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);
         set(&mut limits.checkpoint_fuel, self.checkpoint_fuel);
         if limits.batch_bytes > BATCH_BYTES_MAX {

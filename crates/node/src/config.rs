@@ -46,10 +46,6 @@ pub struct Limits {
     pub batches_in_flight: u64,
     /// The time between a busy node's batches, unless saving one takes more than twice as long.
     pub beat: Duration,
-    /// Packets a second that one replica should send to other kernels. Beyond that, a leader has its
-    /// followers carry them, and then lets inputs gather for longer.
-    pub packets: u64,
-
     /// A batch takes no more inputs once it is this large. At most [`BATCH_BYTES_MAX`](crate::sizes::BATCH_BYTES_MAX).
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
@@ -93,8 +89,6 @@ impl Default for Limits {
             queued_requests: 10_000,
             batches_in_flight: 12,
             beat: Duration::from_millis(2),
-            packets: 8_000,
-
             batch_bytes: 1 << 20,
             batch_fuel: crank_kernel::BATCH_FUEL,
             checkpoint_bytes: 8 << 20,

@@ -26,7 +26,6 @@ mod remark;
 mod replica;
 mod routes;
 mod run;
-mod satchel;
 mod shard;
 pub mod sizes;
 mod status;

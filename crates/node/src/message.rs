@@ -11,7 +11,7 @@ use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
 use crate::lag::Lag;
 use crate::routes::Leader;
-use crate::{Members, NodeId, Operation, Position, Reply, rejoin};
+use crate::{Members, Operation, Position, Reply, rejoin};
 
 /// One message about one kernel. Drivers encode and carry it without looking inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -50,29 +50,8 @@ pub(crate) enum Body {
     /// And back. `leading` is the term in which the replica leads, if it does.
     Return { slip: Slip, response: Response, leading: Option<u64> },
 
-    /// From the leader of another kernel to the supposed leader of this one.
-    Stream(Waybill, Packet),
-}
-
-/// The way that a packet takes: from its sender, through those of the two couriers that there are, to its
-/// receiver.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Waybill {
-    pub sender: Leader,
-    /// It also takes the packets that go the other way.
-    pub senders_courier: Option<NodeId>,
-    pub receivers_courier: Option<NodeId>,
-    pub receiver: Leader,
-}
-
-impl Waybill {
-    /// Where the packet goes from a node on its way. Nowhere, if it has arrived.
-    pub fn after(&self, node: NodeId) -> Option<NodeId> {
-        let (sender, receiver) = (Some(self.sender.node), Some(self.receiver.node));
-        // From the end, so that a node which is named twice sends nothing in a circle.
-        let backwards = [receiver, self.receivers_courier, self.senders_courier, sender];
-        backwards.into_iter().flatten().take_while(|&stop| stop != node).last()
-    }
+    /// From the leader of another kernel to the supposed leader of this one. Any other node passes it on.
+    Stream { sender: Leader, receiver: Leader, packet: Packet },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -267,7 +246,9 @@ impl fmt::Display for Message {
             Body::Forward(Forward { slip, term, .. }) => {
                 write!(out, "Forward {}#{} for term {term:?}", slip.operation, slip.number)
             }
-            Body::Stream(_, Packet { from, ack, first, count, probe, resend, .. }) => {
+            Body::Stream {
+                packet: Packet { from, ack, first, count, probe, resend, .. }, ..
+            } => {
                 write!(out, "Stream from k{from}: {count} at {first}, ack {ack}")?;
                 write!(out, "{}", [", probe", ""][usize::from(!probe)])?;
                 write!(out, "{}", [", resend", ""][usize::from(!resend)])

@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crank_kernel::{BatchIndex, Hash, KernelId, Packet};
+use crank_kernel::{BatchIndex, Hash, KernelId};
 
 use crate::archive::{Order, Recorded};
 use crate::context::Context;
 use crate::door::Door;
-use crate::message::{Body, Waybill};
+use crate::message::Body;
 use crate::replica::Replica;
 use crate::routes::{Ask, Leader};
-use crate::satchel::Satchel;
 use crate::sizes::BATCH_BYTES_MAX;
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
@@ -26,7 +25,6 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Node {
     cx: Context,
     door: Door,
-    satchel: Satchel,
     /// None is ever removed: one that has left its group stays, empty, to say so.
     replicas: BTreeMap<KernelId, Replica>,
     /// The replicas that something has happened to. A poll visits only these, so that its cost does not
@@ -55,7 +53,6 @@ impl Node {
         Self {
             cx,
             door: Door::default(),
-            satchel: Satchel::default(),
             replicas,
             stirred: BTreeSet::new(),
             next_wake: now.steady,
@@ -139,13 +136,12 @@ impl Node {
                 break;
             }
         }
-        self.satchel.empty(&mut self.cx);
         effects.append(&mut self.cx.effects);
     }
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
-        let others = [self.cx.routes.deadline(), self.satchel.deadline(), self.door.deadline()];
+        let others = [self.cx.routes.deadline(), self.door.deadline()];
         others.into_iter().flatten().fold(self.next_tick.min(self.next_wake), Ord::min)
     }
 
@@ -280,25 +276,17 @@ impl Node {
                 self.cx.routes.ended(kernel, term);
                 self.cx.routes.want(kernel, self.cx.now.steady);
             }
-            Body::Stream(waybill, packet) => self.receive_packet(kernel, waybill, packet),
-        }
-    }
-
-    fn receive_packet(&mut self, kernel: KernelId, waybill: Waybill, packet: Packet) {
-        let (me, Waybill { sender, receiver, .. }) = (self.cx.config.me, waybill);
-        if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
-            return;
-        }
-        match waybill.after(me) {
-            Some(next) if waybill.receivers_courier == Some(me) => {
-                let message = Message { kernel, body: Body::Stream(waybill, packet) };
-                self.satchel.hold(&self.cx, next, message);
+            Body::Stream { receiver, .. } if receiver.node != self.cx.config.me => {
+                self.cx.send(receiver.node, kernel, body)
             }
-            Some(next) => self.cx.send(next, kernel, Body::Stream(waybill, packet)),
-            None => {
+            Body::Stream { sender, receiver, packet } => {
+                if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
+                    return;
+                }
                 self.cx.routes.heard(packet.from, sender, self.cx.now.steady);
+                let relay = (from != sender.node).then_some(from);
                 self.with(kernel, |replica, cx| match replica.leading() {
-                    Some(_) => replica.take_packet(cx, packet, waybill.senders_courier),
+                    Some(_) => replica.take_packet(cx, packet, relay),
                     None => cx.send(sender.node, kernel, Body::NotLeading { term: receiver.term }),
                 });
             }

@@ -34,8 +34,6 @@ pub enum Remark {
     LostMajority,
     #[error("makes no progress, and steps down: {0}")]
     Stuck(&'static str),
-    #[error("sends so many packets that its followers now carry them")]
-    CouriersEngaged,
     #[error("gives up the lead, because this machine is much slower than a follower's")]
     TooSlow,
     #[error("learns from node {0} that this machine has lost time, as a suspended one does")]
@@ -116,8 +114,7 @@ impl Remark {
             Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
             Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | TooSlow | Stuck(_) | ArchiveBroken(_) => Level::WARN,
-            CouriersEngaged | Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_)
-            | Repairing => Level::INFO,
+            Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {
                 Level::INFO
             }

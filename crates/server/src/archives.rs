@@ -147,7 +147,7 @@ fn check_segment_size(limits: &Limits, segment_bytes: usize) -> Result<(), Start
     if bytes > segment_bytes as u64 {
         return Err(StartError::Settings(format!(
             "{bytes} bytes could pass between two checkpoints, and a segment of history holds \
-             {segment_bytes}; lower --checkpoint-bytes, --batch-bytes or --batches-in-flight"
+             {segment_bytes}; lower --checkpoint-bytes or --batch-bytes"
         )));
     }
     Ok(())

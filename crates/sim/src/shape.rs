@@ -94,7 +94,6 @@ impl Shape {
                 operations: chance.scale(8..=2_000) as usize,
                 queued_requests: chance.scale(2..=500) as usize,
                 batches_in_flight: chance.between(1..=6),
-                packets: chance.pick(&[0, 50, 200, 8_000]),
 
                 beat: std::time::Duration::from_micros(chance.between(0..=3000)),
                 batch_bytes: chance.scale(64..=65_535) as usize,

@@ -151,7 +151,7 @@ impl Replica {
         }
     }
 
-    pub fn take_packet(&mut self, cx: &mut Context, packet: Packet, courier: Option<NodeId>) {
+    pub fn take_packet(&mut self, cx: &mut Context, packet: Packet, relay: Option<NodeId>) {
         if self.is_reconciling() && !packet.is_tally() {
             return;
         }
@@ -161,10 +161,12 @@ impl Replica {
         if blocked || lead.intake.queued_bytes() >= 2 * cx.config.limits.queued_bytes() {
             return cx.remark(self.id, Remark::PacketDropped(packet.from));
         }
-        if let Some(missed) = lead.streams.hear(cx, &packet, courier) {
+        if let Some(missed) = lead.streams.hear(cx, &packet, relay) {
             self.executor.ask(lead.first, missed, Asker::Streams { term: lead.term });
         }
-        lead.streams.take_in(cx, packet, |packet| lead.intake.push_packet(packet));
+        if let Some(packet) = lead.streams.sift(packet) {
+            lead.intake.push_packet(packet);
+        }
     }
 
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
@@ -198,7 +200,6 @@ impl Replica {
         cx.tally.batches += 1;
         cx.tally.deliveries += outputs.deliveries;
         // Packets first: another kernel's work waits on them.
-        lead.streams.couriers.muster(cx, &lead.jury);
         for packet in outputs.packets {
             lead.streams.send(cx, packet);
         }
@@ -229,7 +230,6 @@ impl Replica {
         let blocked = self.lead.is_some() && self.obstacle(cx, true).is_some();
         let Some(lead) = &mut self.lead else { return };
         lead.wake = None;
-        lead.streams.take_overdue(cx.now.steady, |packet| lead.intake.push_packet(packet));
         let Some(time) = time.filter(|_| !blocked && !lead.succession.is_under_way()) else {
             return;
         };
@@ -331,8 +331,7 @@ impl Replica {
         if calls {
             self.consensus.heartbeat();
         }
-        lead.streams.couriers.muster(cx, &lead.jury);
-        lead.streams.tick(cx);
+        lead.streams.tick(cx, &self.peers);
         lead.take_idle_acks();
         lead.intake
             .forget_before(Instant(now.0.saturating_sub(timing.election * LONGEST_RETRY * 2)));

@@ -12,7 +12,6 @@
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
-mod couriers;
 mod executor;
 mod follow;
 mod gate;
@@ -31,7 +30,6 @@ mod progress;
 mod reads;
 mod retirement;
 mod serve;
-mod siding;
 mod stopwatch;
 mod streams;
 mod succession;

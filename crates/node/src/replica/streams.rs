@@ -4,6 +4,9 @@
 //! when to speak: it sends each packet once, holds bare acks back in the hope of a ride, and asks where
 //! the receiver stands when acks stop coming or either side has a new leader. All that it knows has
 //! passed the gate.
+//!
+//! If a question goes unanswered, the link between the two leaders may be at fault. The stream then goes through a
+//! follower for a while, in both directions. That *relay* is trusted with nothing: what it loses is sent again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,11 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 
-use super::couriers::Couriers;
-use super::siding::Siding;
 use crate::context::Context;
 use crate::id::era_of;
-use crate::message::{Body, Waybill};
+use crate::message::Body;
 use crate::routes::Leader;
 use crate::{Instant, NodeId, Remark};
 
@@ -24,6 +25,9 @@ const URGENT_ACK: u64 = 256;
 
 /// With less than this unacknowledged, no window is anywhere near full.
 const TRICKLE_BYTES: usize = 8 << 10;
+
+/// A stream tries the direct way again after this many election timeouts.
+const RELAY_ELECTIONS: u32 = 4;
 
 pub struct Streams {
     me: KernelId,
@@ -35,10 +39,6 @@ pub struct Streams {
     acks_due: Option<Instant>,
     /// Bare acks from peers, which wait for a batch to ride in.
     idle_acks: BTreeMap<KernelId, Packet>,
-    pub couriers: Couriers,
-    sidings: BTreeMap<KernelId, Siding>,
-    /// No siding is due earlier.
-    sidings_due: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -60,24 +60,14 @@ struct Stream {
     /// From where messages were last sent again, and when. Every packet that was under way when one
     /// was lost asks for the same, and is not to be answered.
     resent: Option<(u64, Instant)>,
-    /// The peer's courier, and when it last named it.
-    courier: Option<(NodeId, Instant)>,
+    /// The node that passes the packets on, and since when.
+    relay: Option<(NodeId, Instant)>,
 }
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
         let (batch, streams, idle_acks) = Default::default();
-        Self {
-            me,
-            term,
-            batch,
-            streams,
-            acks_due: None,
-            idle_acks,
-            couriers: Couriers::default(),
-            sidings: BTreeMap::new(),
-            sidings_due: None,
-        }
+        Self { me, term, batch, streams, acks_due: None, idle_acks }
     }
 
     /// Takes over the streams that earlier leaders left. The probes also tell peers who leads now.
@@ -123,16 +113,15 @@ impl Streams {
         &mut self,
         cx: &mut Context,
         packet: &Packet,
-        courier: Option<NodeId>,
+        relay: Option<NodeId>,
     ) -> Option<Query> {
         let stream = self.streams.entry(packet.from).or_default();
         if packet.era < stream.era {
             return None;
         }
-        if packet.probe || packet.resend {
-            self.couriers.blame(cx, packet.from);
+        if packet.probe {
+            stream.relay = relay.map(|node| (node, cx.now.steady));
         }
-        stream.courier = courier.map(|node| (node, cx.now.steady));
         // A peer that was reopened may have forgotten what it acknowledged.
         if packet.ack > stream.acked || packet.era > stream.era {
             (stream.era, stream.acked) = (packet.era, packet.ack);
@@ -148,25 +137,8 @@ impl Streams {
         Some(Query::Resend { to: packet.from, after: packet.ack })
     }
 
-    /// Passes on the packets that are ready for a batch, now that this one has come.
-    pub fn take_in(&mut self, cx: &Context, packet: Packet, pass: impl FnMut(Packet)) {
-        let Some(packet) = self.sift(packet) else { return };
-        let siding = self.sidings.entry(packet.from).or_default();
-        siding.admit(packet, cx.now.steady + cx.config.timing.heartbeat / 2, pass);
-        self.sidings_due = self.sidings_due.or(siding.due());
-    }
-
-    /// Passes on the packets that have waited long enough for those before them.
-    pub fn take_overdue(&mut self, now: Instant, mut pass: impl FnMut(Packet)) {
-        if self.sidings_due.is_some_and(|due| due <= now) {
-            let overdue = |siding: &&mut Siding| siding.due().is_some_and(|due| due <= now);
-            self.sidings.values_mut().filter(overdue).for_each(|it| it.give_up(&mut pass));
-            self.sidings_due = self.sidings.values().filter_map(Siding::due).min();
-        }
-    }
-
     /// Gives back a packet that is worth a batch. One that only acknowledges a trickle is kept.
-    fn sift(&mut self, packet: Packet) -> Option<Packet> {
+    pub fn sift(&mut self, packet: Packet) -> Option<Packet> {
         let stream = self.streams.entry(packet.from).or_default();
         let asks = packet.probe || packet.resend || packet.is_tally();
         let bare = packet.count == 0 && !asks && packet.era == stream.era;
@@ -193,7 +165,7 @@ impl Streams {
     /// A peer has a new leader, which may have missed anything.
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(stream) = self.streams.get_mut(&peer) {
-            (stream.resent, stream.probes, stream.courier) = (None, 0, None);
+            (stream.resent, stream.probes, stream.relay) = (None, 0, None);
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
@@ -201,7 +173,7 @@ impl Streams {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.acks_due.into_iter().chain(self.sidings_due).min()
+        self.acks_due
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -212,15 +184,15 @@ impl Streams {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        if self.couriers.tick(cx) {
-            cx.remark(self.me, Remark::CouriersEngaged);
-        }
+    pub fn tick(&mut self, cx: &mut Context, followers: &[NodeId]) {
         let now = cx.now.steady;
         for peer in self.peers(|stream| stream.acked < stream.sent && stream.probe_at <= now) {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
-            self.couriers.blame(cx, peer);
+            // The direct way and each follower take turns.
+            let stream = self.streams.entry(peer).or_default();
+            let turn = stream.probes as usize % (followers.len() + 1);
+            stream.relay = turn.checked_sub(1).map(|place| (followers[place], now));
             self.probe(cx, peer);
         }
     }
@@ -260,21 +232,11 @@ impl Streams {
             Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
-                // A probe follows a silence, for which a courier may be to blame.
-                let is_trusted = |_: &NodeId| !packet.probe;
-                let named =
-                    stream.courier.filter(|(_, at)| cx.since(*at) < cx.config.timing.heartbeat / 2);
-                let waybill = Waybill {
-                    sender: Leader { node: cx.config.me, term: self.term },
-                    senders_courier: self
-                        .couriers
-                        .choose(cx, peer, receiver.node)
-                        .filter(is_trusted),
-                    receivers_courier: named.map(|(node, _)| node).filter(is_trusted),
-                    receiver,
-                };
-                let first_stop = waybill.after(cx.config.me).unwrap_or(receiver.node);
-                cx.send(first_stop, peer, Body::Stream(waybill, packet));
+                let lasts = cx.config.timing.election * RELAY_ELECTIONS;
+                let relay = stream.relay.filter(|(_, since)| cx.since(*since) < lasts);
+                let sender = Leader { node: cx.config.me, term: self.term };
+                let body = Body::Stream { sender, receiver, packet };
+                cx.send(relay.map_or(receiver.node, |(node, _)| node), peer, body);
             }
             // The kernel has the messages, and `peer_found` will take it from here.
             None => {
