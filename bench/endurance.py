@@ -33,21 +33,23 @@ def idle(rig, settings):
 
 
 def steady(rig, settings):
-    """Reports thirty equal periods. Memory must grow until the first keys expire, and then stop."""
+    """Reports equal periods. Memory must grow until the first keys expire, and then stop."""
     seconds, window_s = settings["seconds"], (settings["key_window_ms"] or DEFAULT_KEY_WINDOW_MS) / 1000
     with rig.cluster(settings) as cluster:
         terms = cluster.terms()
         report, _ = cluster.tidewater(*load_options(settings))
         elections, disk_mib = cluster.terms() - terms, cluster.nodes[0].disk_mib()
 
-    start, period_s = report["started_at_ms"] / 1000, max(1, seconds // 30)
+    start, period_s = report["started_at_ms"] / 1000, max(1, seconds // settings["periods"])
     offsets = range(0, seconds, period_s)
     periods = [(start + offset, start + offset + period_s) for offset in offsets]
     spans = [Span(report, *period) for period in periods]
-    memory = [max(meter.memory_mib_between(*period) for meter in cluster.meters) for period in periods]
+    most_mib = lambda first, last: max(meter.memory_mib_between(first, last) for meter in cluster.meters)
+    memory, whole = [most_mib(*period) for period in periods], Span(report)
 
     def mib_per_s(first_s, last_s):
-        points = [point for point in zip(offsets, memory) if first_s <= point[0] <= last_s - period_s]
+        moments = range(round(first_s), round(min(last_s, seconds)))
+        points = [(moment, most_mib(start + moment, start + moment + 1)) for moment in moments]
         return statistics.linear_regression(*zip(*points)).slope if len(points) > 2 else None
 
     # The start is left out: logs and checkpoints reach their usual size then.
@@ -58,7 +60,11 @@ def steady(rig, settings):
     return verdict(report) | {
         "first_third_p99_ms": p99_ms(spans[:third]),
         "last_third_p99_ms": p99_ms(spans[-third:]),
-        "worst_second_p99_ms": report["worst_second_p99_ms"],
+        "offered_per_s": report["offered_per_s"],
+        "usual_second_p99_ms": whole.usual_p99_ms,
+        "worst_second_p99_ms": whole.worst_p99_ms,
+        "worst_over_usual": round(whole.worst_p99_ms / max(whole.usual_p99_ms, 0.01), 2),
+        "seconds_over_twice_usual": sum(p99 > 2 * whole.usual_p99_ms for p99 in whole.p99s_ms),
         "bytes_per_key": filling and round(filling * 2**20 / keys_per_s),
         "mib_per_minute_once_full": full and round(60 * full, 1),
         "node_mib": max(memory),
@@ -108,7 +114,7 @@ WORKLOADS = {
     "steady": Workload(
         "30 minutes at one rate",
         steady,
-        MARKET | {"skew": "clearing", "rate": 10_000, "seconds": 1_800, "key_window_ms": None},
+        MARKET | {"skew": "clearing", "rate": 10_000, "seconds": 1_800, "periods": 30, "key_window_ms": None},
         "first_third_p99_ms last_third_p99_ms worst_second_p99_ms bytes_per_key mib_per_minute_once_full "
         "node_mib elections".split(),
     ),

@@ -21,6 +21,7 @@ MARKET = CLUSTER | {
     "seconds": 15,
     "settle_only": False,
 }
+WIDE = MARKET | {"kernels": 64, "contracts": 500_000, "skew": "clearing", "in_flight": 8_192}
 PEAK = MARKET | {"kernels": 64, "contracts": 2_000_000, "skew": "clearing", "rate": 150_000}
 
 

@@ -6,13 +6,14 @@ import faults
 import floods
 from floor import RELAY_HOPS, SINGLE_HOPS, with_floor
 from rig import flags
-from trading import CLUSTER, MARKET, PEAK, Workload, load_options
+from trading import CLUSTER, MARKET, PEAK, WIDE, Span, Workload, load_options
 
 LOAD_FIGURES = (
     "ok settled_per_s offered_per_s p50_ms p99_ms p999_ms worst_second_p99_ms longest_gap_ms "
     "read_p50_ms read_p99_ms rejected rejected_share refused unknown attempts_refused attempts_unknown opening_s findings"
 ).split()
 KEY_FIGURES = "settled_per_s p50_ms p99_ms worst_second_p99_ms cpu_us_per_settlement node_mib".split()
+SATURATING_S = 15
 
 
 def load(rig, settings):
@@ -29,25 +30,32 @@ def load_on(cluster, settings):
     def cores(meter):
         return meter.cpu_s_between(start, start + seconds) / seconds
 
-    node_cores = [cores(meter) for meter in cluster.meters]
+    node_cores, span = [cores(meter) for meter in cluster.meters], Span(report)
     return {name: report[name] for name in LOAD_FIGURES} | {
         "cpu_us_per_settlement": round(1e6 * sum(node_cores) / max(report["settled_per_s"], 1), 1),
+        "cores_used": round(sum(node_cores), 2),
         "node_cores": [round(used, 2) for used in node_cores],
         "generator_cores": round(cores(generator), 2),
         "node_mib": max(peak_mib),
-        "p99_ms_by_second": [second["p99_ms"] for second in report["seconds"]],
+        "usual_second_p99_ms": span.usual_p99_ms,
+        "seconds_over_50_ms": sum(p99_ms > 50 for p99_ms in span.p99s_ms),
+        "p99_ms_by_second": span.p99s_ms,
     }
 
 
-def half_of_saturation(rig, settings):
-    """Finds saturation on one cluster and offers half of it to another, unless given a rate."""
-    if settings["rate"]:
-        return load(rig, settings)
-    saturated = load(rig, settings)
-    if not saturated["ok"]:
-        return saturated
-    half = load(rig, settings | {"rate": round(saturated["offered_per_s"] / 2), "in_flight": None})
-    return half | {"saturated": {name: saturated[name] for name in KEY_FIGURES}}
+def at_half_of_saturation(run):
+    """Finds saturation on one cluster and has `run` offer half of it to another, unless given a rate."""
+
+    def both(rig, settings):
+        if settings["rate"]:
+            return run(rig, settings | {"in_flight": None})
+        saturated = load(rig, settings | {"seconds": min(settings["seconds"], SATURATING_S)})
+        if not saturated["ok"]:
+            return saturated
+        half = run(rig, settings | {"rate": round(saturated["offered_per_s"] / 2), "in_flight": None})
+        return half | {"saturated": {name: saturated[name] for name in KEY_FIGURES}}
+
+    return both
 
 
 def relay(rig, settings):
@@ -62,12 +70,20 @@ WORKLOADS = {}
 for skew in ("uniform", "zipf", "clearing"):
     skewed = MARKET | {"skew": skew}
     WORKLOADS[f"saturate-{skew}"] = Workload(f"as fast as it goes, {skew} skew", load, skewed, KEY_FIGURES)
-    WORKLOADS[f"half-{skew}"] = Workload("the waits at half of that", half_of_saturation, skewed, KEY_FIGURES)
-WORKLOADS["saturate-wide"] = Workload(
-    "as fast as it goes, clearing skew, on 64 kernels",
+    WORKLOADS[f"half-{skew}"] = Workload("the waits at half of that", at_half_of_saturation(load), skewed, KEY_FIGURES)
+WORKLOADS["saturate-wide"] = Workload("as fast as it goes, clearing skew, on 64 kernels", load, WIDE, KEY_FIGURES)
+WORKLOADS["half-long"] = Workload(
+    "half of that for 20 minutes, so that keys expire",
+    at_half_of_saturation(endurance.steady),
+    WIDE | {"seconds": 1_200, "periods": 20, "key_window_ms": None},
+    "offered_per_s usual_second_p99_ms worst_second_p99_ms worst_over_usual seconds_over_twice_usual "
+    "mib_per_minute_once_full node_mib_by_period".split(),
+)
+WORKLOADS["light"] = Workload(
+    "5,000 requests a second on 64 kernels, clearing skew",
     load,
-    MARKET | {"kernels": 64, "contracts": 500_000, "skew": "clearing", "in_flight": 8_192},
-    KEY_FIGURES,
+    WIDE | {"rate": 5_000, "in_flight": None, "seconds": 30},
+    "cores_used p50_ms p99_ms worst_second_p99_ms settled_per_s".split(),
 )
 for name, about, changes in (
     ("beside", "30,000 requests a second on 64 kernels, clearing skew", {}),
@@ -96,5 +112,12 @@ WORKLOADS["peak"] = Workload(
     load,
     PEAK | {"seconds": 60},
     KEY_FIGURES + ["node_cores", "generator_cores", "refused", "unknown"],
+)
+WORKLOADS["peak-long"] = Workload(
+    "the same for 5 minutes",
+    load,
+    PEAK | {"seconds": 300},
+    "settled_per_s p50_ms p99_ms usual_second_p99_ms worst_second_p99_ms seconds_over_50_ms "
+    "cores_used generator_cores node_mib refused unknown".split(),
 )
 WORKLOADS |= floods.WORKLOADS | faults.WORKLOADS | endurance.WORKLOADS | audits.WORKLOADS
