@@ -138,7 +138,7 @@ impl Tuning {
     }
 
     pub fn threads(&self) -> Threads {
-        let mut threads = Threads::default();
+        let mut threads = Threads::for_cores(Threads::cores());
         set(&mut threads.shards, self.node_threads);
         set(&mut threads.io, self.io_threads);
         set(&mut threads.runs, self.run_threads);
@@ -148,8 +148,11 @@ impl Tuning {
 
     /// Unless told otherwise, divides the cores among so many nodes on one machine, with some overlap.
     pub fn share_cores(&mut self, nodes: usize) {
-        let share = (Threads::default().runs * 9).div_ceil(8 * nodes).max(2);
-        self.run_threads = self.run_threads.or(NonZeroUsize::new(share));
+        let share = Threads::for_cores((Threads::cores() * 9).div_ceil(8 * nodes));
+        self.node_threads = self.node_threads.or(NonZeroUsize::new(share.shards));
+        self.io_threads = self.io_threads.or(NonZeroUsize::new(share.io));
+        self.run_threads = self.run_threads.or(NonZeroUsize::new(share.runs));
+        self.archive_threads = self.archive_threads.or(NonZeroUsize::new(share.archives));
     }
 
     /// The flags that were given, to pass on to another process.

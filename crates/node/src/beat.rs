@@ -84,6 +84,11 @@ impl Beat {
         if now == self.last { Ok(()) } else { Err(self.next) }
     }
 
+    /// The next beat, unless an input that came now would wait for none.
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        Some(self.next).filter(|&next| next > now)
+    }
+
     /// The most requests that the next batch may take.
     ///
     /// Every new request wins a turn, so a crowd of them would starve the work that earlier ones began. While work is

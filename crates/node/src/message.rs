@@ -194,6 +194,11 @@ pub(crate) enum Response {
 }
 
 impl Message {
+    /// Whether it is for a leader's next batch, so that nothing is lost if it is handled only at the next beat.
+    pub fn is_input(&self) -> bool {
+        matches!(self.body, Body::Stream { .. } | Body::Forward(_))
+    }
+
     /// Whether it belongs on the connection for bulk transfer, where it delays nothing urgent.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Archive(_))

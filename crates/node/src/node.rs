@@ -141,8 +141,15 @@ impl Node {
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
-        let others = [self.cx.routes.deadline(), self.door.deadline()];
+        let beat = self.cx.beat.deadline(self.cx.now.steady);
+        let others = [beat, self.cx.routes.deadline(), self.door.deadline()];
         others.into_iter().flatten().fold(self.next_tick.min(self.next_wake), Ord::min)
+    }
+
+    /// Whether a busy node is between two beats. Until the deadline it then has no use for clients' operations,
+    /// or for messages that [are inputs](Message::is_input).
+    pub fn awaits_beat(&self) -> bool {
+        self.cx.beat.deadline(self.cx.now.steady).is_some()
     }
 
     /// How each replica here is doing. One that its group has dismissed is no longer here.

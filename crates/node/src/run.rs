@@ -2,9 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{Answer, Batch, Delta, Fault, Kernel, KernelId, Outputs, Query};
+
+/// For [`Run::estimate`]: what ordinary actors take for a batch or a query, for its inputs, and for a batch's budget.
+const STEP_US: usize = 30;
+const BYTES_PER_US: usize = 4;
+const LEFTOVER_US: usize = 2_000;
 
 /// A kernel together with its next batches and queries. Owning the kernel is what guarantees one
 /// crank at a time, whichever thread it lands on.
@@ -14,6 +20,8 @@ pub struct Run {
     pub(crate) batches: Vec<Bytes>,
     /// Asked after the batches.
     pub(crate) queries: Vec<Query>,
+    /// Whether the last batch left work over.
+    pub(crate) has_leftover: bool,
     /// How many stored values to check while we are at it.
     pub(crate) scrub: usize,
     /// The salt of a divergence drill.
@@ -62,6 +70,14 @@ impl Run {
     /// Whose run it is.
     pub fn kernel(&self) -> KernelId {
         self.id
+    }
+
+    /// A guess at how long it will take, from the size of its batches and the work that was left over.
+    pub fn estimate(&self) -> Duration {
+        let bytes: usize = self.batches.iter().map(Bytes::len).sum();
+        let leftover = usize::from(self.has_leftover) * LEFTOVER_US;
+        let steps = self.batches.len() + self.queries.len();
+        Duration::from_micros((steps * STEP_US + bytes / BYTES_PER_US + leftover + 1) as u64)
     }
 
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.

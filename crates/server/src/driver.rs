@@ -4,9 +4,9 @@
 //! busier the node, the more a round carries, and each round costs at most one wake-up of the log and
 //! one system call for each peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, LazyLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use crank_kernel::{Code, KernelId, Problem, Time};
@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::archives::Archives;
 use crate::inbox::{Errand, Inbox, Mail, ReplyTo};
 use crate::log_writer::LogWriter;
+use crate::mailbox::{Mailbox, knob};
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
@@ -71,42 +72,58 @@ impl Driver {
     pub fn start(
         config: Config,
         logs: BTreeMap<KernelId, SavedLog>,
-        mail: mpsc::Receiver<Mail>,
+        mail: Arc<Mailbox<Mail>>,
         hands: Arc<Hands>,
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
-        let live = move || {
-            let started = *STARTED;
-            let driver = Self {
-                me: config.me,
-                node: Node::new(config, logs, now(started)),
-                started,
-                hands,
-                metrics,
-                waiting: FxHashMap::default(),
-                waiting_bytes: 0,
-                next_ticket: 0,
-                unflushed: Vec::new(),
-                replies: Vec::new(),
-            };
-            driver.run(&mail)
+        let started = *STARTED;
+        let mut config = config;
+        config.limits.beat = std::time::Duration::from_micros(knob("CW_BEAT", 2000));
+        let mut driver = Self {
+            me: config.me,
+            node: Node::new(config, logs, now(started)),
+            started,
+            hands,
+            metrics,
+            waiting: FxHashMap::default(),
+            waiting_bytes: 0,
+            next_ticket: 0,
+            unflushed: Vec::new(),
+            replies: Vec::new(),
+        };
+        let (mut letters, mut effects, is_quiet) =
+            (VecDeque::new(), Vec::new(), knob("CW_QUIET", 1) == 1);
+        if knob("CW_TASK", 0) == 1 {
+            tokio::spawn(async move {
+                loop {
+                    let sleep = driver.node.deadline() - Instant(started.elapsed());
+                    if letters.is_empty() {
+                        mail.take_async(sleep, is_quiet && driver.node.awaits_beat(), &mut letters)
+                            .await;
+                    }
+                    driver.round(&mut letters, &mut effects);
+                }
+            });
+            return Ok(());
+        }
+        let live = move || loop {
+            let sleep = driver.node.deadline() - Instant(started.elapsed());
+            if letters.is_empty() {
+                mail.take(sleep, is_quiet && driver.node.awaits_beat(), &mut letters);
+            }
+            driver.round(&mut letters, &mut effects);
         };
         std::thread::Builder::new().name("node".to_owned()).spawn(live).map(drop)
     }
 
-    fn run(mut self, mail: &mpsc::Receiver<Mail>) {
-        let mut effects = Vec::new();
-        loop {
-            let sleep = self.node.deadline() - Instant(self.started.elapsed());
-            let first = mail.recv_timeout(sleep).ok();
-            let now = now(self.started);
-            for letter in first.into_iter().chain(mail.try_iter()).take(MAIL_PER_ROUND_MAX) {
-                self.open(now, letter);
-            }
-            self.node.poll(now, &mut effects);
-            self.carry_out(&mut effects);
-            self.metrics.rounds.add(1);
+    fn round(&mut self, letters: &mut VecDeque<Mail>, effects: &mut Vec<Effect>) {
+        let now = now(self.started);
+        for letter in letters.drain(..letters.len().min(MAIL_PER_ROUND_MAX)) {
+            self.open(now, letter);
         }
+        self.node.poll(now, effects);
+        self.carry_out(effects);
+        self.metrics.rounds.add(1);
     }
 
     fn open(&mut self, now: Now, letter: Mail) {
@@ -152,13 +169,13 @@ impl Driver {
         waiting.reply_to.send(waiting.kernel, reply);
     }
 
-    /// What takes longest is set going first: the sync, then the network, and replies last.
+    /// What takes longest is set going first: the sync, the network, the kernels, and replies last.
     fn carry_out(&mut self, effects: &mut Vec<Effect>) {
-        let (mut writes, mut relayed) = (Vec::new(), Vec::new());
+        let (mut writes, mut runs, mut relayed) = (Vec::new(), Vec::new(), Vec::new());
         for effect in effects.drain(..) {
             match effect {
                 Effect::Write(write) => writes.push(write),
-                Effect::Run(run) => self.hands.runs.submit(run),
+                Effect::Run(run) => runs.push(run),
                 Effect::Send(to, message) if to == self.me => relayed.push(message),
                 Effect::Send(to, message) => {
                     self.unflushed.push((to, self.hands.peers.send(to, message)));
@@ -183,6 +200,7 @@ impl Driver {
         for (to, channel) in self.unflushed.drain(..) {
             self.hands.peers.flush(to, channel);
         }
+        self.hands.runs.submit(runs);
         let mut replies = std::mem::take(&mut self.replies);
         replies.drain(..).for_each(|(ticket, reply)| self.end(ticket, reply));
         self.replies = replies;

@@ -4,7 +4,7 @@
 //! allowance of bytes and wait for it, which stops their sockets being read, and neither can starve the
 //! other. The rest answers something that the node asked for, and is bounded by that.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crank_kernel::KernelId;
@@ -13,6 +13,8 @@ use crank_node::{
     Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Tally, Write,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
+
+use crate::mailbox::Mailbox;
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
 const ALLOWANCE_BYTES: usize = 32 << 20;
@@ -23,7 +25,7 @@ const OVERHEAD_BYTES: usize = 256;
 #[derive(Clone)]
 pub struct Inbox {
     shards: Shards,
-    mail: Arc<[mpsc::Sender<Mail>]>,
+    mail: Arc<[Arc<Mailbox<Mail>>]>,
     peers: Arc<Semaphore>,
     clients: Arc<Semaphore>,
 }
@@ -67,15 +69,25 @@ pub struct LineReply {
 
 impl Inbox {
     /// An inbox, and the ends of it that the shards' threads read.
-    pub fn new(shards: Shards) -> (Self, Vec<mpsc::Receiver<Mail>>) {
-        let (mail, receivers): (Vec<_>, _) = shards.iter().map(|_| mpsc::channel()).unzip();
+    pub fn new(shards: Shards) -> (Self, Vec<Arc<Mailbox<Mail>>>) {
+        let mail: Vec<_> = shards.iter().map(|_| Arc::default()).collect();
         let allowance = || Arc::new(Semaphore::new(ALLOWANCE_BYTES));
-        (Self { shards, mail: mail.into(), peers: allowance(), clients: allowance() }, receivers)
+        (Self { shards, mail: mail.clone().into(), peers: allowance(), clients: allowance() }, mail)
     }
 
     /// Tells the node of an event that concerns one kernel.
     pub fn report(&self, kernel: KernelId, event: Event) {
         self.post(self.shards.of_kernel(kernel), Mail::Event(event));
+    }
+
+    /// The same, but only at the node's next round or at [`wake`](Self::wake).
+    pub fn leave(&self, kernel: KernelId, event: Event) {
+        self.mail[self.shards.of_kernel(kernel)].leave(Mail::Event(event));
+    }
+
+    /// Has the node take what was left for it.
+    pub fn wake(&self) {
+        self.mail.iter().for_each(|mailbox| mailbox.wake());
     }
 
     /// Tells it of one that concerns them all.
@@ -190,7 +202,13 @@ impl Inbox {
     }
 
     fn post(&self, shard: usize, mail: Mail) {
-        self.mail[shard].send(mail).expect("the node's threads live as long as the process");
+        match &mail {
+            Mail::Errands(..) => self.mail[shard].post_for_beat(mail),
+            Mail::Messages(_, messages, _) if messages.iter().all(Message::is_input) => {
+                self.mail[shard].post_for_beat(mail)
+            }
+            _ => self.mail[shard].post(mail),
+        }
     }
 }
 

@@ -33,6 +33,7 @@ mod inbox;
 mod join;
 mod listen;
 mod log_writer;
+mod mailbox;
 mod metrics;
 mod outbound;
 mod peer;

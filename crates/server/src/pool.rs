@@ -43,15 +43,26 @@ impl<J: Send + 'static> Pool<J> {
         Ok(pool)
     }
 
-    /// Adds a job.
+    /// Adds a job, and wakes a thread for it.
     pub fn submit(&self, job: J) {
+        self.submit_all([job], 1);
+    }
+
+    /// Adds jobs, and wakes up to so many threads for them.
+    pub fn submit_all(&self, jobs: impl IntoIterator<Item = J>, threads: usize) {
         let mut queue = self.queue.lock();
-        queue.jobs.push_back(job);
-        let sleeper = queue.sleepers.pop();
+        queue.jobs.extend(jobs);
+        let kept = queue.sleepers.len().saturating_sub(threads);
+        let sleepers = queue.sleepers.split_off(kept);
         drop(queue);
-        if let Some(sleeper) = sleeper {
+        for sleeper in sleepers.into_iter().rev() {
             self.bells[sleeper].notify_one();
         }
+    }
+
+    /// Takes a job if one waits.
+    pub fn try_next(&self) -> Option<J> {
+        self.queue.lock().jobs.pop_front()
     }
 
     fn next(&self, thread: usize) -> J {

@@ -118,10 +118,14 @@ impl Default for Explaining {
     }
 }
 
-impl Default for Threads {
-    /// Follows the cores that this process may use, which a container or `taskset` may have cut.
-    fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+impl Threads {
+    /// The cores that this process may use, which a container or `taskset` may have cut.
+    pub fn cores() -> usize {
+        std::thread::available_parallelism().map_or(1, usize::from)
+    }
+
+    /// What suits a node that has so many cores.
+    pub fn for_cores(cores: usize) -> Self {
         // Even one core gets two threads for kernels and for archives, so that a slow one stops no other.
         Self {
             shards: (cores / 8).clamp(1, 8),

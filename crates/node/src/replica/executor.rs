@@ -7,10 +7,9 @@ use super::intake::Origin;
 use crate::run::{Produce, RanBatch};
 use crate::{Ran, Run};
 
-/// Stored values checked with each run, and with each second of a kernel that is idle. Either costs
-/// well under a percent of a core.
-const SCRUB_EACH_RUN: usize = 4;
+/// Stored values that are checked each second, which costs well under a percent of a core. A busy kernel does a few with each run.
 const SCRUB_EACH_SECOND: usize = 256;
+const SCRUB_EACH_RUN: usize = 4;
 /// Waking an idle kernel's thread costs more than a second's checks, so they are saved up.
 const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 
@@ -133,15 +132,18 @@ impl Executor {
         let reached = BatchIndex(kernel.batch().0 + batches.len() as u64);
         let ready = self.queries.extract_if(.., |(at_least, ..)| *at_least <= reached);
         let (queries, askers): (Vec<_>, _) = ready.map(|(_, query, asker)| (query, asker)).unzip();
-        if batches.is_empty() && queries.is_empty() && self.scrub < SCRUB_WORTH_A_RUN {
+        let is_idle = batches.is_empty() && queries.is_empty();
+        if is_idle && self.scrub < SCRUB_WORTH_A_RUN {
             return None;
         }
         let Seat::Idle(kernel) = std::mem::replace(&mut self.seat, Seat::Lent(askers)) else {
             unreachable!("it was idle a moment ago")
         };
-        let scrub = std::mem::take(&mut self.scrub).max(SCRUB_EACH_RUN);
+        let scrub = if is_idle { self.scrub } else { self.scrub.min(SCRUB_EACH_RUN) };
+        self.scrub -= scrub;
         let (diverge, panics) = (self.diverge.take(), std::mem::take(&mut self.panics));
-        Some(Run { id, kernel, batches, queries, scrub, diverge, panics })
+        let has_leftover = self.pressure.runnable;
+        Some(Run { id, kernel, batches, queries, has_leftover, scrub, diverge, panics })
     }
 
     /// Takes the kernel back. Gives nothing if it was disowned meanwhile. After a fault there is no

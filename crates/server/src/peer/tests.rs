@@ -72,7 +72,7 @@ impl Member {
             timing: Default::default(),
             limits: Default::default(),
             request_timeout: PATIENCE,
-            threads: Threads::default(),
+            threads: Threads::for_cores(2),
             trial: Default::default(),
             archiving: Default::default(),
             explaining: Default::default(),
