@@ -7,11 +7,16 @@
 
 #![allow(unsafe_code, reason = "an allocator")]
 
+mod fresh;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::{self, null_mut};
 
 use mimalloc::MiMalloc;
+
+pub use crate::fresh::map_memory_ahead;
+use crate::fresh::note;
 
 /// Every kept block is aligned to this, and a multiple of it.
 const GRAIN: usize = 16;
@@ -109,12 +114,12 @@ unsafe impl GlobalAlloc for Allocator {
         // A thread that is ending has no shelves.
         let kept = class.and_then(|class| SHELVES.try_with(|it| it.0[class].take_newest()).ok()?);
         // SAFETY: neither layout is empty.
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) })
+        kept.unwrap_or_else(|| note(unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) }))
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: neither layout is empty.
-        unsafe { MiMalloc.alloc_zeroed(class_for(layout).map_or(layout, layout_of)) }
+        note(unsafe { MiMalloc.alloc_zeroed(class_for(layout).map_or(layout, layout_of)) })
     }
 
     #[inline]
@@ -133,7 +138,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
             match (class_for(layout), class_for(wanted)) {
-                (None, None) => MiMalloc.realloc(block, layout, size),
+                (None, None) => note(MiMalloc.realloc(block, layout, size)),
                 (before, after) if before == after => block,
                 _ => {
                     let moved = self.alloc(wanted);

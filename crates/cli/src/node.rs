@@ -86,6 +86,7 @@ impl Options {
         if std::env::var_os(STOP_WITH_PARENT).is_some() {
             rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
         }
+        crank_allocator::map_memory_ahead()?;
         Ok(crank_server::serve(settings)?)
     }
 
