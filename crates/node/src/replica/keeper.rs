@@ -20,7 +20,7 @@ const BATCH_OVERHEAD_BYTES: u64 = 128;
 
 /// A kernel stops to copy the pages that changed, for about a millisecond in every 4 MiB. Few cranks can
 /// change many, so this brings on a checkpoint too.
-const CHANGED_BYTES_MAX: u64 = 32 << 20;
+const CHANGED_BYTES_MAX: u64 = 8 << 20;
 
 /// Invariant: `previous <= kept <= keeping`, and every one of `sealed` is after `kept` and no later
 /// than `handed`.
