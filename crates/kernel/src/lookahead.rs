@@ -5,14 +5,17 @@
 //! a delivery cost. But the inputs name nearly all of it. So each step towards it is taken for the whole
 //! batch before the next, and the waits overlap. Nothing here changes a result.
 
+use std::sync::Arc;
+
 use crank_abi::{Address, VatId};
 
 use crate::actors::ActorName;
 use crate::id::TaskId;
 use crate::keys::Claim;
-use crate::message::{Body, Waiter};
+use crate::message::{Body, Handle, Waiter};
 use crate::prefetch::{prefetch, prefetch_shared};
 use crate::state::State;
+use crate::task::Task;
 use crate::{Input, NAME_BYTES_MAX};
 
 /// A batch runs about this many ordinary cranks. What waits behind them would be cold again by its turn.
@@ -81,10 +84,19 @@ impl State {
             tags.extend(self.neighbor(*vat, actor).map(|neighbor| self.actors.tag(&neighbor)));
         }
         tags.extend(waiting.iter().map(|task| task.prefetch()));
+        // A task that ends wakes its caller, which runs in the same batch if it is on this kernel.
+        let callers: Vec<_> = waiting.iter().filter_map(|task| self.local_caller(task)).collect();
+        callers.iter().for_each(|task| prefetch_shared(task));
+        tags.extend(callers.iter().map(|task| task.prefetch()));
         // A busy actor is named many times over.
         tags.sort_unstable();
         tags.dedup();
         self.actors.prefetch(&tags);
+    }
+
+    fn local_caller(&self, task: &Task) -> Option<&Arc<Task>> {
+        let Handle { vat, waiter: Waiter::Task(caller, _) } = task.handle? else { return None };
+        (self.mail.slots.owner(vat) == self.id).then(|| self.tasks.get(&caller))?
     }
 
     /// The actor that this one is placed beside, and so is likely to call within the batch.
