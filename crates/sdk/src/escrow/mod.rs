@@ -22,6 +22,7 @@ mod totals;
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::pin::Pin;
 use std::time::Duration;
 
 use crank_abi::{Ask, BRANCH_SUFFIX_BYTES_MAX, FailureKind, parse_branch_id};
@@ -177,19 +178,48 @@ impl<A: Splits> Escrow<A> {
         Home::load(rows, if can_name_branches() { A::SPLIT_ABOVE } else { u64::MAX })
     }
 
+    /// The rare paths are boxed, and the usual one is not `async`. All that a future has ever held stays in the
+    /// image of a task that later waits for something else.
     async fn decide(self, action: Action, changes: &Changes) -> Verdict {
-        let Some(number) = branch_number() else {
-            return self.decide_at_home(action, changes, None).await;
+        let rare: Pin<Box<dyn Future<Output = Verdict> + '_>> = match branch_number() {
+            Some(number) => match self.attempt_at_branch(number, action, changes) {
+                Ok(recovery) => return Ok(recovery),
+                Err(AskHome { lacking }) => Box::pin(self.call_home(Message::Change {
+                    action,
+                    changes: changes.clone(),
+                    lacking,
+                })),
+            },
+            None => match self.attempt_at_home(Request::first(action, changes, None)) {
+                Some(verdict) => return verdict,
+                None => Box::pin(self.retry_at_home(Request::first(action, changes, None))),
+            },
         };
-        let (recovery, attempt) = {
-            let mut rows = Rows(A::NAME);
-            let branch = Branch::load(&mut rows, number);
-            (branch.recovery(), branch.attempt(action, changes))
-        };
-        let Err(AskHome { lacking }) = attempt else { return Ok(recovery) };
-        let message = Message::Change { action, changes: changes.clone(), lacking };
-        // Boxed, so that the rare path takes no room in a task that waits for something else.
-        Box::pin(self.call_home(message)).await
+        rare.await
+    }
+
+    fn attempt_at_branch(
+        self,
+        number: u32,
+        action: Action,
+        changes: &Changes,
+    ) -> Result<u64, AskHome> {
+        let mut rows = Rows(A::NAME);
+        let branch = Branch::load(&mut rows, number);
+        let recovery = branch.recovery();
+        branch.attempt(action, changes).map(|()| recovery)
+    }
+
+    /// Gives nothing if the changes must wait.
+    fn attempt_at_home(self, request: Request<'_>) -> Option<Verdict> {
+        let mut rows = Rows(A::NAME);
+        let home = self.home(&mut rows);
+        let recovery = home.recovery();
+        match home.attempt(request) {
+            Decision::Done => Some(Ok(recovery)),
+            Decision::Refused(refusal) => Some(Err(refusal)),
+            Decision::Wait => None,
+        }
     }
 
     async fn decide_at_home(
@@ -198,19 +228,21 @@ impl<A: Splits> Escrow<A> {
         changes: &Changes,
         lacking: Option<(u32, usize)>,
     ) -> Verdict {
+        let request = Request::first(action, changes, lacking);
+        match self.attempt_at_home(request) {
+            Some(verdict) => verdict,
+            None => self.retry_at_home(request).await,
+        }
+    }
+
+    async fn retry_at_home(self, mut request: Request<'_>) -> Verdict {
         let began_ms = context::<A>().now_ms();
         loop {
-            let pause_ms = pause_ms(began_ms);
-            let request = Request { action, changes, lacking, pause_ms };
-            let mut rows = Rows(A::NAME);
-            let home = self.home(&mut rows);
-            let recovery = home.recovery();
-            match home.attempt(request) {
-                Decision::Done => return Ok(recovery),
-                Decision::Refused(refusal) => return Err(refusal),
-                Decision::Wait => {}
+            context::<A>().sleep(Duration::from_millis(request.pause_ms)).await;
+            request.pause_ms = pause_ms(began_ms);
+            if let Some(verdict) = self.attempt_at_home(request) {
+                return verdict;
             }
-            context::<A>().sleep(Duration::from_millis(pause_ms)).await;
         }
     }
 
@@ -259,26 +291,43 @@ impl<A: Splits> Hold<A> {
     }
 
     async fn end(self, commits: bool) {
-        let (Self { escrow, changes, recovery }, mut rows) = (self, Rows(A::NAME));
+        if !self.end_here(commits) {
+            Box::pin(self.end_otherwise(commits)).await;
+        }
+    }
+
+    /// Ends the hold, unless it is for the home to end or a recovery has freed what was set aside.
+    fn end_here(&self, commits: bool) -> bool {
+        let mut rows = Rows(A::NAME);
         if let Some(number) = branch_number() {
             let branch = Branch::load(&mut rows, number);
-            if branch.recovery() != recovery || branch.end_hold(&changes, commits).is_err() {
-                let message = Message::EndHold { changes, commits, recovery };
-                _ = Box::pin(escrow.call_home(message)).await;
-            }
-            return;
+            return branch.recovery() == self.recovery
+                && branch.end_hold(&self.changes, commits).is_ok();
         }
-        let home = escrow.home(&mut rows);
-        if home.recovery() == recovery {
-            return home.end_hold(&changes, commits);
+        let home = self.escrow.home(&mut rows);
+        let is_held = home.recovery() == self.recovery;
+        if is_held {
+            home.end_hold(&self.changes, commits);
         }
-        // A recovery has freed what was set aside, so this is a change like any other.
-        if commits
-            && let Err(refusal) =
-                Box::pin(escrow.decide_at_home(Action::Apply, &changes, None)).await
+        is_held
+    }
+
+    async fn end_otherwise(self, commits: bool) {
+        let Self { escrow, changes, recovery } = self;
+        if branch_number().is_some() {
+            _ = escrow.call_home(Message::EndHold { changes, commits, recovery }).await;
+        } else if commits
+            // Nothing is set aside any more, so this is a change like any other.
+            && let Err(refusal) = escrow.decide_at_home(Action::Apply, &changes, None).await
         {
-            rows.warn(&format!("after lost batches, a hold was not committed: {refusal}"));
+            Rows(A::NAME).warn(&format!("after lost batches, a hold was not committed: {refusal}"));
         }
+    }
+}
+
+impl<'a> Request<'a> {
+    fn first(action: Action, changes: &'a Changes, lacking: Option<(u32, usize)>) -> Self {
+        Self { action, changes, lacking, pause_ms: PAUSE_MS.0 }
     }
 }
 
