@@ -18,22 +18,23 @@ const GRAIN: usize = 16;
 const SMALL_BYTES: usize = 256;
 const CLASSES: usize = SMALL_BYTES / GRAIN + (usize::BITS - SMALL_BYTES.ilog2()) as usize;
 
-/// `used` and `capacity` are counted from `base`.
+/// The bytes from `top` to `end` have never been handed out, or were given back.
 ///
 /// Invariant: outside the live blocks every byte is zero, but for the first word of each listed
 /// block, which points to the next one on its list.
 struct Heap {
-    base: *mut u8,
-    used: usize,
-    capacity: usize,
+    top: *mut u8,
+    end: *mut u8,
     free: [*mut u8; CLASSES],
 }
 
 /// The list for blocks of `size` bytes, and the size that its blocks have.
+#[inline(always)]
 fn class_of(size: usize) -> (usize, usize) {
     if size <= SMALL_BYTES {
-        let grains = size.div_ceil(GRAIN);
-        (grains - 1, grains * GRAIN)
+        // No size is zero. The remainder shows the compiler that the list exists.
+        let class = size.wrapping_sub(1) % SMALL_BYTES / GRAIN;
+        (class, (class + 1) * GRAIN)
     } else {
         // A layout's size is at most `isize::MAX`, so this cannot overflow.
         let block = size.next_power_of_two();
@@ -42,8 +43,14 @@ fn class_of(size: usize) -> (usize, usize) {
 }
 
 impl Heap {
-    const EMPTY: Self =
-        Self { base: null_mut(), used: 0, capacity: 0, free: [null_mut(); CLASSES] };
+    const fn new(top: *mut u8, end: *mut u8) -> Self {
+        Self { top, end, free: [null_mut(); CLASSES] }
+    }
+
+    #[inline(always)]
+    fn room(&self) -> usize {
+        self.end.addr().wrapping_sub(self.top.addr())
+    }
 
     /// Returns a zeroed block, or null if the heap needs more capacity.
     #[inline(always)]
@@ -57,13 +64,13 @@ impl Heap {
             self.free[class] = unsafe { listed.cast::<*mut u8>().replace(null_mut()) };
             return listed;
         }
-        let top = self.base.wrapping_add(self.used);
-        let padding = top.addr().wrapping_neg() & misfit;
-        if padding.saturating_add(bytes) > self.capacity - self.used {
+        let padding = self.top.addr().wrapping_neg() & misfit;
+        if padding.saturating_add(bytes) > self.room() {
             return null_mut();
         }
-        self.used += padding + bytes;
-        top.wrapping_add(padding)
+        let block = self.top.wrapping_add(padding);
+        self.top = block.wrapping_add(bytes);
+        block
     }
 
     /// # Safety
@@ -73,8 +80,8 @@ impl Heap {
         // SAFETY: the block is ours again.
         unsafe { ptr::write_bytes(block, 0, size) };
         let (class, bytes) = class_of(size);
-        if block.wrapping_add(bytes) == self.base.wrapping_add(self.used) {
-            self.used -= bytes;
+        if block.wrapping_add(bytes) == self.top {
+            self.top = block;
         } else {
             // SAFETY: a block is aligned, and at least a grain long.
             unsafe { block.cast::<*mut u8>().write(self.free[class]) };
@@ -91,13 +98,15 @@ mod guest {
     use std::cell::UnsafeCell;
     use std::ptr::{self, null_mut};
 
-    use super::{GRAIN, Heap, class_of};
+    use super::{Heap, class_of};
 
     const PAGE_BYTES: usize = 65536;
 
     unsafe extern "C" {
-        /// Defined by the linker.
+        /// Defined by the linker, which aligns it to the grain.
         static mut __heap_base: u8;
+        /// The end of the memory that the guest starts with.
+        static mut __heap_end: u8;
     }
 
     struct Allocator(UnsafeCell<Heap>);
@@ -107,19 +116,18 @@ mod guest {
 
     #[global_allocator]
     static ALLOCATOR: Allocator =
-        Allocator(UnsafeCell::new(Heap { base: &raw mut __heap_base, ..Heap::EMPTY }));
+        Allocator(UnsafeCell::new(Heap::new(&raw mut __heap_base, &raw mut __heap_end)));
 
-    /// Takes in the memory that there is, and grows it if that is too little.
+    /// Grows the memory.
+    #[cold]
     #[inline(never)]
     fn extend_and_allocate(heap: &mut Heap, layout: Layout) -> *mut u8 {
-        assert!(heap.base.addr().is_multiple_of(GRAIN));
-        heap.capacity = wasm32::memory_size::<0>() * PAGE_BYTES - heap.base.addr();
         let wanted = class_of(layout.size()).1.saturating_add(layout.align());
-        let pages = wanted.saturating_sub(heap.capacity - heap.used).div_ceil(PAGE_BYTES);
-        if pages > 0 && wasm32::memory_grow::<0>(pages) == usize::MAX {
+        let pages = wanted.saturating_sub(heap.room()).div_ceil(PAGE_BYTES);
+        if wasm32::memory_grow::<0>(pages) == usize::MAX {
             return null_mut();
         }
-        heap.capacity += pages * PAGE_BYTES;
+        heap.end = heap.end.with_addr(wasm32::memory_size::<0>() * PAGE_BYTES);
         heap.allocate(layout)
     }
 
@@ -183,7 +191,8 @@ mod tests {
             let mut rng = Rng::with_seed(seed);
             let mut memory = vec![0_u128; 4096];
             let capacity = size_of_val(&memory[..]);
-            let mut heap = Heap { base: memory.as_mut_ptr().cast(), capacity, ..Heap::EMPTY };
+            let base: *mut u8 = memory.as_mut_ptr().cast();
+            let mut heap = Heap::new(base, base.wrapping_add(capacity));
             let mut live: Vec<(&mut [u8], u8)> = Vec::new();
 
             for step in 0..3000 {
@@ -193,7 +202,7 @@ mod tests {
                     let block = heap.allocate(layout);
                     if !block.is_null() {
                         assert!(block.addr().is_multiple_of(layout.align()));
-                        assert!(block.addr() + size <= heap.base.addr() + capacity);
+                        assert!(block.addr() + size <= base.addr() + capacity);
                         // SAFETY: the block is within `memory`, and is the test's alone.
                         let block = unsafe { std::slice::from_raw_parts_mut(block, size) };
                         assert!(block.iter().all(|&byte| byte == 0), "seed {seed}");
@@ -210,7 +219,7 @@ mod tests {
             }
 
             assert!(live.is_empty());
-            let listed = heap.base.addr() as u128..(heap.base.addr() + heap.used) as u128;
+            let listed = base.addr() as u128..heap.top.addr() as u128;
             assert!(
                 memory.iter().all(|grain| *grain == 0 || listed.contains(grain)),
                 "seed {seed}"

@@ -49,11 +49,7 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     let bytes: &'static [u8] = unsafe { std::slice::from_raw_parts(entry.as_ptr(), entry.len()) };
     let mut told = Told(bytes);
     match told.delivery() {
-        None => match host::parse(bytes) {
-            Entry::Describe => describe(name, version, types),
-            Entry::Migrate(conversion) => migrate(types, conversion),
-            Entry::Deliver { .. } => unreachable!("it was not a delivery"),
-        },
+        None => describe_or_migrate(name, version, types, bytes),
         Some((scene, Cause::Start { caller, method, argument })) => {
             // The hook lives in memory, so a task that resumes still has it.
             panic::set_hook(Box::new(report_panic));
@@ -80,7 +76,17 @@ pub fn run(name: &str, version: &str, types: &[Registered], entry_length: usize)
     WAITING
 }
 
+/// Not inlined, since the size of a function is part of the price of calling it.
 #[cold]
+#[inline(never)]
+fn describe_or_migrate(name: &str, version: &str, types: &[Registered], entry: &[u8]) {
+    match host::parse(entry) {
+        Entry::Describe => describe(name, version, types),
+        Entry::Migrate(conversion) => migrate(types, conversion),
+        Entry::Deliver { .. } => unreachable!("it was not a delivery"),
+    }
+}
+
 fn describe(name: &str, version: &str, types: &[Registered]) {
     let manifest = Manifest {
         name: name.to_owned(),
@@ -90,7 +96,6 @@ fn describe(name: &str, version: &str, types: &[Registered]) {
     host::tell(&Ask::Return(&postcard::to_allocvec(&manifest).expect("a manifest encodes")));
 }
 
-#[cold]
 fn migrate(types: &[Registered], conversion: Conversion<'_>) {
     panic::set_hook(Box::new(report_panic));
     let Conversion { actor_type, migration, value, direction } = conversion;

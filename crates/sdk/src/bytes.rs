@@ -51,8 +51,8 @@ pub fn equal_name(left: &[u8], right: &[u8]) -> bool {
 #[inline(always)]
 fn fold(bytes: &[u8], look: impl Fn(u64) -> u64) -> u64 {
     if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
-        let middle = bytes[8..].as_chunks().0.iter();
-        middle.fold(look(word(first)) | look(word(last)), |all, next| all | look(word(next)))
+        let ends = look(word(first)) | look(word(last));
+        if bytes.len() <= 16 { ends } else { ends | fold_words(&bytes[8..], look) }
     } else if let (Some(first), Some(last)) = (bytes.first_chunk(), bytes.last_chunk()) {
         look(u64::from(u32::from_le_bytes(*first)) << 32 | u64::from(u32::from_le_bytes(*last)))
     } else if let (Some(&first), Some(&last)) = (bytes.first(), bytes.last()) {
@@ -60,6 +60,12 @@ fn fold(bytes: &[u8], look: impl Fn(u64) -> u64) -> u64 {
     } else {
         0
     }
+}
+
+/// Not inlined, since few names are so long and the loop would be unrolled at every use.
+#[inline(never)]
+fn fold_words(bytes: &[u8], look: impl Fn(u64) -> u64) -> u64 {
+    bytes.as_chunks().0.iter().fold(0, |all, next| all | look(word(next)))
 }
 
 #[inline(always)]

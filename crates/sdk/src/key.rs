@@ -83,16 +83,21 @@ impl Key for bool {
 
 impl WriteKey for [u8] {
     fn write_key(&self, bytes: &mut Vec<u8>) {
-        let mut rest = self;
-        while has_zero(rest)
-            && let Some(zero) = rest.iter().position(|&byte| byte == 0)
-        {
-            bytes.extend_from_slice(&rest[..=zero]);
-            bytes.push(1);
-            rest = &rest[zero + 1..];
-        }
+        let rest = if has_zero(self) { write_zeros(self, bytes) } else { self };
         append(bytes, rest, &[0, 0]);
     }
+}
+
+/// Writes a key up to its last zero, and returns the rest.
+#[cold]
+#[inline(never)]
+fn write_zeros<'a>(mut key: &'a [u8], bytes: &mut Vec<u8>) -> &'a [u8] {
+    while let Some(zero) = key.iter().position(|&byte| byte == 0) {
+        bytes.extend_from_slice(&key[..=zero]);
+        bytes.push(1);
+        key = &key[zero + 1..];
+    }
+    key
 }
 
 impl WriteKey for Vec<u8> {

@@ -47,7 +47,7 @@ impl<'a> Told<'a> {
             return (call, Ok(self.bytes()));
         }
         let failure;
-        (failure, self.0) = postcard::take_from_bytes(self.0).expect(MALFORMED);
+        (failure, self.0) = take_failure(self.0);
         (call, Err(failure))
     }
 
@@ -91,19 +91,38 @@ impl<'a> Told<'a> {
 
     #[inline(always)]
     fn number(&mut self) -> u64 {
-        let (mut byte, mut shift) = (self.byte(), 0_u32);
-        let mut number = u64::from(byte & 0x7f);
-        while byte >= 0x80 {
-            (byte, shift) = (self.byte(), shift.wrapping_add(7));
-            number |= u64::from(byte & 0x7f).wrapping_shl(shift);
+        match self.byte() {
+            small @ ..0x80 => small.into(),
+            first => {
+                let (number, length) = long_number(first, self.0);
+                self.0 = self.0.get(length..).expect(MALFORMED);
+                number
+            }
         }
-        number
     }
 
     #[inline(always)]
     fn byte(&mut self) -> u8 {
         *self.0.split_off_first().expect(MALFORMED)
     }
+}
+
+#[cold]
+#[inline(never)]
+fn take_failure(bytes: &[u8]) -> (Failure, &[u8]) {
+    postcard::take_from_bytes(bytes).expect(MALFORMED)
+}
+
+/// The number that begins with this byte, and how many more it takes.
+#[inline(never)]
+fn long_number(first: u8, rest: &[u8]) -> (u64, usize) {
+    let (mut number, mut shift) = (u64::from(first & 0x7f), 0_u32);
+    let last = rest.iter().position(|&byte| {
+        shift = shift.wrapping_add(7);
+        number |= u64::from(byte & 0x7f).wrapping_shl(shift);
+        byte < 0x80
+    });
+    (number, last.expect(MALFORMED).wrapping_add(1))
 }
 
 #[cfg(test)]

@@ -183,6 +183,7 @@ impl<'a, S: Store> Home<'a, S> {
         self.status.branches == 0 || (is_recalled && self.status.stage != Stage::Moving)
     }
 
+    #[inline(never)]
     fn refuse_or_recall(&mut self, request: Request<'_>, accounts: &mut [Account]) -> Decision {
         let pairs = request.changes.iter().zip(accounts);
         let is_lacking = |change: i64, account: &Account| !self.rights(account).allow(change);
@@ -227,6 +228,7 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     /// Gives a branch more of what it lacked, unless that would not pay for one such change.
+    #[inline(never)]
     fn top_up(&mut self, branch: u32, asset: &str, account: &mut Account, change: i64) {
         let Some(share) = self.share(account).filter(|share| share.allow(change)) else { return };
         let rights = match change < 0 {
@@ -239,6 +241,7 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     /// Ends a recall once every branch can have enough for a large change in either direction.
+    #[inline(never)]
     fn hand_out_if_plentiful(&mut self, asset: &str, account: &mut Account, change: i64) {
         let (share, now_ms) = (self.share(account), self.store.now_ms());
         let (Some(recall), Some(rights)) = (&mut account.recall, share) else { return };

@@ -145,6 +145,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         status.branches > 0 && status.stage == Stage::Steady && status.generation == generation
     }
 
+    #[inline(never)]
     fn check_later(&mut self) {
         let (now_ms, generation) = (self.store.now_ms(), self.status.generation);
         (self.status.since_ms, self.status.changes) = (now_ms, 0);
@@ -156,6 +157,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     ///
     /// Every branch also gets room for the assets that the actor does not own yet. That is safe only if all
     /// accounts were looked at. An actor with too many gives room only when a branch asks for it.
+    #[inline(never)]
     fn open_branches(&mut self) {
         let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
         let (accounts, is_all) = self.store.first_page(branches);
