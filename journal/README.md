@@ -28,6 +28,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Missed releases](missed-releases.md): a kernel that lacks the code that the others run.
 - [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
+- [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 
 ## Replicas
