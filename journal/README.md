@@ -80,6 +80,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
 - [The escrow's model](escrow-model.md): every order of events for a small split actor.
 - [A split actor after lost batches](escrow-recovery.md): one merge that trusts no record.
+- [Segments that were given up](given-up-segments.md): history is what joins the checkpoint.
 - [Fuzzing](fuzzing.md): reaching what is behind a checksum.
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
 - [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes.

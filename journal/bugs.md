@@ -364,8 +364,10 @@ for the end of the history, and the next checkpoint deleted it. The history had 
 The disks of the first failures were not kept, so the cause was found by reading. A new test makes such disks, and gave the same message before the fix.
 A replica without a readable manifest still offered all its segments, and any replica gave such segments to its peers. Peers now get none, and a replica that runs from the first batch offers none.
 To offer none at all was wrong, as an existing test showed: they may be the last intact copies. An export now takes them only for batches up to another replica's checkpoint of which it has no other copy.
-If no replica has a manifest or a tail, it takes them all.
-*Not fixed, and found only by reading:* a given-up segment stays on disk until a new one overlaps it. If its replica first fetches a later checkpoint, it takes that segment for part of the history.
+
+**Segments that were given up could still count as history.** A replica kept its own if it fetched a later checkpoint first, took a left-out peer's, and could replay
+its own in place of a checkpoint. An export took any segment with the right name. All were found by reading and then reproduced. One rule replaced the
+special cases above: see [given-up-segments.md](given-up-segments.md).
 
 **After a forced recovery, retrying a dead letter could make a branch that its home does not know** (seed 9118820 at `0465ac0`, the only failure of 20,000).
 The recovery wrote off a firm's `open` to one branch, and the firm merged. The operator then retried that dead letter, and a later trade on that branch's kernel was

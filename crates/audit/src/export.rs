@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::segment::Span;
+use crank_storage::segment::{Segment, Span};
 use crank_storage::{Store, StoreError, Summary, envelope};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -38,6 +38,12 @@ pub enum ExportError {
     /// None that answered has a batch.
     #[error("no reachable replica of kernel {0} has an intact copy of batch {1}")]
     Missing(KernelId, BatchIndex),
+    /// They have segments, but nothing that shows which of those are history.
+    #[error(
+        "no reachable replica of kernel {0} has a readable checkpoint or a running kernel, \
+         so its segments may have been given up; export again once one has loaded"
+    )]
+    Unconfirmed(KernelId),
     /// The destination holds an export that this one does not continue.
     #[error("the destination holds a history that kernel {0}'s does not continue; choose another")]
     Occupied(KernelId),
@@ -150,12 +156,22 @@ struct Part<'a> {
 impl Part<'_> {
     fn write(&self, listing: &mut Listing, progress: &Progress) -> Result<()> {
         let end = listing.batch;
-        let segments = self.spans(end)?.into_par_iter().map(|span| {
-            let entry = self.segment(span);
+        // The replicas need not have what an earlier export does, but for its last segment.
+        let mut old: Vec<_> = self.earlier.iter().flat_map(|earlier| earlier.spans()).collect();
+        old.pop();
+        let after = old.last().map_or(BatchIndex(0), |span| span.last);
+        let new = self.segments(after, end).par_bridge().map(|segment| {
+            let segment = segment?;
+            let name = segment.span().name();
+            let entry = self.reuse(&name).map_or_else(|| self.put(name, segment.encode()), Ok);
+            Ok((segment.span(), entry?))
+        });
+        let old = old.into_par_iter().map(|span| Ok((span, self.old_segment(span)?)));
+        let count = |(span, entry): (Span, Entry)| {
             progress.advance(span.last.0 + 1 - span.first.0);
             entry
-        });
-        listing.files = segments.collect::<Result<_>>()?;
+        };
+        listing.files = new.chain(old).map(|it: Result<_>| it.map(count)).collect::<Result<_>>()?;
         if end > BatchIndex(0) {
             let hash = self.source.segment(end)?.hash(end).ok().flatten();
             listing.hash = Text(hash.ok_or(self.source.missing(end))?);
@@ -177,21 +193,25 @@ impl Part<'_> {
         Ok(())
     }
 
-    /// The segments that the export is to hold. The last may be the beginning of a longer one.
-    fn spans(&self, end: BatchIndex) -> Result<Vec<Span>> {
-        // The replicas need not have what an earlier export does, but for its last segment.
-        let mut spans: Vec<_> = self.earlier.iter().flat_map(|earlier| earlier.spans()).collect();
-        spans.pop();
-        let mut first = spans.last().map_or(BatchIndex(1), |span| span.last.next());
-        while first <= end {
-            let last = self.source.span_from(first)?.last.min(end);
-            spans.push(Span { first, last });
-            first = last.next();
-        }
-        Ok(spans)
+    /// The segments between two batches, last first, since each names the digest of the one before it.
+    fn segments(
+        &self,
+        after: BatchIndex,
+        end: BatchIndex,
+    ) -> impl Iterator<Item = Result<Segment>> + Send {
+        let ending_at = move |last: BatchIndex| {
+            (last > after).then(|| {
+                let segment = self.source.segment(last)?;
+                let first = segment.span().first.max(after.next());
+                segment.part(Span { first, last }).map_err(|_| self.source.missing(first))
+            })
+        };
+        std::iter::successors(ending_at(end), move |later| {
+            ending_at(later.as_ref().ok()?.before().batch)
+        })
     }
 
-    fn segment(&self, span: Span) -> Result<Entry> {
+    fn old_segment(&self, span: Span) -> Result<Entry> {
         self.reuse(&span.name()).map(Ok).unwrap_or_else(|| {
             let segment = self.source.segment(span.last)?.part(span);
             self.put(span.name(), segment.map_err(|_| self.source.missing(span.first))?.encode())

@@ -46,12 +46,13 @@ fn survey(origin: &dyn Origin, id: KernelId) -> Result<(Source<'_>, Outline), Fi
     let source =
         Source::survey(origin, id).map_err(|it| Finding::in_file(id, BatchIndex(0), "", it))?;
     let mut outline = Outline::default();
-    while outline.end() < source.end() {
-        let next = outline.end().next();
-        outline
-            .spans
-            .push(source.span_from(next).map_err(|it| Finding::in_file(id, next, "", it))?);
+    let mut last = source.end();
+    while last > BatchIndex(0) {
+        let span = source.span_to(last).map_err(|it| Finding::in_file(id, last, "", it))?;
+        outline.spans.push(span);
+        last = BatchIndex(span.first.0 - 1);
     }
+    outline.spans.reverse();
     let ends_a_span = |&batch: &BatchIndex| outline.span(batch).is_some_and(|it| it.last == batch);
     outline.checkpoints = source.checkpoints().into_iter().filter(ends_a_span).collect();
     Ok((source, outline))

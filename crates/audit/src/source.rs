@@ -2,9 +2,13 @@
 //!
 //! No one replica is relied on. Each file comes from the first that has it intact, so an export succeeds
 //! while nodes are down, damaged or still filling in their history.
+//!
+//! After a forced recovery, replicas may also hold segments of a past that was given up. So the history is
+//! followed backwards from its latest known end, and a segment is taken only if its digest joins that chain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
@@ -51,12 +55,15 @@ pub(crate) struct Source<'a> {
     /// Who holds each segment, by its last batch.
     segments: BTreeMap<(BatchIndex, Span), Vec<NodeId>>,
     tails: Vec<Segment>,
+    /// The history's digest at its end, and before each segment that has been seen to join it.
+    digests: Mutex<BTreeMap<BatchIndex, Hash>>,
+    end: BatchIndex,
 }
 
 impl<'a> Source<'a> {
     pub fn survey(origin: &'a dyn Origin, kernel: KernelId) -> Result<Self, ExportError> {
-        let (inventories, segments, tails) = Default::default();
-        let mut source = Self { origin, kernel, inventories, segments, tails };
+        let (inventories, segments, tails, digests, end) = Default::default();
+        let mut source = Self { origin, kernel, inventories, segments, tails, digests, end };
         let mut reason = "it has none".to_owned();
         for node in origin.replicas(kernel) {
             let bytes = origin.inventory(node, kernel);
@@ -68,12 +75,16 @@ impl<'a> Source<'a> {
         if source.inventories.is_empty() {
             return Err(ExportError::Unreachable(kernel, reason));
         }
-        source.add_spares();
+        let end = source.latest()?;
+        source.end = end.batch;
+        source.note_digest(&end);
+        let latest = source.tails.iter().filter(|tail| tail.digest() == end.digest);
+        latest.for_each(|tail| source.note_digest(tail.before()));
         Ok(source)
     }
 
     fn add(&mut self, node: NodeId, inventory: Inventory) {
-        for &span in inventory.spans.iter().filter(|_| inventory.manifest.is_some()) {
+        for &span in inventory.spans.iter().chain(&inventory.spares) {
             self.segments.entry((span.last, span)).or_default().push(node);
         }
         let tail = inventory.tail.iter().flat_map(|file| Segment::decode(self.kernel, file));
@@ -81,80 +92,124 @@ impl<'a> Source<'a> {
         self.inventories.push((node, inventory));
     }
 
-    /// Adds the segments of the replicas that have no readable manifest, where the others' do not
-    /// contradict them. They may be the last intact copies, but a forced recovery may have given them up.
-    fn add_spares(&mut self) {
-        let kept = self.manifest().map(|manifest| manifest.checkpoint.batch);
-        let limit = kept.or(self.tails.first().map(|_| BatchIndex(0)));
-        for (node, inventory) in self.inventories.iter().filter(|(_, it)| it.manifest.is_none()) {
-            for &span in inventory.spans.iter().filter(|it| limit.is_none_or(|at| it.last <= at)) {
-                let from = (span.first, Span { first: BatchIndex(0), last: span.first });
-                let next = self.segments.range(from..).next();
-                if next.is_none_or(|(&(_, next), _)| next == span || next.first > span.last) {
-                    self.segments.entry((span.last, span)).or_default().push(*node);
-                }
+    /// The furthest end that a checkpoint, a tail or the shared store shows, in the latest era.
+    fn latest(&self) -> Result<Summary, ExportError> {
+        let mut ends: Vec<_> =
+            self.tails.iter().flat_map(|tail| tail.summary(tail.span().last)).collect();
+        for (node, inventory) in &self.inventories {
+            if let Some(manifest) = &inventory.manifest {
+                ends.push(manifest.summary.clone());
+            } else if let Some(&span) = inventory.spans.last() {
+                let end = self.fetch(*node, span).and_then(|it| it.summary(span.last).ok());
+                ends.push(end.ok_or(self.missing(span.first))?);
             }
+        }
+        match ends.into_iter().max_by_key(Summary::moment) {
+            None if !self.segments.is_empty() => Err(ExportError::Unconfirmed(self.kernel)),
+            end => Ok(end.unwrap_or_default()),
         }
     }
 
-    fn has_manifest(&self, node: NodeId) -> bool {
-        self.inventories.iter().any(|(it, inventory)| *it == node && inventory.manifest.is_some())
+    fn digests(&self) -> std::sync::MutexGuard<'_, BTreeMap<BatchIndex, Hash>> {
+        self.digests.lock().expect("nothing panics under this lock")
+    }
+
+    fn note_digest(&self, summary: &Summary) {
+        self.digests().insert(summary.batch, summary.digest);
     }
 
     pub fn settings(&self) -> &Settings {
         &self.inventories[0].1.settings
     }
 
-    pub fn manifest(&self) -> Option<&Manifest> {
-        let manifests = self.inventories.iter().flat_map(|(_, inventory)| &inventory.manifest);
-        manifests.max_by_key(|manifest| manifest.checkpoint.batch)
-    }
-
-    /// The last batch that any replica knows of.
+    /// The last batch that any replica knows to be history.
     pub fn end(&self) -> BatchIndex {
-        let tails = self.tails.iter().map(|tail| tail.span().last);
-        let segments = self.segments.last_key_value().map(|(&(last, _), _)| last);
-        let checkpoint = self.manifest().map(|manifest| manifest.checkpoint.batch);
-        tails.chain(segments).chain(checkpoint).max().unwrap_or_default()
+        self.end
     }
 
-    /// The archived segments that hold a batch, and who has them.
-    pub fn holding(&self, batch: BatchIndex) -> impl Iterator<Item = (Span, &[NodeId])> {
-        let from = (batch, Span { first: BatchIndex(0), last: batch });
-        let later = self.segments.range(from..).map(|(&(_, span), nodes)| (span, &nodes[..]));
-        later.take_while(move |(span, _)| span.contains(batch))
-    }
-
-    /// An intact segment that holds a batch: an archived one if possible, since that has a root.
+    /// An intact segment that holds a batch and joins the history. Unless a replica knows it to be history,
+    /// those after it are read first.
     pub fn segment(&self, batch: BatchIndex) -> Result<Segment, ExportError> {
-        let fetch = |node, span: Span| {
-            let file = self.origin.file(node, self.kernel, &span.name()).ok()?;
-            Segment::decode_as(self.kernel, span, &file).ok()
-        };
-        let tails = self.tails.iter().filter(|tail| tail.span().contains(batch));
-        // A replica that sealed late has few signatures in its copy, and another's may have more.
-        let best_copy = |(span, nodes): (Span, &[NodeId])| {
-            let signed = |copy: &Segment| copy.signatures().map_or(0, |(_, all)| all.len());
-            let mut best: Option<Segment> = None;
-            let mut is_kept = false;
-            for &node in nodes {
-                // Spares come last, and never take the place of a copy that a manifest stands behind.
-                if is_kept && !self.has_manifest(node) {
-                    break;
-                }
-                let Some(copy) = fetch(node, span) else { continue };
-                is_kept = self.has_manifest(node);
-                best = [Some(copy), best].into_iter().flatten().max_by_key(signed);
-                if best.as_ref().is_some_and(|best| signed(best) > self.inventories.len() / 2) {
-                    break;
-                }
+        loop {
+            let nearest = self.digests().range(batch..).next().map(|(&last, &it)| (last, it));
+            let (last, digest) = nearest.ok_or(self.missing(batch))?;
+            let known = self.known_holders(batch).filter(|(_, span)| span.last < last);
+            let segment = (known.flat_map(|(node, span)| self.fetch(node, span)).next())
+                .or_else(|| self.archived(last, digest))
+                .or_else(|| self.in_tail(last, digest));
+            let segment = segment.ok_or(self.missing(self.archived_before(last).next()))?;
+            self.note_digest(segment.before());
+            if segment.span().first <= batch {
+                return Ok(segment);
             }
-            best
-        };
-        self.holding(batch)
-            .find_map(best_copy)
-            .or_else(|| tails.max_by_key(|tail| tail.span().last).cloned())
-            .ok_or(self.missing(batch))
+        }
+    }
+
+    /// The batches of the segment that ends at one, going by names alone.
+    pub fn span_to(&self, last: BatchIndex) -> Result<Span, ExportError> {
+        let known = self.known_holders(last).map(|(_, span)| span.first);
+        let archived = self.ending_at(last).map(|(span, _)| span.first);
+        let after = self.archived_before(last).next();
+        let tails = self.tails.iter().map(Segment::span).filter(|span| span.contains(last));
+        let first = known.chain(archived).chain(tails.map(|span| span.first.max(after))).next();
+        Ok(Span { first: first.ok_or(self.missing(after))?, last })
+    }
+
+    /// The replicas whose checkpoint is known to be of this history and whose segments lead from a batch to it.
+    fn known_holders(&self, batch: BatchIndex) -> impl Iterator<Item = (NodeId, Span)> {
+        self.inventories.iter().filter_map(move |(node, Inventory { manifest, spans, .. })| {
+            let is_ours =
+                |it: &Manifest| self.digests().get(&it.summary.batch) == Some(&it.summary.digest);
+            let span = *spans.get(spans.partition_point(|span| span.last < batch))?;
+            (span.contains(batch) && manifest.as_ref().is_none_or(is_ours)).then_some((*node, span))
+        })
+    }
+
+    fn ending_at(&self, last: BatchIndex) -> impl Iterator<Item = (Span, &[NodeId])> {
+        let ending = self.segments.range(Self::key(last)..Self::key(last.next()));
+        ending.map(|(&(_, span), nodes)| (span, &nodes[..]))
+    }
+
+    fn fetch(&self, node: NodeId, span: Span) -> Option<Segment> {
+        let file = self.origin.file(node, self.kernel, &span.name()).ok()?;
+        Segment::decode_as(self.kernel, span, &file).ok()
+    }
+
+    /// An archived segment that ends at a batch, with a digest.
+    fn archived(&self, last: BatchIndex, digest: Hash) -> Option<Segment> {
+        let copies = self
+            .ending_at(last)
+            .flat_map(|(span, nodes)| nodes.iter().filter_map(move |&node| self.fetch(node, span)));
+        // A replica that sealed late has few signatures in its copy, and another's may have more.
+        let signed = |copy: &Segment| copy.signatures().map_or(0, |(_, all)| all.len());
+        let mut best = None;
+        for copy in copies.filter(|copy| copy.digest() == digest) {
+            best = [Some(copy), best].into_iter().flatten().max_by_key(signed);
+            if best.as_ref().is_some_and(|best| signed(best) > self.inventories.len() / 2) {
+                break;
+            }
+        }
+        best
+    }
+
+    /// The same from a tail, but only back to where an archived segment ends, since that has a root.
+    fn in_tail(&self, last: BatchIndex, digest: Hash) -> Option<Segment> {
+        let first = self.archived_before(last).next();
+        let tails = self.tails.iter().filter(|tail| tail.span().contains(last));
+        tails
+            .flat_map(|tail| tail.part(Span { first: first.max(tail.span().first), last }))
+            .find(|part| part.digest() == digest)
+    }
+
+    /// Where the last archived segment before a batch ends.
+    fn archived_before(&self, batch: BatchIndex) -> BatchIndex {
+        let last = self.segments.range(..Self::key(batch)).next_back();
+        last.map_or(BatchIndex(0), |(&(last, _), _)| last)
+    }
+
+    /// Sorts before every segment that ends at a batch.
+    fn key(last: BatchIndex) -> (BatchIndex, Span) {
+        (last, Span { first: BatchIndex(0), last })
     }
 
     /// An intact copy of a piece, unless every replica has collected it by now.
@@ -179,21 +234,19 @@ impl<'a> Source<'a> {
             let file = self.origin.file(*node, self.kernel, &landmark::name(batch)).ok()?;
             Manifest::decode(self.kernel, &file).ok()
         });
-        manifests.filter(move |manifest| manifest.checkpoint.batch == batch)
-    }
-
-    /// From a batch to the end of what [`segment`](Self::segment) gives for it.
-    pub fn span_from(&self, first: BatchIndex) -> Result<Span, ExportError> {
-        let tails = self.tails.iter().map(Segment::span).filter(|span| span.contains(first));
-        let archived = self.holding(first).next().map(|(span, _)| span.last);
-        let last = archived.or(tails.map(|span| span.last).max()).ok_or(self.missing(first))?;
-        Ok(Span { first, last })
+        manifests.filter(move |manifest| {
+            manifest.checkpoint.batch == batch
+                && self.digest(batch).is_ok_and(|digest| digest == manifest.summary.digest)
+        })
     }
 
     /// The digest of the history up to a batch. It stands for all before it.
     pub fn digest(&self, batch: BatchIndex) -> Result<Hash, ExportError> {
         if batch == BatchIndex(0) {
             return Ok(Summary::default().digest);
+        }
+        if let Some(&digest) = self.digests().get(&batch) {
+            return Ok(digest);
         }
         Ok(self.segment(batch)?.summary(batch).map_err(|_| self.missing(batch))?.digest)
     }

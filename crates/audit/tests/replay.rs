@@ -258,6 +258,30 @@ fn given_up_segments_of_a_replica_without_a_manifest_are_not_exported() {
 }
 
 #[test]
+fn an_export_fails_if_no_checkpoint_or_tail_shows_which_segments_are_history() {
+    let cluster = Cluster::new(&SCRIPTS, &[28, 28]);
+    cluster.0.iter().for_each(|node| node[0].0.put("checkpoint", "rot".into()).unwrap());
+    let error = cluster.export(&MemoryStore::default()).unwrap_err();
+    assert!(error.to_string().contains("may have been given up"), "{error}");
+}
+
+/// Node 3, which is asked first, has a checkpoint of another past.
+#[test]
+fn an_export_takes_only_segments_that_join_the_latest_checkpoint() {
+    let given_up = [0, 1].map(|kernel| script(KernelId(kernel), settings(2), 20, 4));
+    let mut cluster = Cluster::new(&SCRIPTS, &[30, 30]);
+    cluster.0.extend(Cluster::new(&given_up, &[20]).0);
+    let store = MemoryStore::default();
+    cluster.export(&store).unwrap();
+    assert!(*store.files() == *exported().files());
+
+    let name = Span { first: BatchIndex(5), last: BatchIndex(8) }.name();
+    cluster.0[..2].iter().for_each(|node| node[0].0.delete(&name).unwrap());
+    let error = cluster.export(&MemoryStore::default()).unwrap_err();
+    assert!(matches!(error, ExportError::Missing(KernelId(0), BatchIndex(5))), "{error}");
+}
+
+#[test]
 fn a_second_export_adds_to_the_first_and_never_overwrites_another_history() {
     let store = MemoryStore::default();
     let first = Cluster::new(&SCRIPTS, &[18]).export(&store).unwrap();

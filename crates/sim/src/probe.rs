@@ -9,7 +9,7 @@ pub(crate) const NEVER: &str = "implausible";
 
 /// Remarks that fail a seed, unless it has wiped a majority: there is no shared store here, and the last
 /// copy of a history is never harmed. The archive's own tests bring them about.
-pub(crate) const OUT_OF_REACH: [&str; 2] = ["pruned", "history_lost"];
+pub(crate) const OUT_OF_REACH: [&str; 3] = ["pruned", "history_lost", "set_aside"];
 
 /// No fault lasts long enough for a leader to step down as stuck. The node's own tests bring that about.
 const TOO_SLOW_TO_REACH: &str = "stuck";

@@ -41,6 +41,8 @@ pub struct Courier {
     stored: Option<(BatchIndex, Hash)>,
     /// The segments on this disk whose copies in the store it has read back.
     compared: BTreeSet<Span>,
+    /// The segments here that are not known to be history, and that the store does not have.
+    unmatched: BTreeSet<Span>,
     /// Whether the last round found a wrong file in the store. While it does, nothing is deleted.
     has_found_damage: bool,
     /// Rounds since `stored` moved, or since the store last failed.
@@ -90,6 +92,7 @@ impl Courier {
             shared,
             stored: None,
             compared: BTreeSet::new(),
+            unmatched: BTreeSet::new(),
             has_found_damage: false,
             still: 0,
             is_carrying: false,
@@ -125,15 +128,16 @@ impl Courier {
         self.still += 1;
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
-        let spans = self.local.spans_through(kept.checkpoint.batch)?;
+        let (spares, spans) = self.local.spans(kept.checkpoint.batch)?;
 
         if self.stored.is_none() || self.stored() > kept.checkpoint.batch {
             self.shared.claim()?;
             self.stored = Some(Default::default());
             self.compared.clear();
         }
-        self.compared.retain(|span| spans.binary_search(span).is_ok());
-        self.compare_late(&spans)?;
+        self.compared
+            .retain(|span| [&spans, &spares].iter().any(|it| it.binary_search(span).is_ok()));
+        self.compare_late(&spans, &spares)?;
         for _ in 0..SEGMENTS_A_ROUND {
             let next = self.stored().next();
             let has_moved = match spans.iter().find(|span| span.first == next) {
@@ -154,10 +158,19 @@ impl Courier {
         Ok(())
     }
 
-    /// Compares the segments that came to this disk, from a peer, after the courier had passed their place.
-    fn compare_late(&mut self, spans: &[Span]) -> Result<()> {
+    /// Compares the segments that came to this disk, from a peer, after the courier had passed their place,
+    /// and those before a gap. If the store has another in the place of one of the latter, the store is right.
+    fn compare_late(&mut self, spans: &[Span], spares: &[Span]) -> Result<()> {
         let is_late = |span: &&Span| span.last <= self.stored() && !self.compared.contains(span);
         let late: Vec<_> = spans.iter().filter(is_late).take(SEGMENTS_A_ROUND).collect();
+        let spares = spares.iter().filter(is_late).filter(|span| !self.unmatched.contains(span));
+        for &span in spares.take(SEGMENTS_A_ROUND).collect::<Vec<_>>() {
+            if self.digest_of(span)? == Some(self.local.segment(span)?.digest()) {
+                self.compared.insert(span);
+            } else {
+                self.unmatched.insert(span);
+            }
+        }
         for &span in late {
             if self.holds(span, self.local.segment(span)?.digest())? {
                 self.compared.insert(span);
@@ -222,11 +235,17 @@ impl Courier {
     }
 
     fn holds(&self, span: Span, digest: Hash) -> Result<bool> {
-        match self.store.get(&span.name())?.map(|it| Segment::decode_as(self.kernel, span, &it)) {
-            None => Ok(false),
-            Some(Ok(theirs)) if theirs.digest() == digest => Ok(true),
-            Some(_) => Err(CourierError::Occupied(span)),
+        match self.digest_of(span)? {
+            Some(theirs) if theirs != digest => Err(CourierError::Occupied(span)),
+            theirs => Ok(theirs.is_some()),
         }
+    }
+
+    /// The digest at the end of the store's segment, if it has one. Fails if that is damaged.
+    fn digest_of(&self, span: Span) -> Result<Option<Hash>> {
+        let Some(file) = self.store.get(&span.name())? else { return Ok(None) };
+        let theirs = Segment::decode_as(self.kernel, span, &file);
+        Ok(Some(theirs.map_err(|_| CourierError::Occupied(span))?.digest()))
     }
 
     /// Fails if another segment overlaps this one. Readers go by names, and would mix the two histories.

@@ -35,9 +35,10 @@ pub struct Inventory {
     pub settings: Settings,
     /// Its newest kept checkpoint.
     pub manifest: Option<Manifest>,
-    /// Its segments up to that checkpoint, in order. There may be gaps. If it has neither a manifest nor a
-    /// tail, these are all that it has, and some may have been given up.
+    /// The segments that it knows to be history, in order. There may be gaps.
     pub spans: Vec<Span>,
+    /// Its other segments. They may be the last copies of history, or of a past that was given up.
+    pub spares: Vec<Span>,
     /// The checkpoints that it keeps for good, in order.
     pub landmarks: Vec<BatchIndex>,
     /// The file of a segment that is not in the archive: the batches since that checkpoint.
@@ -76,8 +77,9 @@ impl Reader {
     /// An encoded [`Inventory`]. Take the node's tail first: then the history reaches at least to its start.
     pub fn inventory(&self, tail: Vec<Recorded>) -> Result<Bytes, ReadError> {
         let (tail, manifest) = (self.tail(&tail)?.map(|tail| tail.encode()), self.manifest()?);
-        let kept = kept_at_most(manifest.as_ref(), tail.is_some());
-        let (mut spans, mut landmarks) = (self.spans_through(kept)?, landmark::list(&*self.store)?);
+        let kept = manifest.as_ref().map_or(BatchIndex(0), |manifest| manifest.checkpoint.batch);
+        let (mut spares, mut spans) = self.spans(kept)?;
+        let mut landmarks = landmark::list(&*self.store)?;
         landmarks.retain(|&batch| batch <= kept);
         // In an outage, what is here may still do: an export that adds to another needs nothing old.
         if let Some(shared) = &self.shared
@@ -90,7 +92,7 @@ impl Reader {
             };
             let pruned: Vec<_> =
                 theirs.into_iter().filter(|it| it.last <= stored && !ours(it)).collect();
-            spans.extend(pruned);
+            if manifest.is_some() { &mut spans } else { &mut spares }.extend(pruned);
             spans.sort();
             landmarks
                 .extend(landmark::list(&**shared).into_iter().flatten().filter(|&it| it <= stored));
@@ -98,7 +100,7 @@ impl Reader {
             landmarks.dedup();
         }
         let settings = self.settings.clone();
-        Ok(Inventory { settings, manifest, spans, landmarks, tail }.encode())
+        Ok(Inventory { settings, manifest, spans, spares, landmarks, tail }.encode())
     }
 
     /// An intact segment, landmark or piece, or the evidence of a divergence. The name may come from anyone.
@@ -107,9 +109,7 @@ impl Reader {
             // A piece is named by its hash, so it is the same in any history.
             self.find(&[name, &landmark::piece(id)], BatchIndex(0), |file| id.names(file))
         } else if let Some(span) = Span::parse(name) {
-            self.find(&[name], span.last, |file| {
-                Segment::decode_as(self.kernel, span, file).is_ok()
-            })
+            self.segment_file(span)
         } else if let Some(batch) = landmark::parse(name) {
             self.find(&[name], batch, |file| Manifest::decode(self.kernel, file).is_ok())
         } else if name == evidence::FILE {
@@ -127,13 +127,12 @@ impl Reader {
         now: Time,
     ) -> Result<Option<Statement>, ReadError> {
         let (tail, manifest) = (self.tail(&tail)?, self.manifest()?);
-        let through = kept_at_most(manifest.as_ref(), tail.is_some());
+        let kept = manifest.map(|manifest| manifest.summary).unwrap_or_default();
         let holding = |batch| match tail.as_ref().filter(|tail| tail.span().contains(batch)) {
             Some(tail) => Ok(Some(tail.clone())),
-            None => self.holding(batch, through),
+            None => self.holding(batch, kept.batch),
         };
         let damaged = |segment: &Segment, damage| ReadError::Damaged(segment.span().name(), damage);
-        let kept = manifest.map(|manifest| manifest.summary).unwrap_or_default();
         let digest = match holding(batch)? {
             Some(segment) => segment.summary(batch).map_err(|it| damaged(&segment, it))?.digest,
             None if batch == kept.batch => kept.digest,
@@ -162,12 +161,21 @@ impl Reader {
         (self.kernel, Self { shared: None, ..self.clone() })
     }
 
-    /// The segments on this disk up to the kept checkpoint.
+    /// The segments on this disk: those that may be of a past that was given up, and those that are history.
     ///
-    /// A segment is written before its manifest. If a crash came between the two, a forced recovery
-    /// may have given up its batches since. If they still stand, the tail has them.
-    pub(crate) fn spans_through(&self, kept: BatchIndex) -> Result<Vec<Span>, StoreError> {
-        Ok(spans(&*self.store)?.into_iter().filter(|span| span.last <= kept).collect())
+    /// The latter lead to the kept checkpoint without a gap, and the archive has seen that they join it.
+    pub(crate) fn spans(&self, kept: BatchIndex) -> Result<(Vec<Span>, Vec<Span>), StoreError> {
+        let mut next = kept.next();
+        let is_spare = |span: &Span| {
+            let joins = span.last.next() == next;
+            next = if joins { span.first } else { next };
+            !joins
+        };
+        let (mut spares, mut joined): (Vec<_>, Vec<_>) =
+            spans(&*self.store)?.into_iter().rev().partition(is_spare);
+        spares.reverse();
+        joined.reverse();
+        Ok((spares, joined))
     }
 
     pub(crate) fn manifest(&self) -> Result<Option<Manifest>, StoreError> {
@@ -194,13 +202,26 @@ impl Reader {
 
     fn holding(&self, batch: BatchIndex, kept: BatchIndex) -> Result<Option<Segment>, ReadError> {
         let holds = |span: &Span| span.contains(batch);
-        let mut span = self.spans_through(kept)?.into_iter().find(holds);
+        let mut span = self.spans(kept)?.1.into_iter().find(holds);
         if span.is_none()
             && let Some(shared) = self.shared_through(batch)?
         {
             span = spans(shared)?.into_iter().find(holds);
         }
         span.map(|span| self.segment(span)).transpose()
+    }
+
+    /// The shared store's copy comes before one here that may be of a past that was given up.
+    fn segment_file(&self, span: Span) -> Result<Option<Bytes>, ReadError> {
+        let is_intact = |file: &[u8]| Segment::decode_as(self.kernel, span, file).is_ok();
+        if let Some(shared) = self.shared_through(span.last)?
+            && let Some(manifest) = self.manifest()?
+            && self.spans(manifest.checkpoint.batch)?.0.contains(&span)
+            && let Some(file) = shared.get(&span.name())?.filter(|file| is_intact(file))
+        {
+            return Ok(Some(file));
+        }
+        self.find(&[&span.name()], span.last, is_intact)
     }
 
     /// The shared store, if it is known to hold this history up to a batch.
@@ -236,12 +257,6 @@ impl Inventory {
     pub fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         envelope::unwrap(KIND, bytes)
     }
-}
-
-/// A bound on the kept checkpoint. Without a manifest, a tail starts at the first batch, and so covers all.
-fn kept_at_most(manifest: Option<&Manifest>, has_tail: bool) -> BatchIndex {
-    let otherwise = BatchIndex(if has_tail { 0 } else { u64::MAX });
-    manifest.map_or(otherwise, |manifest| manifest.checkpoint.batch)
 }
 
 /// The segments in a store, going by their names.

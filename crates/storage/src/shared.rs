@@ -98,7 +98,8 @@ impl SharedStore {
         // The tail comes first: it is only written once the segments before it are.
         let tail = store.get(TAIL)?;
         let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
-        Ok(Inventory { settings: self.settings().clone(), manifest: None, spans, landmarks, tail })
+        let settings = self.settings().clone();
+        Ok(Inventory { settings, manifest: None, spans, spares: Vec::new(), landmarks, tail })
     }
 }
 

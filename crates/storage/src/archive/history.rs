@@ -52,8 +52,21 @@ impl History {
 
     /// A segment that holds some of the same batches as a span, and not just those.
     pub fn rival_of(&self, span: Span) -> Option<Span> {
+        self.overlapping(span).find(|&other| other != span)
+    }
+
+    /// The segments that hold any of a span's batches, in order.
+    pub fn overlapping(&self, span: Span) -> impl Iterator<Item = Span> {
         let later = self.by_last.range(span.first..).map(|(_, &other)| other);
-        later.take_while(|other| other.first <= span.last).find(|&other| other != span)
+        later.take_while(move |other| other.first <= span.last)
+    }
+
+    /// The batch after which the segments here lead to this one without a gap.
+    pub fn last_missing(&self, mut batch: BatchIndex) -> BatchIndex {
+        while let Some(span) = self.by_last.get(&batch) {
+            batch = BatchIndex(span.first.0 - 1);
+        }
+        batch
     }
 
     /// The first batch, from this one on, that is neither here nor in the shared store.

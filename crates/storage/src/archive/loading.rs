@@ -173,7 +173,7 @@ impl Archive {
         match self.restore(&manifest)? {
             Err(reason) => self.abandon_transfer(reason.to_string()),
             Ok((kernel, sum)) => {
-                if self.install(manifest)? {
+                if self.make_way_for(&manifest.summary)? && self.install(manifest)? {
                     self.remark(Remark::Fetched(kernel.batch()));
                     self.mending.supplier = Some(supplier);
                     return self.loaded(kernel, sum);
@@ -252,6 +252,10 @@ impl Archive {
 
     fn newest_in_history(&mut self, at_least: BatchIndex) -> Result<Option<Checkpoint>> {
         let mut batch = self.history.complete_until();
+        // A forced recovery may have given up what lies beyond a checkpoint.
+        if self.kept.checkpoint.batch > BatchIndex(0) {
+            batch = batch.min(self.kept.checkpoint.batch);
+        }
         while let Some(span) = self.history.holding(batch).filter(|_| batch >= at_least) {
             if let Some(root) = self.read_segment(span)?.and_then(|(_, segment)| segment.root()) {
                 return Ok(Some(Checkpoint { batch: span.last, root }));

@@ -9,8 +9,9 @@ use crank_kernel::BatchIndex;
 use crank_node::NodeId;
 
 use super::download::{Download, Step};
+use super::joining::Fit;
 use super::message::{Chunk, File};
-use super::{Archive, Phase, Remark, Result};
+use super::{Archive, Handled, Phase, Remark, Result};
 use crate::checkpoint::{MANIFEST, PieceId};
 use crate::segment::{Segment, Span};
 
@@ -140,18 +141,31 @@ impl Archive {
         file: File,
         chunk: Option<&Chunk>,
     ) -> Result {
-        let Some(download) = &mut self.mending.download else { return Ok(()) };
-        let is_intact = |bytes: &[u8]| match file {
+        let Some(mut download) = self.mending.download.take() else { return Ok(()) };
+        let (mut out, mut failure) = (Handled::default(), None);
+        let is_usable = |bytes: &[u8]| {
+            self.is_usable(file, bytes).map_err(|error| failure = Some(error)).unwrap_or(false)
+        };
+        let step = download.receive(peer, file, chunk, is_usable, &mut out);
+        self.handled.reports.extend(out.reports);
+        self.handled.remarks.extend(out.remarks);
+        self.mending.download = Some(download);
+        failure.map_or_else(|| self.step_mending(step), Err)
+    }
+
+    /// Whether a peer's file is the wanted one, intact, and not known to be of another past.
+    fn is_usable(&mut self, file: File, bytes: &[u8]) -> Result<bool> {
+        Ok(match file {
             File::Piece(id) => id.names(bytes),
-            File::Segment(batch) => {
-                Segment::decode(self.config.kernel, bytes).is_ok_and(|segment| {
+            File::Segment(batch) => match Segment::decode(self.config.kernel, bytes) {
+                Ok(segment) => {
                     segment.span().contains(batch)
                         && segment.batches_within(self.config.tuning.segment_bytes).is_ok()
-                })
-            }
-        };
-        let step = download.receive(peer, file, chunk, is_intact, &mut self.handled);
-        self.step_mending(step)
+                        && !matches!(self.fit(&segment)?, Fit::Wrong)
+                }
+                Err(_) => false,
+            },
+        })
     }
 
     fn step_mending(&mut self, step: Step) -> Result {
@@ -199,14 +213,24 @@ impl Archive {
                 self.damaged.remove(&id);
                 self.remark(Remark::PieceMended);
             }
-            File::Segment(_) => {
-                let span =
-                    Segment::decode(self.config.kernel, &bytes).expect("it is intact").span();
-                if !self.put(&span.name(), bytes)? {
+            File::Segment(gap) => {
+                let segment = Segment::decode(self.config.kernel, &bytes).expect("it is intact");
+                let span = segment.span();
+                self.mending.next_batch = span.last.next();
+                let Fit::Replaces(rivals) = self.fit(&segment)? else {
+                    // A later pass decides, once the gaps after it are filled. If one never is, none can.
+                    if self.mending.lost.range(span.last.next()..).next().is_some() {
+                        self.mending.lost.insert(gap, span.last.next());
+                    }
+                    return Ok(true);
+                };
+                if !(self.set_aside(&rivals)? && self.put(&span.name(), bytes)?) {
                     return Ok(false);
                 }
                 self.history.insert(span);
-                self.mending.next_batch = span.last.next();
+                if let Some(rival) = rivals.first() {
+                    self.mending.next_batch = rival.first;
+                }
                 self.remark(Remark::GapFilled(span.last));
             }
         }

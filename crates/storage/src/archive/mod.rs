@@ -12,6 +12,7 @@
 //! | `keeping` | seals checkpoints, writes them, merges their layers and collects garbage |
 //! | `loading` | restores the kernel: from the disk, else from a peer, else from the history |
 //! | `mending` | scrubs, and fetches what is missing or damaged |
+//! | `joining` | tells history from the segments of a past that was given up |
 //! | `serving` | answers the peers who do the same |
 //! | `attesting` | signs checkpoints, and gathers the peers' signatures |
 //! | `landmarks` | keeps some checkpoints for good |
@@ -20,6 +21,7 @@
 mod attesting;
 mod download;
 mod history;
+mod joining;
 mod keeping;
 mod landmarks;
 mod loading;
@@ -238,7 +240,9 @@ impl Archive {
                 self.store.delete(name)?;
             }
         }
-        for folder in [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER] {
+        for folder in
+            [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER, joining::GIVEN_UP]
+        {
             self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
         }
         let handled = std::mem::take(&mut self.handled);

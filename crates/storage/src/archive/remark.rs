@@ -38,6 +38,7 @@ remarks! {
     Damaged(String), "file_damaged", ERROR, "{0} is missing or damaged";
     PieceMended, "piece_mended", INFO, "replaced a damaged piece of the checkpoint with a peer's";
     GapFilled(BatchIndex), "gap_filled", DEBUG, "fetched the segment that ends at batch {0}";
+    SetAside(String), "set_aside", WARN, "{0} is of a past that was given up; moved it to given-up/";
     Pruned(BatchIndex), "pruned", DEBUG, "left the history up to batch {0} to the shared store";
     HistoryLost(BatchIndex), "history_lost", ERROR, "no replica has batch {0} in its history";
     Broken(String), "archive_broken", ERROR, "cannot build on the checkpoint: {0}";

@@ -1,0 +1,95 @@
+//! Telling history from the segments of a past that a forced recovery gave up.
+//!
+//! A segment is history only if its digest chain joins the kept checkpoint's. So that nobody has to read
+//! the whole chain to know that, the archive keeps an invariant on disk: **up to the kept checkpoint no
+//! segments overlap, each joins the one that begins right after it, and the last joins the checkpoint.**
+//! Those between the last gap and the checkpoint are therefore history, and their names show which they are.
+//! Those before a gap may be either. They are kept and given to peers, who check them in the same way.
+//!
+//! A segment that the chain contradicts is moved to another folder. It is the record of what was lost.
+
+use crank_kernel::BatchIndex;
+
+use super::{Archive, Remark, Result};
+use crate::checkpoint::landmark;
+use crate::segment::{self, Segment, Span};
+use crate::{StoreError, Summary};
+
+/// The folder for segments of another past. Nothing reads it.
+pub(super) const GIVEN_UP: &str = "given-up";
+
+/// How a segment from a peer fits what is here.
+pub(super) enum Fit {
+    /// It is of another past.
+    Wrong,
+    /// It contradicts a segment here, and a gap lies between both and the checkpoint.
+    Undecided,
+    /// It may be written, once these segments, which it proves wrong, are set aside.
+    Replaces(Vec<Span>),
+}
+
+impl Archive {
+    pub(super) fn fit(&mut self, segment: &Segment) -> Result<Fit> {
+        let span = segment.span();
+        let rivals = self.rivals(span, segment.before())?;
+        let next = self.intact_holding(span.last.next())?;
+        let joined_after = self.history.last_missing(self.kept.checkpoint.batch);
+        let after = match &next {
+            _ if span.last == self.kept.checkpoint.batch => Some(&self.kept.summary),
+            next => next.as_ref().map(Segment::before),
+        };
+        let joins = after.map(|after| after.digest == segment.digest());
+        Ok(match joins {
+            Some(true) if span.last == joined_after => Fit::Replaces(rivals),
+            _ if span.last >= joined_after => Fit::Wrong,
+            Some(true) | None if rivals.is_empty() => Fit::Replaces(rivals),
+            _ => Fit::Undecided,
+        })
+    }
+
+    /// Sets aside the segment that contradicts a fetched checkpoint, if one does. Says whether there was room.
+    pub(super) fn make_way_for(&mut self, summary: &Summary) -> Result<bool> {
+        let rival = self.contradicting(summary)?;
+        self.set_aside(rival.as_slice())
+    }
+
+    /// Says whether there was room.
+    pub(super) fn set_aside(&mut self, spans: &[Span]) -> Result<bool> {
+        for &span in spans {
+            if let Some((_, segment)) = self.read_segment(span)? {
+                let name = span.name().replace(segment::FOLDER, GIVEN_UP);
+                match self.store.copy(&span.name(), &format!("{name}-{}", segment.digest())) {
+                    Err(StoreError::Full) => {
+                        self.remark(Remark::DiskFull);
+                        return Ok(false);
+                    }
+                    copied => copied?,
+                };
+                self.store.delete(&landmark::name(span.last))?;
+                self.store.delete(&span.name())?;
+                self.history.remove(span);
+                self.remark(Remark::SetAside(span.name()));
+            }
+        }
+        Ok(true)
+    }
+
+    /// The segments that overlap a span, or that do not lead to its start.
+    fn rivals(&mut self, span: Span, before: &Summary) -> Result<Vec<Span>> {
+        let mut rivals: Vec<_> = self.contradicting(before)?.into_iter().collect();
+        rivals.extend(self.history.overlapping(span));
+        rivals.dedup();
+        Ok(rivals)
+    }
+
+    /// The segment that holds a summary's last batch, unless it ends with that summary.
+    fn contradicting(&mut self, summary: &Summary) -> Result<Option<Span>> {
+        let holder = self.intact_holding(summary.batch)?;
+        Ok(holder.filter(|it| it.digest() != summary.digest).map(|it| it.span()))
+    }
+
+    fn intact_holding(&mut self, batch: BatchIndex) -> Result<Option<Segment>> {
+        let Some(span) = self.history.holding(batch) else { return Ok(None) };
+        Ok(self.read_segment(span)?.map(|(_, segment)| segment))
+    }
+}
