@@ -1,7 +1,8 @@
 //! `cargo xtask planted`: a test of the simulator.
 //!
 //! Each patch in `crates/sim/planted` puts one bug into a scratch copy of the repository. The simulator
-//! is built there, and must find it.
+//! is built there, and must find it. A bug that needs a rare coincidence names the faults that bring it about,
+//! in a line such as `Faults: majority-wipe,rollback` above the diff. Every seed then has those and no others.
 
 use std::fs;
 use std::path::Path;
@@ -38,10 +39,13 @@ impl Options {
             let mut apply = command("git", &["apply"]);
             // Inside a repository, git would apply the patch to that one.
             apply.env("GIT_CEILING_DIRECTORIES", root().join("target")).current_dir(&scratch);
-            read(apply.arg(patches.join(format!("{bug}.patch"))))
+            let patch = patches.join(format!("{bug}.patch"));
+            read(apply.arg(&patch))
                 .with_context(|| format!("the code has moved on: plant {bug} in it anew"))?;
             println!("{bug}");
-            if !simulate(&scratch, self.seeds)? {
+            let patch = fs::read_to_string(patch)?;
+            let faults = patch.lines().find_map(|line| line.strip_prefix("Faults: "));
+            if !simulate(&scratch, self.seeds, faults)? {
                 survivors.push(bug);
             }
         }
@@ -67,12 +71,13 @@ fn copy_repository(scratch: &Path) -> Result<()> {
 }
 
 /// Prints how the search went, and says whether any seed failed.
-fn simulate(scratch: &Path, seeds: u64) -> Result<bool> {
+fn simulate(scratch: &Path, seeds: u64, faults: Option<&str>) -> Result<bool> {
     let build = ["build", "--release", "--package", "crank-sim", "--target-dir", "target"];
     read(cargo(&build).current_dir(scratch))?;
     let simulator = scratch.join("target/release/simulate");
     let arguments = ["--from", "0", "--seeds", &seeds.to_string(), "--failures", FAILURES];
-    let output = command(&simulator.to_string_lossy(), &arguments).output()?;
+    let only = faults.into_iter().flat_map(|faults| ["--only", faults]);
+    let output = command(&simulator.to_string_lossy(), &arguments).args(only).output()?;
     let printed = String::from_utf8(output.stdout)?;
 
     let seed = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();
