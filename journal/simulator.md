@@ -169,9 +169,9 @@ The simulator found 23, and each of these seeds passes without the bug.
 | Below 50 | `leader-trusts-its-clock` (3), `halt-forgotten` (4), `joint-counts-one-half` (4), `forward-taken-twice` (7), `absent-kernel-misses-release` (9), `no-stream-deduplication` (15), `rejoin-trusts-own-members` (31), `slow-archive-stops-checkpoints` (48) |
 | Later | `dismissed-before-history` (226), `wiped-replica-votes` (408), `repair-parks-another-vat` (416), `deposed-leader-reads` (671), `slow-archive-keeps-whole-log` (915), `names-not-counted-in-batch` (1,184), `copy-outlives-its-key` (1,246) |
 
-**`write-off-counts-foreign-reply` was not found** by seeds 1,000 to 4,999, nor in a minute's search from seed 0, so `cargo xtask planted` probably fails on it.
-The judge still sees it: with `--only majority-wipe,paused-vat,rollback`, the twin finds it at seed 299. It needs another kernel's reply to be queued at a forced
-recovery, and the drawn faults make that too rare. That is not fixed.
+**`write-off-counts-foreign-reply` was not found** by seeds 1,000 to 4,999, nor in a minute's search from seed 0. It needs another kernel's reply to be queued at a forced
+recovery, and the drawn faults make that too rare. A patch may now name the faults that its seeds get, and this one names `majority-wipe,paused-vat,rollback`.
+With those the twin found it in 2 of 369 seeds (299 and 353, in the dev profile), and both pass without the bug. An ordinary sweep would still miss it.
 
 | Sweep | Failed |
 |---|---|
