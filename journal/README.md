@@ -30,6 +30,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
+- [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
 
 ## Replicas
 
