@@ -374,15 +374,23 @@ The recovery wrote off a firm's `open` to one branch, and the firm merged. The o
 answered `settled` but did not show in the firm's balance. A kernel that hears of a loss now drops the arguments of the escrow's dead letters, so they can only be discarded.
 A branch could not have ignored the message, since it keeps nothing once it has merged.
 
-**Not fixed: a kernel can stay shut after it was vouched for** (seed 9216064 at `798341a`, the only failure of another 20,000). Two of three disks were wiped while
-kernel 1 had no checkpoint yet. It still said that it was shut a minute after the operator's command, and the other three kernels waited for it. The cause is not known.
-
 **Tidewater opened contracts that could never trade.** A party's id could be longer than 255 bytes or be a branch's name, and a symbol could be too long for
 a row's key. Each `settle` then failed, and the contract's id was used up. `open` now fails and names the field. The test in `terms` opened such a contract
 before the fix. `tidewater-nine` is kept as it was, and still opens them.
+
 **A kernel stayed shut after it was vouched for** (seed 9216064 at `798341a`, the only failure of another 20,000). The survivor had a checkpoint of batch 3. A leader
 had just made it skip to batch 5, and the other two disks were wiped before it could fetch their checkpoint. Its log held no batch, yet everyone waited for the checkpoint
 that it started from. The only way out was to leave that node out, and with it the last checkpoint. A replica that is vouched for now drops an empty log once its
 archive has found no checkpoint for it, and the kernel goes on from the furthest that is left. A log with batches in it is still kept, for the operator to decide.
+
 **A deposit of zero differed between the two SDKs.** Rust wrote the account and TypeScript did not. No amount was wrong, but the twins' test saw it once
 it deposited a zero. Rust now skips it too, as both do for a change of zero.
+
+**An export from the shared store failed whenever the store had a tail,** with `no reachable replica of kernel 0 has an intact copy of batch 4`. The store has no
+manifest, so `ed00d99` took its segments for ones that may have been given up, and its tail for one that starts at the first batch. The rule in
+[given-up-segments.md](given-up-segments.md) has replaced that code. The restore test in `split_firms` showed it.
+
+**An escrow's message that failed at its receiver gave a wrong refusal, or lost accounts.** It became a dead letter, and later messages went on without it. Two tests
+upgrade a shop of 6,000 assets from Rust to TypeScript while a message waits that TypeScript lacks the fuel for. A branch that had failed to open answered a recall with
+nothing, so a sale of 60 out of 60 was refused. A merged branch's accounts became a dead letter that was too large to be kept. Such a message is now held back, as
+after a failed migration, until the next release or a `resume`. The other actors of its vat wait with it. Quotas, pauses and parking only ever delayed these messages.

@@ -257,4 +257,11 @@ Today's Tidewater no longer opens such a contract. The test stays as it was for 
 where a trap breaks the crank of the hold, and it demands the same.
 
 **`a_client_cannot_reach_a_branch_or_the_escrow`** opened contracts with a branch as a party, and required their trades to fail. It now requires `open` to fail.
-The kernel's own refusal, which those trades met, is tested by the new `an_actor_cannot_look_for_a_branch`. Nobody else has checked these two changes yet.
+The kernel's own refusal, which those trades met, is tested by the new `an_actor_cannot_look_for_a_branch`.
+
+Checked by someone who wrote neither. The verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| The broken hold | *As strict*. The first firm's crank still fails against its will while the other firm is not open. The trade must end as `failed`, with the books whole and no hold open, and must now name the trap too. The cause is a panic and no longer a limit of the kernel, but both take the same path, and `tidewater-nine` keeps the old cause |
+| A branch as a party | *As strict*. All three placings are still tried, and the books checked. The old trades failed in `ctx.nearest`, which the new test calls on an open branch that has the rights, so without the kernel's refusal its order would succeed |

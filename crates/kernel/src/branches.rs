@@ -142,6 +142,20 @@ impl State {
         (location, Some(vat))
     }
 
+    /// Whether this is the escrow's one-way message from one part of an actor to another, or to itself.
+    ///
+    /// It may carry rights or accounts that its sender no longer has, and later ones rely on it. So it must
+    /// never become a dead letter, and is [held back](crate::upgrade) if its delivery fails.
+    #[cold]
+    pub fn is_between_parts(&self, Start { caller, envelope, manner, .. }: Start<'_>) -> bool {
+        let (Caller::Actor(from), Manner::OneWay, to) = (caller, manner, envelope.to) else {
+            return false;
+        };
+        envelope.method == ESCROW
+            && (from.actor_type, home_id(from.id)) == (to.actor_type, home_id(to.id))
+            && self.apps.resolve(None, to, ESCROW_VIEW).is_ok()
+    }
+
     /// Tells every part of an actor with an escrow that batches were lost, so that the actor can recover.
     ///
     /// That includes a branch that has nothing stored, but has a message or a task waiting: it may be about to open.

@@ -161,7 +161,9 @@ impl Crank<'_> {
             MethodKind::View => self.view(task, &program, start),
             MethodKind::Update => {
                 let run = self.run(&task, &program, to, start.cause())?;
-                if let Some(failure) = unconverted(&run.end) {
+                if let Err(failure) = &run.end
+                    && (unconverted(&run.end).is_some() || self.state.is_between_parts(start))
+                {
                     self.hold_back(to, failure);
                     return Ok(());
                 }

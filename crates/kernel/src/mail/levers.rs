@@ -31,7 +31,7 @@ pub struct Pause {
     pub vat: Vat,
     /// Since when.
     pub time: Time,
-    /// Who paused it. Nobody, if a migration failed: then the next release ends the pause.
+    /// Who paused it. Nobody, if a delivery is held back: then the next release ends the pause.
     pub principal: Option<String>,
     /// Why.
     pub note: String,

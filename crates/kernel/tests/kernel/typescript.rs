@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use crank_abi::{FailureKind, branch_id};
-use crank_kernel::{ActorId, Answer, BranchResults, Finished, Outcome, Query};
+use crank_kernel::{ActorId, Answer, BranchResults, Command, Finished, Outcome, Query};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -231,4 +231,67 @@ fn an_upgrade_changes_the_language_of_a_shop_that_is_split() {
     }
     assert_eq!(read(&cluster, "total", &json!("0/0")), (1_u64 << 40) + 3);
     assert_eq!(branch_rows(&cluster), [0; KERNELS]);
+}
+
+/// A shop in Rust with 60 in stock and 6,000 other assets, and a till on the last kernel.
+fn wide_shop(amount: i64) -> (Cluster, String) {
+    let mut cluster = Cluster::new(KERNELS as u32, &["shops"], Weather::Calm, 5);
+    cluster.call("shop/a", "open", &[("stock", 60)]).bytes();
+    for thousand in 0..6 {
+        let amounts = (0..1000).map(|number| (format!("x{thousand}/{number}"), amount));
+        cluster.call("shop/a", "deposit", &amounts.collect::<Vec<_>>()).bytes();
+    }
+    let till = format!("till/{}", cluster.id_on(KERNELS - 1, "till", "t"));
+    (cluster, till)
+}
+
+/// Lets a paused part meet Rust's message in TypeScript, which lacks the fuel for it.
+fn resume_in_typescript(cluster: &mut Cluster, part: &str) {
+    cluster.deploy(&typescript()).unwrap();
+    cluster.pull(part, Command::Resume);
+    cluster.drain();
+}
+
+#[test]
+fn a_branch_that_fails_to_open_causes_no_wrong_refusal() {
+    // The opening names every asset that is nearly full.
+    let (mut cluster, _) = wide_shop(i64::MAX);
+    let branch = format!("shop/{}", branch_id("a", KERNELS as u32 - 1));
+    cluster.pull(&branch, Command::Pause);
+    cluster.call("shop/a", "split", &()).bytes();
+    cluster.drain();
+    resume_in_typescript(&mut cluster, &branch);
+    // The sale needs that branch's rights, so it is turned away for now.
+    let sale = order(&[("stock", -60)]);
+    let fate = cluster.call("shop/a", "change", &sale);
+    assert!(fate.is_overloaded(), "{fate:?}");
+
+    cluster.deploy(&crank_forge::app("shops")).unwrap();
+    cluster.drain();
+    cluster.call("shop/a", "change", &sale).bytes();
+    assert_eq!(read(&cluster, "total", &json!("stock")), 0);
+    assert_nothing_lost(&cluster);
+}
+
+#[test]
+fn accounts_that_the_home_fails_to_take_over_are_not_lost() {
+    let (mut cluster, till) = wide_shop(1 << 40);
+    cluster.call("shop/a", "split", &()).bytes();
+    (0..125).for_each(|_| cluster.pass_time(25));
+    cluster.call(&till, "change", &order(&[("stock", -1)])).bytes();
+    let branch = format!("shop/{}", branch_id("a", KERNELS as u32 - 1));
+    cluster.pull(&branch, Command::Pause);
+    let merge = cluster.start("shop/a", "merge", &());
+    cluster.drain();
+    cluster.pull("shop/a", Command::Pause);
+    cluster.pull(&branch, Command::Resume);
+    cluster.drain();
+    resume_in_typescript(&mut cluster, "shop/a");
+    assert_nothing_lost(&cluster);
+    assert!(cluster.fate(merge).is_open());
+
+    cluster.deploy(&crank_forge::app("shops")).unwrap();
+    cluster.wait(merge).bytes();
+    assert_eq!(read(&cluster, "total", &json!("stock")), 59);
+    assert_nothing_lost(&cluster);
 }
