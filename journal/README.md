@@ -28,7 +28,9 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Missed releases](missed-releases.md): a kernel that lacks the code that the others run.
 - [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
+- [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
+- [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
 
 ## Replicas
 
@@ -79,6 +81,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
 - [The escrow's model](escrow-model.md): every order of events for a small split actor.
 - [A split actor after lost batches](escrow-recovery.md): one merge that trusts no record.
+- [Segments that were given up](given-up-segments.md): history is what joins the checkpoint.
 - [Fuzzing](fuzzing.md): reaching what is behind a checksum.
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
 - [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes.
