@@ -142,3 +142,98 @@ impl Backlog {
         self.is_behind = outputs.pressure.runnable;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crank_kernel::{BatchIndex, Hash, Pressure};
+
+    use super::*;
+
+    fn at(us: u64) -> Instant {
+        Instant(Duration::from_micros(us))
+    }
+
+    /// Sends an input every `gap_us` for a second, each saved in `saving_us`. Gives the last ones' longest wait, in us.
+    fn longest_wait(beat: &mut Beat, gap_us: u64, saving_us: u64) -> u64 {
+        let (start, mut longest) = (beat.next.0.as_micros() as u64 + gap_us, Duration::ZERO);
+        for us in (start..start + 1_000_000).step_by(gap_us as usize) {
+            if let Err(next) = beat.take(&Limits::default(), at(us))
+                && us > start + 900_000
+            {
+                longest = longest.max(next - at(us));
+            }
+            beat.saved(1, Duration::from_micros(saving_us));
+        }
+        longest.as_micros() as u64
+    }
+
+    #[test]
+    fn one_input_at_a_time_never_waits_even_after_a_busy_spell() {
+        let mut beat = Beat::default();
+        assert!(longest_wait(&mut beat, 100, 1_000) > 0);
+        for saving_us in [300, 1_000, 20_000] {
+            assert_eq!(longest_wait(&mut beat, saving_us, saving_us), 0);
+        }
+    }
+
+    #[test]
+    fn under_load_the_period_is_half_of_the_time_to_save_within_its_limits() {
+        for (saving_us, period_us) in [(500, 2_000), (10_200, 5_000), (80_000, 8_000)] {
+            let longest = longest_wait(&mut Beat::default(), 50, saving_us);
+            assert!((period_us - 100..period_us).contains(&longest), "{saving_us}: {longest}");
+        }
+    }
+
+    #[test]
+    fn every_leader_that_asks_at_the_instant_of_a_beat_may_cut() {
+        let (mut beat, limits) = (Beat::default(), Limits::default());
+        longest_wait(&mut beat, 50, 1_000);
+        let now = beat.next;
+        assert_eq!([(); 3].map(|()| beat.take(&limits, now)), [Ok(()); 3]);
+        assert_eq!(beat.take(&limits, now + Duration::from_micros(1)), Err(now + limits.beat));
+    }
+
+    fn fuel(
+        beat: &Beat,
+        backlog: &mut Backlog,
+        at_ms: u64,
+        flood_fuel: u64,
+        others_fuel: u64,
+    ) -> u64 {
+        let outputs = Outputs {
+            transcript: Default::default(),
+            batch: BatchIndex(1),
+            hash: Hash::default(),
+            notices: Vec::new(),
+            packets: Vec::new(),
+            events: Vec::new(),
+            fetches: Vec::new(),
+            deliveries: 1,
+            fuel_used: flood_fuel + others_fuel,
+            flood_fuel,
+            pressure: Pressure { runnable: true, ..Pressure::default() },
+        };
+        (0..100).for_each(|_| backlog.ran(&outputs, at(at_ms * 1_000)));
+        beat.fuel(&Limits::default(), backlog, 1, at(at_ms * 1_000))
+    }
+
+    #[test]
+    fn batches_are_short_only_while_a_flood_holds_up_a_little_other_work() {
+        let (mut beat, backlog) = (Beat::default(), &mut Backlog::default());
+        let full = Limits::default().batch_fuel;
+        assert_eq!(fuel(&beat, backlog, 0, 0, full), full, "a busy kernel without a flood");
+        assert_eq!(fuel(&beat, backlog, 1, full, 0), full, "a flood by itself");
+        assert_eq!(fuel(&beat, backlog, 2, full, 1_000), full / SHORT_BATCH_DIVISOR);
+        assert_eq!(fuel(&beat, backlog, 3, full, full), full, "others that need much");
+        assert_eq!(fuel(&beat, backlog, 1_000, full, 0), full, "the others have gone");
+        longest_wait(&mut beat, 1_000, 50_000);
+        assert_eq!(fuel(&beat, backlog, 1_001, full, 1_000), full, "a slow disk");
+    }
+
+    #[test]
+    fn a_batch_gets_the_fuel_to_finish_its_inputs_up_to_a_limit() {
+        let (beat, backlog, limits) = (Beat::default(), Backlog::default(), Limits::default());
+        let budgets = [1, 64, 10_000].map(|inputs| beat.fuel(&limits, &backlog, inputs, at(0)));
+        assert_eq!(budgets, [1, 2, 4].map(|times| times * limits.batch_fuel));
+    }
+}

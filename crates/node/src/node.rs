@@ -85,7 +85,7 @@ impl Node {
                 while let Some((id, kernel, began)) =
                     self.cx.unsynced.pop_front_if(|write| write.0 <= synced)
                 {
-                    self.cx.lag.note(began, now.steady);
+                    self.cx.lag.note(began, now.steady, self.cx.config.timing.election);
                     self.with(kernel, |replica, cx| replica.written(cx, id));
                 }
             }

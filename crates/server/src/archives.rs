@@ -199,7 +199,9 @@ mod tests {
             let archive = seat.lock().idle.take().expect("the archive came back");
             let (order, seat) = (Order::Load { at_least: BatchIndex(0) }, Arc::clone(&seat));
             Turn { kernel, archive, order, seat }.take(&pool, &inbox, &Metrics::default());
-            match mail[0].try_iter().last() {
+            let mut letters = VecDeque::new();
+            mail[0].take(std::time::Duration::ZERO, false, &mut letters);
+            match letters.pop_back() {
                 Some(Mail::Event(Event::Archive(_, report))) => format!("{report:?}"),
                 _ => panic!("there is no report"),
             }

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::archives::Archives;
 use crate::inbox::{Errand, Inbox, Mail, ReplyTo};
 use crate::log_writer::LogWriter;
-use crate::mailbox::{Mailbox, knob};
+use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
@@ -48,7 +48,6 @@ pub struct Hands {
 pub struct Driver {
     node: Node,
     me: NodeId,
-    started: std::time::Instant,
     hands: Arc<Hands>,
     metrics: Arc<Metrics>,
     /// The operations in progress. Tickets are ours, so no client can choose their hashes.
@@ -76,54 +75,38 @@ impl Driver {
         hands: Arc<Hands>,
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
-        let started = *STARTED;
-        let mut config = config;
-        config.limits.beat = std::time::Duration::from_micros(knob("CW_BEAT", 2000));
-        let mut driver = Self {
-            me: config.me,
-            node: Node::new(config, logs, now(started)),
-            started,
-            hands,
-            metrics,
-            waiting: FxHashMap::default(),
-            waiting_bytes: 0,
-            next_ticket: 0,
-            unflushed: Vec::new(),
-            replies: Vec::new(),
-        };
-        let (mut letters, mut effects, is_quiet) =
-            (VecDeque::new(), Vec::new(), knob("CW_QUIET", 1) == 1);
-        if knob("CW_TASK", 0) == 1 {
-            tokio::spawn(async move {
-                loop {
-                    let sleep = driver.node.deadline() - Instant(started.elapsed());
-                    if letters.is_empty() {
-                        mail.take_async(sleep, is_quiet && driver.node.awaits_beat(), &mut letters)
-                            .await;
-                    }
-                    driver.round(&mut letters, &mut effects);
-                }
-            });
-            return Ok(());
-        }
-        let live = move || loop {
-            let sleep = driver.node.deadline() - Instant(started.elapsed());
-            if letters.is_empty() {
-                mail.take(sleep, is_quiet && driver.node.awaits_beat(), &mut letters);
-            }
-            driver.round(&mut letters, &mut effects);
+        let live = move || {
+            let driver = Self {
+                me: config.me,
+                node: Node::new(config, logs, now()),
+                hands,
+                metrics,
+                waiting: FxHashMap::default(),
+                waiting_bytes: 0,
+                next_ticket: 0,
+                unflushed: Vec::new(),
+                replies: Vec::new(),
+            };
+            driver.run(&mail)
         };
         std::thread::Builder::new().name("node".to_owned()).spawn(live).map(drop)
     }
 
-    fn round(&mut self, letters: &mut VecDeque<Mail>, effects: &mut Vec<Effect>) {
-        let now = now(self.started);
-        for letter in letters.drain(..letters.len().min(MAIL_PER_ROUND_MAX)) {
-            self.open(now, letter);
+    fn run(mut self, mail: &Mailbox<Mail>) {
+        let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
+        loop {
+            if letters.is_empty() {
+                let sleep = self.node.deadline() - Instant(STARTED.elapsed());
+                mail.take(sleep, self.node.awaits_beat(), &mut letters);
+            }
+            let now = now();
+            for letter in letters.drain(..letters.len().min(MAIL_PER_ROUND_MAX)) {
+                self.open(now, letter);
+            }
+            self.node.poll(now, &mut effects);
+            self.carry_out(&mut effects);
+            self.metrics.rounds.add(1);
         }
-        self.node.poll(now, effects);
-        self.carry_out(effects);
-        self.metrics.rounds.add(1);
     }
 
     fn open(&mut self, now: Now, letter: Mail) {
@@ -135,7 +118,7 @@ impl Driver {
                 }
             }
             Mail::Errands(errands, came, _allowance) => {
-                let waited = (self.started + now.steady.0).saturating_duration_since(came);
+                let waited = (*STARTED + now.steady.0).saturating_duration_since(came);
                 self.metrics.door.count(waited, errands.len() as u64);
                 errands.into_iter().for_each(|errand| self.begin(now, errand));
             }
@@ -207,7 +190,7 @@ impl Driver {
     }
 }
 
-fn now(started: std::time::Instant) -> Now {
+fn now() -> Now {
     let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Now { steady: Instant(started.elapsed()), wall: Time(wall.as_millis() as u64) }
+    Now { steady: Instant(STARTED.elapsed()), wall: Time(wall.as_millis() as u64) }
 }

@@ -1,6 +1,6 @@
 //! The one way to the node's threads: one for each of its shards.
 //!
-//! The channels themselves have no bound; each kind of mail has its own. Peers and clients each have an
+//! The mailboxes themselves have no bound; each kind of mail has its own. Peers and clients each have an
 //! allowance of bytes and wait for it, which stops their sockets being read, and neither can starve the
 //! other. The rest answers something that the node asked for, and is bounded by that.
 

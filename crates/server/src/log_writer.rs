@@ -65,19 +65,9 @@ impl LogWriter {
 
 impl Writer {
     fn run(mut self, jobs: &mpsc::Receiver<Job>) {
-        let spin = Duration::from_micros(crate::mailbox::knob("CW_SPIN", 0));
         let (mut short, mut looked) = (self.space.is_short(), Instant::now());
         loop {
-            let (began, mut first) = (Instant::now(), None);
-            while first.is_none() && began.elapsed() < spin {
-                first = jobs.try_recv().ok();
-                std::thread::yield_now();
-            }
-            for job in first
-                .or_else(|| jobs.recv_timeout(SPACE_PAUSE).ok())
-                .into_iter()
-                .chain(jobs.try_iter())
-            {
+            for job in jobs.recv_timeout(SPACE_PAUSE).into_iter().chain(jobs.try_iter()) {
                 match job {
                     Job::Write(writes) => self.pending.extend(writes),
                     Job::Close(done) => return self.close(done),

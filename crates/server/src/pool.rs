@@ -60,9 +60,9 @@ impl<J: Send + 'static> Pool<J> {
         }
     }
 
-    /// Takes a job if one waits.
-    pub fn try_next(&self) -> Option<J> {
-        self.queue.lock().jobs.pop_front()
+    /// Takes the next job, if one waits and is wanted.
+    pub fn next_if(&self, is_wanted: impl FnOnce(&mut J) -> bool) -> Option<J> {
+        self.queue.lock().jobs.pop_front_if(is_wanted)
     }
 
     fn next(&self, thread: usize) -> J {

@@ -1,7 +1,11 @@
 //! The threads that run kernels.
 //!
-//! All kernels share one queue, so one that is slow, or compiles a module, holds up no other. More
+//! All kernels share one queue, so one that is slow, or compiles a module, holds up only its own thread. More
 //! threads than cores would only take turns at each other's caches.
+//!
+//! A beat brings many short runs at once, and waking a thread for each would cost about as much as the runs. So
+//! one thread is woken for each [`SLICE`] of work, and it wakes the node once for all that it did in that time.
+//! If a run that looked short is slow, the others wait only until the node's next event or its next runs.
 
 use std::io;
 use std::sync::Arc;
@@ -13,38 +17,36 @@ use crate::crash::catch_panic;
 use crate::inbox::Inbox;
 use crate::pool::Pool;
 
+/// About as long as a sync of the log, which a batch must wait for anyway.
+const SLICE: Duration = Duration::from_micros(500);
+
 /// Holds at most one run for each replica, since a run owns its kernel.
-pub struct Runs(Arc<Pool<Run>>, Duration);
+pub struct Runs(Arc<Pool<Run>>);
 
 impl Runs {
     /// Starts the threads.
     pub fn start(threads: usize, inbox: &Inbox) -> io::Result<Self> {
         let inbox = inbox.clone();
-        let grain = Duration::from_micros(crate::mailbox::knob("CW_GRAIN", 500));
-        let perform = move |mut run: Run, pool: &Pool<Run>| {
-            let began = Instant::now();
-            loop {
-                let kernel = run.kernel();
-                let ran = catch_panic(|| run.perform());
-                let ran = ran.unwrap_or_else(|message| Ran::panicked(kernel, &message));
-                inbox.leave(kernel, Event::Ran(ran));
-                let next = (began.elapsed() < grain).then(|| pool.try_next()).flatten();
-                let Some(next) = next else { return inbox.wake() };
-                if next.estimate() > grain {
-                    inbox.wake();
-                }
-                run = next;
-            }
-        };
-        Pool::start("run", threads, perform).map(|pool| Self(pool, grain))
+        Pool::start("run", threads, move |run, pool: &_| perform_slice(run, pool, &inbox)).map(Self)
     }
 
-    /// Has runs performed, and the node told.
+    /// Has runs performed, and the node told. Each call wakes a thread for runs that earlier ones left waiting.
     pub fn submit(&self, runs: Vec<Run>) {
         if !runs.is_empty() {
-            let work: Duration = runs.iter().map(|run| run.estimate().min(self.1)).sum();
-            let threads = work.as_nanos().div_ceil(self.1.as_nanos()) as usize;
-            self.0.submit_all(runs, threads);
+            let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
+            self.0.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
         }
     }
+}
+
+fn perform_slice(first: Run, pool: &Pool<Run>, inbox: &Inbox) {
+    let (began, mut next) = (Instant::now(), Some(first));
+    while let Some(run) = next {
+        let kernel = run.kernel();
+        let ran = catch_panic(|| run.perform());
+        let ran = ran.unwrap_or_else(|message| Ran::panicked(kernel, &message));
+        inbox.leave(kernel, Event::Ran(ran));
+        next = pool.next_if(|run| began.elapsed() + run.estimate() <= SLICE);
+    }
+    inbox.wake();
 }

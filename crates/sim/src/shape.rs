@@ -93,8 +93,7 @@ impl Shape {
             limits: Limits {
                 operations: chance.scale(8..=2_000) as usize,
                 queued_requests: chance.scale(2..=500) as usize,
-                batches_in_flight: chance.between(1..=6),
-
+                batches_in_flight: chance.between(1..=12),
                 beat: std::time::Duration::from_micros(chance.between(0..=3000)),
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=fuel_max),

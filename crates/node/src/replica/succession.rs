@@ -12,7 +12,7 @@ const NEAR_ENOUGH: u64 = 16;
 
 /// In election timeouts: for how long a leader must be much slower than a follower before it gives way,
 /// and for how long it then stays away. A handover costs its clients a few round trips.
-const SLOW_FOR: u32 = 4;
+const SLOW_FOR: u32 = 1;
 pub const RELUCTANT_FOR: u32 = 30;
 
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Replica {
             let (lag, said) =
                 (cx.lag.read(now, timing.election), |node| &lead.jury.juror(node).said);
             let willing =
-                |node: &NodeId| !said(*node).reluctant && !said(*node).lag.is_much_worse_than(lag);
+                |node: &NodeId| !said(*node).reluctant && !said(*node).lag.is_worse_than(lag);
             let quicker = ready.clone().filter(|&node| lag.is_much_worse_than(said(node).lag));
             let quicker = quicker.filter(willing).min_by_key(|&node| said(node).lag);
             succession.slow_since = quicker.map(|_| succession.slow_since.unwrap_or(now));

@@ -94,11 +94,13 @@ impl Member {
         std::thread::spawn(move || {
             let now = Now { steady: Default::default(), wall: Default::default() };
             let node = Node::new(config, BTreeMap::new(), now);
-            for letter in &mail[0] {
-                match letter {
-                    Mail::Inspect(look, _) => look(&node),
-                    Mail::Event(Event::PeerLost(peer)) => drop(lose.send(peer)),
-                    _ => {}
+            let mut letters = std::collections::VecDeque::new();
+            loop {
+                match letters.pop_front() {
+                    Some(Mail::Inspect(look, _)) => look(&node),
+                    Some(Mail::Event(Event::PeerLost(peer))) => drop(lose.send(peer)),
+                    Some(_) => {}
+                    None => mail[0].take(PATIENCE, false, &mut letters),
                 }
             }
         });

@@ -38,6 +38,8 @@ enum Command {
     /// Cuts a node off from all others.
     Isolate(Node),
     Reconnect(Node),
+    /// Cuts the link between two nodes, in both directions.
+    Cut(Node, Node),
     /// Stops a node and its steady clock.
     Suspend(Node),
     Resume(Node),
@@ -54,6 +56,8 @@ enum Command {
     Place(Vec<Node>),
     /// Lets so many seconds pass.
     Wait(u64),
+    /// Has a node open firms, one after another, for so many seconds.
+    KeepBusy(Node, u64),
     /// Shows how late the time of kernel 0's committed batches has been.
     Lateness,
     /// Shows the replicas of kernel 0.
@@ -100,6 +104,9 @@ impl goldenscript::Runner for Stage {
             Command::Start(nodes) => ids(nodes).for_each(|node| world.start(node)),
             Command::Isolate(node) => world.cut(&links(world, node.0)),
             Command::Reconnect(node) => world.mend(&links(world, node.0)),
+            Command::Cut(Node(one), Node(other)) => {
+                world.cut(&[(*one, *other), (*other, *one)].into())
+            }
             Command::Suspend(node) => world.pause(node.0, true),
             Command::Resume(node) => world.resume(node.0),
             Command::Wipe(nodes) => ids(nodes).for_each(|id| world.swap_disk(id, Disk::default())),
@@ -122,6 +129,14 @@ impl goldenscript::Runner for Stage {
                 up.into_iter().for_each(|node| world.inform(node));
             }
             Command::Wait(seconds) => self.wait(Duration::from_secs(*seconds)),
+            Command::KeepBusy(node, seconds) => {
+                let until = world.now() + Duration::from_secs(*seconds);
+                while self.world.now() < until {
+                    let (firm, opening) =
+                        (format!("firm/{}", self.keys), serde_json::json!({"cash": 1}));
+                    assert!(self.call(*node, call(&firm, "open", opening), None).ends_with("done"));
+                }
+            }
             Command::Lateness => {
                 let seconds = world.judge.worst_lateness_ms(KernelId(0)) / 1000;
                 return Ok(format!("the latest batch time was {seconds} s late"));
