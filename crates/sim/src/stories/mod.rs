@@ -54,6 +54,8 @@ enum Command {
     Vouch(Vec<Node>),
     /// Wants kernel 0 on these nodes, and tells only those that are up.
     Place(Vec<Node>),
+    /// Shows where actors are.
+    Locate(Vec<String>),
     /// Lets so many seconds pass.
     Wait(u64),
     /// Has a node open firms, one after another, for so many seconds.
@@ -128,6 +130,7 @@ impl goldenscript::Runner for Stage {
                 let up: Vec<_> = world.shape.node_ids().filter(|&id| world.is_up(id)).collect();
                 up.into_iter().for_each(|node| world.inform(node));
             }
+            Command::Locate(actors) => return Ok(actors.iter().map(|it| self.locate(it)).collect()),
             Command::Wait(seconds) => self.wait(Duration::from_secs(*seconds)),
             Command::KeepBusy(node, seconds) => {
                 let until = world.now() + Duration::from_secs(*seconds);
@@ -180,6 +183,12 @@ impl Stage {
             if stale { Freshness::AtLeast(BatchIndex(0)) } else { Freshness::Linearizable };
         let reply = self.ask(node, self.home(view), Operation::Read(view.view(), freshness));
         format!("{} {member} at n{}: {}", view.actor, node.0, spell(reply, Some(member)))
+    }
+
+    fn locate(&self, actor: &str) -> String {
+        let kernel = self.home(&call(actor, "", Value::Null));
+        let leader = self.world.leader(kernel).expect("the kernel has a leader");
+        format!("{actor} is on kernel {kernel}, which n{leader} leads\n")
     }
 
     fn status(&self) -> String {
