@@ -45,6 +45,11 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
         self.shards[shard].find(hash, |entry| entry.0 == *key).map(|entry| &entry.1)
     }
 
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        let (shard, hash) = self.locate(key);
+        self.shards[shard].find_mut(hash, |entry| entry.0 == *key).map(|entry| &mut entry.1)
+    }
+
     /// Adds an entry whose key is not there.
     pub fn add(&mut self, key: K, value: V) {
         self.len += 1;

@@ -13,7 +13,6 @@
 mod levers;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::mem;
 
 use crank_abi::VatId;
@@ -23,6 +22,7 @@ pub use self::levers::{Pause, Standing};
 use crate::checkpoint::{Delta, Listing, Part, Saved};
 use crate::congestion::{Congestion, Load};
 use crate::lookahead::Needs;
+use crate::lookup::Lookup;
 use crate::message::{Message, Sender};
 use crate::parcel::Frame;
 use crate::queue::Queue;
@@ -60,7 +60,7 @@ pub(crate) struct Mail {
     pub streams: Streams,
     congestion: Congestion,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
-    unsettled: BTreeMap<VatId, u64>,
+    unsettled: Lookup<VatId, u64>,
     /// Derived from the run queue.
     queued_requests: u64,
     /// What the crank under way has raised its vat's `unsettled` to.
@@ -99,7 +99,7 @@ impl Mail {
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
             congestion: Congestion::restore(saved)?,
-            unsettled,
+            unsettled: unsettled.into_iter().collect(),
             queued_requests,
             sent_up_to: 0,
             posted: (0, VatId(0)),
@@ -124,9 +124,9 @@ impl Mail {
             // A write-off queues another kernel's replies again. Only our own vats are accounted for.
             Sender::Vat(sender) if self.slots.owner(sender) != self.id => {}
             Sender::Vat(sender) => {
-                let unsettled = self.unsettled.entry(sender).or_default();
-                *unsettled += message.weight();
-                self.sent_up_to = self.sent_up_to.max(*unsettled);
+                let sent = self.unsettled.remove(&sender).unwrap_or(0) + message.weight();
+                self.unsettled.add(sender, sent);
+                self.sent_up_to = self.sent_up_to.max(sent);
             }
         }
         self.queue(kernel).push(message);
@@ -252,7 +252,8 @@ impl Mail {
         for (vat, peer) in self.congestion.withdraw(is_clear) {
             self.streams.send(peer, Frame::Load(vat, Load::Clear));
         }
-        self.outboxes.values_mut().chain([&mut self.run_queue]).for_each(Queue::adopt_young);
+        self.outboxes.values_mut().for_each(Queue::adopt_young);
+        self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);
         self.streams.flush()
     }
@@ -371,15 +372,13 @@ impl Mail {
             Sender::Clock => {}
             Sender::Vat(sender) => {
                 // A vat of another kernel has no entry.
-                let Entry::Occupied(mut unsettled) = self.unsettled.entry(sender) else { return };
-                *unsettled.get_mut() -= message.weight();
-                if *unsettled.get() <= self.quotas.runaway_backlog / 2
-                    && !self.levers.is_paused(sender)
-                {
+                let Some(unsettled) = self.unsettled.get_mut(&sender) else { return };
+                *unsettled -= message.weight();
+                if *unsettled <= self.quotas.runaway_backlog / 2 && !self.levers.is_paused(sender) {
                     self.run_queue.resume(sender);
                 }
-                if *unsettled.get() == 0 {
-                    unsettled.remove();
+                if *unsettled == 0 {
+                    self.unsettled.remove(&sender);
                 }
             }
         }
@@ -419,7 +418,7 @@ impl Part for Mail {
         congestion.list(listing);
         levers.list(listing);
         listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
-        listing.unsaved("Mail::unsettled", || unsettled);
+        listing.unsaved("Mail::unsettled", || BTreeMap::from_iter(unsettled.unordered(0).copied()));
         listing.unsaved("Mail::queued_requests", || queued_requests);
         listing.unsaved("Mail::sent_up_to", || sent_up_to);
         listing.unsaved("Mail::posted", || posted);

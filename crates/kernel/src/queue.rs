@@ -14,10 +14,14 @@ use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::fifo::Fifo;
 use crate::lookup::Lookup;
-use crate::message::{Lane, Message};
+use crate::message::{Lane, Message, Sender};
 use crate::rotation::{Rotation, Turn};
 use crate::table::Table;
 use crate::{Fault, KernelId};
+
+/// A run queue that is no longer than this leaves its messages young until a checkpoint, which then takes under a
+/// millisecond for them. It is more than one flooded vat ever has waiting from another kernel.
+const YOUNG_MAX: usize = 20_000;
 
 /// Invariants: no vat or lane here is empty; `rotation` holds the vats that are not suspended.
 pub(crate) struct Queue {
@@ -29,6 +33,7 @@ pub(crate) struct Queue {
     vats: Slab<VatQueue>,
     lanes: Slab<LaneQueue>,
     vat_places: Lookup<VatId, usize>,
+    /// Every lane that is not its vat's `first_lane`.
     lane_places: Lookup<Lane, usize>,
     /// The places of lanes that may hold something young. Some may be vacant by now.
     young: Vec<usize>,
@@ -40,6 +45,8 @@ pub(crate) struct Queue {
     /// The most that one vat adds to `spread_backlog`.
     vat_backlog_max: u64,
     spread_backlog: u64,
+    /// How many messages are here.
+    len: usize,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -67,6 +74,14 @@ struct VatQueue {
     turn: Tracked<VatTurn>,
     rotation: Rotation,
     backlog: u64,
+    /// One of its lanes, with its place. Most vats have no other, and so need no second search.
+    first_lane: Option<(Sender, usize)>,
+}
+
+impl VatQueue {
+    fn new(turn: Tracked<VatTurn>) -> Self {
+        Self { turn, rotation: Rotation::new(), backlog: 0, first_lane: None }
+    }
 }
 
 struct LaneQueue {
@@ -91,6 +106,7 @@ impl Queue {
             messages: Changes::new(Section::Messages),
             vat_backlog_max,
             spread_backlog: 0,
+            len: 0,
         }
     }
 
@@ -101,7 +117,7 @@ impl Queue {
             (self.vats, self.lanes) =
                 (Slab::with_capacity(messages), Slab::with_capacity(messages));
             self.vat_places = Lookup::with_room_for(messages);
-            self.lane_places = Lookup::with_room_for(messages);
+            self.lane_places = Lookup::new();
             self.rotation = Rotation::with_room_for(messages);
             self.young = Vec::with_capacity(messages);
         }
@@ -112,13 +128,17 @@ impl Queue {
         let (lane, weight, ticket) = (message.lane, message.weight(), self.clock.next_ticket());
         let vat = self.vat_places.get(&lane.to).copied();
         let vat = vat.unwrap_or_else(|| self.open_vat(lane.to, ticket));
-        let place = self.lane_places.get(&lane).copied();
+        let place = match self.vats[vat].first_lane {
+            Some((from, place)) if from == lane.from => Some(place),
+            _ => self.lane_places.get(&lane).copied(),
+        };
         let place = place.unwrap_or_else(|| self.open_lane(vat, lane, ticket));
         let (vat, messages) = (&mut self.vats[vat], &mut self.lanes[place].messages);
         if !messages.back().is_some_and(|(_, last)| last.is_young()) {
             self.young.push(place);
         }
         messages.push_back((ticket, Tracked::young(message)));
+        self.len += 1;
         self.spread_backlog += weight.min(self.vat_backlog_max.saturating_sub(vat.backlog));
         vat.backlog += weight;
         vat.backlog
@@ -126,9 +146,8 @@ impl Queue {
 
     fn open_vat(&mut self, vat: VatId, ticket: u64) -> usize {
         let turn = Turn::after(self.clock.round, ticket);
-        let tracked = Tracked::young(VatTurn { turn, lane_round: 0 });
         let place =
-            self.vats.insert(VatQueue { turn: tracked, rotation: Rotation::new(), backlog: 0 });
+            self.vats.insert(VatQueue::new(Tracked::young(VatTurn { turn, lane_round: 0 })));
         self.vat_places.add(vat, place);
         if !self.is_suspended(vat) {
             self.rotation.join(place, turn);
@@ -140,9 +159,20 @@ impl Queue {
         let turn = Turn::after(self.vats[vat].turn.lane_round, ticket);
         let place =
             self.lanes.insert(LaneQueue { turn: Tracked::young(turn), messages: Fifo::new() });
-        self.lane_places.add(lane, place);
-        self.vats[vat].rotation.join(place, turn);
+        let vat = &mut self.vats[vat];
+        match vat.first_lane {
+            None => vat.first_lane = Some((lane.from, place)),
+            Some(_) => self.lane_places.add(lane, place),
+        }
+        vat.rotation.join(place, turn);
         place
+    }
+
+    /// Does [`Self::adopt_young`] only if that would otherwise keep a checkpoint for long.
+    pub fn adopt_if_long(&mut self) {
+        if self.len.max(self.young.len()) > YOUNG_MAX {
+            self.adopt_young();
+        }
     }
 
     /// Starts to track what was pushed since the last call and is still here. Done after every
@@ -187,13 +217,17 @@ impl Queue {
 
         let (number, message) = queue.messages.pop_front().expect("a lane has a message");
         let message = self.messages.remove(&(kernel, number), message);
+        self.len -= 1;
         vat.backlog -= message.weight();
         let (lane, backlog) = (message.lane, vat.backlog);
         self.spread_backlog -= message.weight().min(self.vat_backlog_max.saturating_sub(backlog));
 
+        queue.messages.front().inspect(|(_, next)| next.letter.prefetch());
         if queue.messages.is_empty() {
             vat.rotation.remove_front();
-            self.lane_places.remove(&lane);
+            if vat.first_lane.take_if(|(_, place)| *place == lane_place).is_none() {
+                self.lane_places.remove(&lane);
+            }
             self.lane_turns.remove(&(kernel, lane), self.lanes.remove(lane_place).turn);
         } else {
             let lane_turn = lane_turn.charged(fuel, ticket);
@@ -314,9 +348,7 @@ impl Queue {
             if !queue.is_suspended(vat) {
                 queue.rotation.join(queue.vats.vacant_key(), turn.turn);
             }
-            let waiting =
-                VatQueue { turn: Tracked::saved(turn), rotation: Rotation::new(), backlog: 0 };
-            queue.vat_places.add(vat, queue.vats.insert(waiting));
+            queue.vat_places.add(vat, queue.vats.insert(VatQueue::new(Tracked::saved(turn))));
         }
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
@@ -333,6 +365,7 @@ impl Queue {
             let lane = *queue.lane_places.get(&message.lane).ok_or_else(damaged)?;
             let vat = *queue.vat_places.get(&message.lane.to).ok_or_else(damaged)?;
             queue.vats[vat].backlog += message.weight();
+            queue.len += 1;
             queue.lanes[lane].messages.push_back((number, Tracked::saved(message)));
         }
         for queue in queues.values_mut() {
@@ -370,6 +403,7 @@ impl Part for Queue {
             suspended,
             vat_backlog_max,
             spread_backlog,
+            len,
             young: _,
             vat_turns: _,
             lane_turns: _,
@@ -378,25 +412,28 @@ impl Part for Queue {
         clock.list(listing);
         suspended.list(listing);
         let (mut vat_at, mut lane_at) = (BTreeMap::new(), BTreeMap::new());
-        for (lane, place) in lane_places.unordered(0) {
-            let LaneQueue { turn, messages } = &lanes[*place];
+        let first_lanes = vat_places.unordered(0).filter_map(|&(to, vat)| {
+            vats[vat].first_lane.map(|(from, place)| (Lane { to, from }, place))
+        });
+        for (lane, place) in lane_places.unordered(0).copied().chain(first_lanes) {
+            let LaneQueue { turn, messages } = &lanes[place];
             listing.push(Section::LaneTurns, &(kernel, lane), &**turn);
             for (number, message) in messages.iter() {
                 listing.push(Section::Messages, &(kernel, number), &**message);
             }
-            lane_at.insert(*place, lane);
+            lane_at.insert(place, lane);
         }
         for (vat, place) in
             vat_places.unordered(0).map(|(vat, at)| (vat, *at)).collect::<BTreeMap<_, _>>()
         {
-            let VatQueue { turn, rotation, backlog } = &vats[place];
+            let VatQueue { turn, rotation, backlog, first_lane: _ } = &vats[place];
             listing.push(Section::VatTurns, &(kernel, vat), &**turn);
             listing.unsaved("a vat's queue", || (vat, backlog, rotation.order(&lane_at)));
             vat_at.insert(place, vat);
         }
         listing.unsaved("Queue::rotation", || (kernel, rotation.order(&vat_at)));
         listing.unsaved("a queue's size", || {
-            (vats.len(), lanes.len(), vat_backlog_max, spread_backlog)
+            (vats.len(), lanes.len(), len, vat_backlog_max, spread_backlog)
         });
     }
 }

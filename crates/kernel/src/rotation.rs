@@ -7,7 +7,8 @@
 //! member, and no crowd of newcomers can keep the current round from ending.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::{iter, mem};
 
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +42,13 @@ impl Turn {
 /// Members in line. This is only an index: the saved state is each member's [`Turn`]. No two have
 /// the same ticket, so the numbers that stand for them here never decide the order.
 ///
-/// Invariant: `front` comes before all the `rest`, and is absent only if they are.
+/// Invariant: `front` comes before all others, and is absent only if they are. `line` is sorted.
+#[derive(Clone)]
 pub(crate) struct Rotation {
     /// Kept apart, since most vats have one lane, and then need no allocation.
     front: Option<(Turn, usize)>,
+    /// Those who came last in the order when they joined, as nearly all do.
+    line: VecDeque<(Turn, usize)>,
     rest: BinaryHeap<Reverse<(Turn, usize)>>,
 }
 
@@ -54,33 +58,39 @@ impl Rotation {
     }
 
     pub fn with_room_for(members: usize) -> Self {
-        Self { front: None, rest: BinaryHeap::with_capacity(members) }
+        Self { front: None, line: VecDeque::with_capacity(members), rest: BinaryHeap::new() }
     }
 
     pub fn len(&self) -> usize {
-        usize::from(self.front.is_some()) + self.rest.len()
+        usize::from(self.front.is_some()) + self.line.len() + self.rest.len()
     }
 
     pub fn join(&mut self, member: usize, turn: Turn) {
         let newcomer = (turn, member);
-        if let Some(front) = self.front {
-            self.rest.push(Reverse(front.max(newcomer)));
+        let Some(front) = &mut self.front else { return self.front = Some(newcomer) };
+        let behind = if newcomer < *front { mem::replace(front, newcomer) } else { newcomer };
+        if self.line.back().is_none_or(|last| *last < behind) {
+            self.line.push_back(behind);
+        } else {
+            self.rest.push(Reverse(behind));
         }
-        self.front = Some(self.front.map_or(newcomer, |front| front.min(newcomer)));
     }
 
     pub fn leave(&mut self, member: usize) {
         match self.front {
             Some((_, front)) if front == member => self.remove_front(),
-            _ => self.rest.retain(|Reverse((_, other))| *other != member),
+            _ => {
+                self.line.retain(|(_, other)| *other != member);
+                self.rest.retain(|Reverse((_, other))| *other != member);
+            }
         }
     }
 
     /// The whole line, with each member by its name.
     pub fn order<'a, T>(&self, names: &'a BTreeMap<usize, T>) -> Vec<(Turn, Option<&'a T>)> {
-        let Self { front, rest } = self;
-        let rest = rest.clone().into_sorted_vec().into_iter().rev().map(|Reverse(member)| member);
-        front.iter().copied().chain(rest).map(|(turn, member)| (turn, names.get(&member))).collect()
+        let mut rest = self.clone();
+        let members = iter::from_fn(|| rest.front.inspect(|_| rest.remove_front()));
+        members.map(|(turn, member)| (turn, names.get(&member))).collect()
     }
 
     /// Whose turn it is.
@@ -88,16 +98,20 @@ impl Rotation {
         self.front
     }
 
-    /// Moves the front member to a new place.
+    /// Gives the front member the place that [`Turn::charged`] has made of its own.
     pub fn move_front(&mut self, turn: Turn) {
         let front = self.front.as_mut().expect("a member is at the front");
-        front.0 = turn;
-        if let Some(mut next) = self.rest.peek_mut().filter(|next| next.0 < *front) {
-            std::mem::swap(&mut next.0, front);
+        let (before, member) = (mem::replace(&mut front.0, turn), front.1);
+        if turn.round != before.round {
+            self.remove_front();
+            self.join(member, turn);
         }
     }
 
     pub fn remove_front(&mut self) {
-        self.front = self.rest.pop().map(|Reverse(next)| next);
+        let is_next = |first: &mut (Turn, usize)| {
+            self.rest.peek().is_none_or(|Reverse(other)| *first < *other)
+        };
+        self.front = self.line.pop_front_if(is_next).or_else(|| Some(self.rest.pop()?.0));
     }
 }
