@@ -18,7 +18,6 @@ use crank_sandbox::{Image, Sandbox};
 use crate::actors::ActorName;
 use crate::apps::Program;
 use crate::crank::Crank;
-use crate::effects::Effects;
 use crate::encoding::decode;
 use crate::id::TaskId;
 use crate::shape::Lens;
@@ -141,11 +140,10 @@ impl Crank<'_> {
         }
         // With the same next number, its timers and timeouts get the names that the real ones will.
         let before = (self.trace.take(), self.fuel, self.state.head.number);
-        let mut effects = Effects::default();
-        let writer = Writer { crank: self, effects: &mut effects, task, program, actor, name };
+        let writer = Writer { crank: self, task, program, actor, name };
         let end = writer.run(cause, image.as_ref())?;
-        let conduct = self.conduct(&effects, &end)?;
-        self.state.actors.roll_back();
+        let conduct = self.conduct(&end)?;
+        self.roll_back();
         (self.trace, self.fuel, self.state.head.number) = before;
         Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten() })))
     }
@@ -156,10 +154,9 @@ impl Crank<'_> {
         &mut self,
         task: &Task,
         Rehearsal { conduct, image }: Rehearsal,
-        effects: &Effects,
         end: &Result<Option<Image>, Failure>,
     ) -> Result<(), Fault> {
-        let trial = Trial::of(self.conduct(effects, end)?, conduct);
+        let trial = Trial::of(self.conduct(end)?, conduct);
         if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
             it.images.insert(task.id, image);
         }
@@ -189,12 +186,8 @@ impl Crank<'_> {
         Ok(())
     }
 
-    fn conduct(
-        &self,
-        effects: &Effects,
-        end: &Result<Option<Image>, Failure>,
-    ) -> Result<Conduct, Fault> {
-        let mut conduct = Conduct::default();
+    fn conduct(&self, end: &Result<Option<Image>, Failure>) -> Result<Conduct, Fault> {
+        let (mut conduct, effects) = (Conduct::default(), &self.work.effects);
         match end {
             Ok(image) => conduct.waits = image.is_some(),
             Err(failure) => {

@@ -1,7 +1,6 @@
 //! Running a handler, and then keeping all that it did or none of it.
 
 use std::mem;
-use std::sync::Arc;
 
 use crank_abi::{Address, Ask, Cause, Failure, FailureKind};
 use crank_sandbox::Image;
@@ -15,7 +14,6 @@ use crate::encoding::{Word, decode_own};
 use crate::message::{Manner, Verdict};
 use crate::reader::{Halt, run_guest};
 use crate::shape::Lens;
-use crate::stored::Stored;
 use crate::task::{Due, Phase, Task, Wait};
 use crate::undo::Undos;
 use crate::writer::Writer;
@@ -24,6 +22,7 @@ use crate::{Alarm, Fault, Hash, Problem, Write};
 /// A handler's run, whose effects are still provisional.
 pub(crate) struct Run<'a> {
     actor: Address<'a>,
+    name: &'a ActorName,
     module: Hash,
     /// Its image if it waits, nothing if it is done.
     pub end: Result<Option<Image>, Failure>,
@@ -36,29 +35,25 @@ impl Crank<'_> {
         task: &Task,
         program: &Program,
         actor: Address<'a>,
+        name: &'a ActorName,
         cause: Cause<'_>,
     ) -> Result<Run<'a>, Fault> {
-        let name = ActorName::new(self.vat, actor);
         let image = match &task.phase {
-            Phase::Waiting { image, .. } => Some(Image(image.read()?.clone())),
+            Phase::Waiting { image, .. } => Some(image),
             _ => None,
         };
         let rehearsal = match self.trace {
             Some(_) => {
-                self.note_root(&name)?;
-                self.rehearse(task, actor, &name, cause.clone())?
+                self.note_root(name)?;
+                self.rehearse(task, actor, name, cause.clone())?
             }
             None => None,
         };
-        let mut effects = mem::take(&mut self.work.effects);
-        let writer =
-            Writer { crank: self, effects: &mut effects, task, program, actor, name: &name };
-        let end = writer.run(cause, image.as_ref())?;
+        let end = Writer { crank: self, task, program, actor, name }.run(cause, image)?;
         if let Some(rehearsal) = rehearsal {
-            self.compare(task, *rehearsal, &effects, &end)?;
+            self.compare(task, *rehearsal, &end)?;
         }
-        self.work.effects = effects;
-        Ok(Run { actor, module: program.hash, end })
+        Ok(Run { actor, name, module: program.hash, end })
     }
 
     /// Whether the run that has just ended would feed something that is over its limit.
@@ -89,7 +84,7 @@ impl Crank<'_> {
     }
 
     /// Commits a run that ended well, and fails the task of one that did not.
-    pub fn conclude(&mut self, mut task: Task, run: Run<'_>) -> Result<(), Fault> {
+    pub fn conclude(&mut self, task: &mut Task, run: Run<'_>) -> Result<(), Fault> {
         let image = match run.end {
             Ok(image) => image,
             Err(failure) => {
@@ -98,9 +93,9 @@ impl Crank<'_> {
                 return self.fail(task, failure);
             }
         };
-        let mut effects = mem::take(&mut self.work.effects);
-        self.account(&mut task, &mut effects);
+        self.account(task);
         self.commit_writes()?;
+        let effects = &mut self.work.effects;
         for (due, message) in effects.alarms.drain(..) {
             let checksum = message.as_ref().map(|message| message.letter.checksum());
             self.work.chain.add(Link::Alarm, &(due, checksum));
@@ -109,36 +104,47 @@ impl Crank<'_> {
             }
             self.state.alarms.set(&due, message);
         }
-        self.observe(|trace| trace.events.clone_from(&effects.events));
-        self.work.events.append(&mut effects.events);
-
-        let mut messages = effects.messages.drain(..);
-        messages.by_ref().take(effects.sent_before_answer).try_for_each(|sent| self.post(sent))?;
-        if !effects.answer.is_empty() {
-            self.answer(&mut task, run.actor, decode_own(&effects.answer)?, image.is_some())?;
+        if let Some(trace) = &mut self.trace {
+            trace.events.clone_from(&effects.events);
         }
-        messages.into_iter().try_for_each(|sent| self.post(sent))?;
-        effects.fetches.drain(..).try_for_each(|(fetch, waiter)| self.open_fetch(fetch, waiter))?;
+        self.work.events.append(&mut effects.events);
+        self.send_all(task, run.actor, image.is_some())?;
 
-        if let Some(Image(image)) = image {
-            let image = Stored::new(image);
+        if let Some(image) = image {
             self.work.chain.add(Link::Task, &Word(image.checksum()));
             if let Phase::New = task.phase {
-                task.actor = self.state.actors.tag(&ActorName::new(self.vat, run.actor));
+                task.actor = self.state.actors.tag(run.name);
             }
-            task.phase = Phase::Waiting { module: run.module, image };
-            self.keep(task);
+            task.phase = Phase::Waiting { module: run.module, image, actor: run.name.clone() };
         } else {
+            task.phase = Phase::Done;
             task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
         }
-        effects.clear();
-        self.work.effects = effects;
+        self.work.effects.clear();
         Ok(())
     }
 
-    /// Puts a task in the table, to wait.
-    pub fn keep(&mut self, task: Task) {
-        self.state.tasks.insert(Arc::new(task));
+    /// Sends the crank's messages and its answer, in the order in which it made them, and then its fetches.
+    fn send_all(
+        &mut self,
+        task: &mut Task,
+        actor: Address<'_>,
+        runs_on: bool,
+    ) -> Result<(), Fault> {
+        let effects = &mut self.work.effects;
+        let (mut messages, answer) =
+            (mem::take(&mut effects.messages), mem::take(&mut effects.answer));
+        let mut unsent = messages.drain(..);
+        unsent.by_ref().take(effects.sent_before_answer).try_for_each(|sent| self.post(sent))?;
+        if !answer.is_empty() {
+            self.answer(task, actor, decode_own(&answer)?, runs_on)?;
+        }
+        unsent.into_iter().try_for_each(|sent| self.post(sent))?;
+        (self.work.effects.messages, self.work.effects.answer) = (messages, answer);
+        for (fetch, waiter) in mem::take(&mut self.work.effects.fetches) {
+            self.open_fetch(fetch, waiter)?;
+        }
+        Ok(())
     }
 
     pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
@@ -148,7 +154,8 @@ impl Crank<'_> {
     }
 
     /// Adds this crank's calls and undo calls to its task, and notes what can no longer be undone.
-    fn account(&self, task: &mut Task, effects: &mut Effects) {
+    fn account(&mut self, task: &mut Task) {
+        let effects = &mut self.work.effects;
         let changed = effects.bookkeeping.leaves_effects(self.state.actors.writes())
             || effects.sent_one_way
             || !effects.events.is_empty();
@@ -167,8 +174,10 @@ impl Crank<'_> {
         {
             self.state.diverge = None;
         }
-        for written in self.state.actors.written() {
-            self.work.chain.add(Link::Write, &(&written.actor, &written.place, &written.after));
+        for (position, written) in self.state.actors.written().enumerate() {
+            // A crank writes to one actor only.
+            let actor = (position == 0).then_some(written.actor);
+            self.work.chain.add(Link::Write, &(actor, &written.place, &written.after));
             if let Some(trace) = &mut self.trace {
                 trace.writes.extend(Write::of(&written)?);
             }
@@ -229,7 +238,7 @@ impl Writer<'_, '_> {
         let (fuel, end) = run_guest(&program.module, &entry, image, &mut self)?;
         self.crank.work.entry = entry;
         self.crank.fuel += fuel;
-        Ok(end.and_then(|image| check_end(self.task, self.effects, image)))
+        Ok(end.and_then(|image| check_end(self.task, &self.crank.work.effects, image)))
     }
 }
 

@@ -45,7 +45,7 @@ pub(crate) struct Crank<'k> {
 impl Crank<'_> {
     pub fn deliver(&mut self, message: &Message) -> Result<(), Fault> {
         match message.open()?.body {
-            Body::Start(start) => match start.manner {
+            Body::Start(ref start) => match start.manner {
                 Manner::Request(attempt, claim, arrived) => {
                     self.admit(message, start, attempt, claim, arrived)
                 }
@@ -85,7 +85,7 @@ impl Crank<'_> {
     fn admit(
         &mut self,
         message: &Message,
-        start: Start<'_>,
+        start: &Start<'_>,
         attempt: Attempt,
         claim: Claim,
         arrived: Time,
@@ -106,8 +106,9 @@ impl Crank<'_> {
             Err(problem) => return self.refuse(attempt, problem),
         };
         let handle = Handle { vat: self.vat, waiter: Waiter::Client(claim.digest) };
-        let task = self.new_task(message, start, Some(handle));
-        let run = self.run(&task, &program, to, start.cause())?;
+        let mut task = self.new_task(message, start, Some(handle));
+        let name = ActorName::new(self.vat, to);
+        let run = self.run(&task, &program, to, &name, start.cause())?;
         let problem = match &run.end {
             Ok(_) => self.overload()?,
             Err(Failure { kind: FailureKind::BadArgument, message }) => {
@@ -128,7 +129,9 @@ impl Crank<'_> {
         let request = self.state.request_id(claim.digest, self.id.batch);
         self.work.notices.push(Notice::Saved(attempt, request));
         self.observe(|trace| trace.admitted = Some(request));
-        self.conclude(task, run)
+        self.conclude(&mut task, run)?;
+        self.keep(task);
+        Ok(())
     }
 
     fn refuse(&mut self, attempt: Attempt, problem: Problem) -> Result<(), Fault> {
@@ -141,15 +144,21 @@ impl Crank<'_> {
     fn start(
         &mut self,
         message: &Message,
-        start: Start<'_>,
+        start: &Start<'_>,
         handle: Option<Handle>,
     ) -> Result<(), Fault> {
-        let Envelope { to, method, .. } = start.envelope;
         if let Some(failure) = self.state.missing_code(message, start) {
-            self.hold_back(to, &failure);
+            self.hold_back(start.envelope.to, &failure);
             return Ok(());
         }
-        let task = self.new_task(message, start, handle);
+        let mut task = self.new_task(message, start, handle);
+        self.begin(&mut task, start)?;
+        self.keep(task);
+        Ok(())
+    }
+
+    fn begin(&mut self, task: &mut Task, start: &Start<'_>) -> Result<(), Fault> {
+        let Envelope { to, method, .. } = start.envelope;
         let caller = (!matches!(start.manner, Manner::Timer(_))).then_some(start.caller);
         let (program, kind) = match self.state.apps.resolve(caller, to, method) {
             Ok(target) if target.vat == self.vat => (target.program.clone(), target.kind),
@@ -160,9 +169,10 @@ impl Crank<'_> {
         match kind {
             MethodKind::View => self.view(task, &program, start),
             MethodKind::Update => {
-                let run = self.run(&task, &program, to, start.cause())?;
+                let name = ActorName::new(self.vat, to);
+                let run = self.run(task, &program, to, &name, start.cause())?;
                 if let Err(failure) = &run.end
-                    && (unconverted(&run.end).is_some() || self.state.is_between_parts(start))
+                    && (unconverted(&run.end).is_some() || self.state.is_between_parts(*start))
                 {
                     self.hold_back(to, failure);
                     return Ok(());
@@ -172,7 +182,7 @@ impl Crank<'_> {
         }
     }
 
-    fn view(&mut self, task: Task, program: &Program, start: Start<'_>) -> Result<(), Fault> {
+    fn view(&mut self, task: &mut Task, program: &Program, start: &Start<'_>) -> Result<(), Fault> {
         let actor = start.envelope.to;
         let name = ActorName::new(self.vat, actor);
         let lens = Lens { state: self.state, program, actor, name: &name };
@@ -199,7 +209,7 @@ impl Crank<'_> {
     pub fn new_task(
         &mut self,
         message: &Message,
-        start: Start<'_>,
+        start: &Start<'_>,
         handle: Option<Handle>,
     ) -> Task {
         self.observe(|trace| trace.handler = Some(start.envelope.into()));
@@ -207,92 +217,112 @@ impl Crank<'_> {
         Task::new(id, message.clone(), handle, start.after_effects)
     }
 
-    /// Takes a task out of the table, if it has the given call open and `wanted` accepts that.
-    fn take_task(
+    /// Puts a new task in the table, if it waits.
+    fn keep(&mut self, task: Task) {
+        if task.waits() {
+            self.state.tasks.insert(Arc::new(task));
+        }
+    }
+
+    /// Has `step` go on with a task, if it has the given call open and `wanted` accepts that. Says whether it had.
+    ///
+    /// The task is out of the table meanwhile, but stays where it is in memory.
+    fn with_task(
         &mut self,
-        id: TaskId,
-        call: CallId,
+        (id, call): (TaskId, CallId),
         wanted: impl Fn(Wait) -> bool,
-    ) -> Result<Option<(Task, usize)>, Fault> {
+        step: impl FnOnce(&mut Self, &mut Task, usize) -> Result<(), Fault>,
+    ) -> Result<bool, Fault> {
         let task = self.state.tasks.get(&id).filter(|task| task.start.lane.to == self.vat);
         let place =
             task.and_then(|task| task.find_call(call).filter(|&at| wanted(task.calls[at].wait)));
-        let Some(place) = place else { return Ok(None) };
-        let task = Arc::unwrap_or_clone(self.state.tasks.remove(&id).expect("just found"));
+        let Some(place) = place else { return Ok(false) };
+        let mut task = self.state.tasks.remove(&id).expect("just found");
         if let Some(trace) = &mut self.trace {
             trace.handler = Some(open_start(&task.start)?.envelope.into());
         }
-        Ok(Some((task, place)))
+        step(self, Arc::make_mut(&mut task), place)?;
+        if task.waits() {
+            self.state.tasks.insert(task);
+        }
+        Ok(true)
     }
 
     fn take_reply(&mut self, id: TaskId, call: CallId, verdict: Verdict<'_>) -> Result<(), Fault> {
-        let Some((mut task, place)) = self.take_task(id, call, |wait| wait != Wait::Sleep)? else {
-            // The caller has ended without waiting. A stalled callee has made its own record.
-            if let Verdict::Failed(failure) = verdict {
-                let incident = self.incident(None, failure)?;
-                self.state.incidents.add_dead_letter(incident);
-            }
-            return Ok(());
-        };
+        let is_call = |wait| wait != Wait::Sleep;
+        let step = |crank: &mut Self, task: &mut Task, place| crank.end_call(task, place, &verdict);
+        // The caller may have ended without waiting. A stalled callee has made its own record.
+        if !self.with_task((id, call), is_call, step)?
+            && let Verdict::Failed(failure) = verdict
+        {
+            let incident = self.incident(None, failure)?;
+            self.state.incidents.add_dead_letter(incident);
+        }
+        Ok(())
+    }
+
+    fn end_call(
+        &mut self,
+        task: &mut Task,
+        place: usize,
+        verdict: &Verdict<'_>,
+    ) -> Result<(), Fault> {
         let call = task.calls.remove(place);
         self.cancel_alarm(call.alarm);
-        task.account_for(call, &verdict);
+        task.account_for(call, verdict);
         match (&task.phase, call.wait) {
             (Phase::Draining(_) | Phase::Undoing(..), _) => {
-                self.unwind_after(task, call.id, verdict)
+                return self.unwind_after(task, call.id, verdict);
             }
-            (_, Wait::LateReply) => {
-                self.keep(task);
-                Ok(())
-            }
-            _ => {
-                let reply = match verdict {
-                    Verdict::Returned { result, .. } => Ok(result),
-                    Verdict::Failed(failure) => Err(failure),
-                    Verdict::Stalled(failure) => {
-                        Err(Failure { kind: FailureKind::Stalled, ..failure })
-                    }
-                };
-                let length = reply.as_ref().map_or_else(|it| it.message.len(), |it| it.len());
-                let has_room =
-                    task.early.len() < EARLY_REPLIES_MAX && length <= EARLY_REPLY_BYTES_MAX;
-                if !(has_room && task.awaits_more_of(call.party, place)) {
-                    return self.resume(task, (call.id, Wait::Reply), reply);
-                }
-                task.early.push(Stored::new(encode(&mut self.work.scratch, &(call.id, reply))));
-                self.keep(task);
-                Ok(())
-            }
+            (_, Wait::LateReply) => return Ok(()),
+            _ => {}
         }
+        let reply = match verdict {
+            Verdict::Returned { result, .. } => Ok(*result),
+            Verdict::Failed(failure) => Err(failure.clone()),
+            Verdict::Stalled(failure) => {
+                Err(Failure { kind: FailureKind::Stalled, ..failure.clone() })
+            }
+        };
+        let length = reply.as_ref().map_or_else(|it| it.message.len(), |it| it.len());
+        let has_room = task.early.len() < EARLY_REPLIES_MAX && length <= EARLY_REPLY_BYTES_MAX;
+        if !(has_room && task.awaits_more_of(call.party, place)) {
+            return self.resume(task, (call.id, Wait::Reply), reply);
+        }
+        task.early.push(Stored::new(encode(&mut self.work.scratch, &(call.id, reply))));
+        Ok(())
     }
 
     fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
-        // The reply may have come, or the task failed, while this waited in its lane.
-        let Some((mut task, place)) = self.take_task(id, call, |wait| wait != Wait::LateReply)?
-        else {
-            return Ok(());
+        let step = |crank: &mut Self, task: &mut Task, place: usize| {
+            if task.calls[place].wait == Wait::Sleep {
+                task.calls.remove(place);
+                return crank.resume(task, (call, Wait::Sleep), Ok(&[]));
+            }
+            (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
+            let message = "no reply came in time; the call may still take effect";
+            crank.resume(
+                task,
+                (call, Wait::Reply),
+                Err(Failure::new(FailureKind::Timeout, message)),
+            )
         };
-        if task.calls[place].wait == Wait::Sleep {
-            task.calls.remove(place);
-            return self.resume(task, (call, Wait::Sleep), Ok(&[]));
-        }
-        (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
-        let message = "no reply came in time; the call may still take effect";
-        self.resume(task, (call, Wait::Reply), Err(Failure::new(FailureKind::Timeout, message)))
+        // The reply may have come, or the task failed, while this waited in its lane.
+        self.with_task((id, call), |wait| wait != Wait::LateReply, step).map(drop)
     }
 
     fn resume(
         &mut self,
-        mut task: Task,
+        task: &mut Task,
         (call, wait): (CallId, Wait),
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
-        let Phase::Waiting { module, .. } = task.phase else {
+        let Phase::Waiting { module, actor: name, .. } = &task.phase else {
             return Err(Fault::Damaged("a task that does not wait was resumed".into()));
         };
-        let program = self.state.apps.program(module)?.clone();
-        let start = task.start.clone();
-        let actor = open_start(&start)?.envelope.to;
+        let program = self.state.apps.program(*module)?.clone();
+        let name = name.clone();
+        let actor = name.address().ok_or_else(|| Fault::Damaged("a task has no actor".into()))?;
         let early = mem::take(&mut task.early);
         let cause = if early.is_empty() {
             Cause::Resume { call, reply }
@@ -300,12 +330,11 @@ impl Crank<'_> {
             let replies = early.iter().map(|reply| decode_own(reply.read()?));
             Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
         };
-        let run = self.run(&task, &program, actor, cause)?;
+        let run = self.run(task, &program, actor, &name, cause)?;
         if let Some(failure) = unconverted(&run.end) {
             self.hold_back(actor, failure);
             task.early = early;
             task.reopen(call, wait);
-            self.keep(task);
             return Ok(());
         }
         self.conclude(task, run)
@@ -379,7 +408,7 @@ impl Crank<'_> {
 }
 
 impl<'a> Start<'a> {
-    fn cause(self) -> Cause<'a> {
+    fn cause(&self) -> Cause<'a> {
         let Envelope { method, argument, .. } = self.envelope;
         Cause::Start { caller: self.caller, method, argument }
     }

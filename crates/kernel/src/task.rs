@@ -1,12 +1,14 @@
 //! A handler between its cranks, and what must be known should it fail.
 
 use crank_abi::{CallId, Failure};
-use serde::{Deserialize, Serialize};
+use crank_sandbox::Image;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::actors::ActorName;
 use crate::id::TaskId;
 use crate::index::Tag;
 use crate::message::{Body, Handle, Message, Start, Verdict};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_shared};
 use crate::stored::Stored;
 use crate::undo::{Receiver, Undos};
 use crate::{Fault, Hash, Time};
@@ -42,11 +44,19 @@ pub(crate) enum Phase {
     /// It has not yet come through a crank.
     New,
     /// It waits in this memory, which means something to this module alone.
-    Waiting { module: Hash, image: Stored },
+    Waiting {
+        module: Hash,
+        #[serde(serialize_with = "write_image", deserialize_with = "read_image")]
+        image: Image,
+        /// The start names it too, but would have to be checked and decoded for every reply.
+        actor: ActorName,
+    },
     /// It has failed, and waits for its open calls: an undo must not overtake what it undoes.
     Draining(Failure),
     /// It waits for its undo calls. Those that have failed are listed by their place in `undos`.
     Undoing(Failure, Vec<u32>),
+    /// Its handler has returned.
+    Done,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -97,6 +107,15 @@ impl Task {
         }
     }
 
+    /// Whether it has a further crank to come, and so belongs in the table.
+    pub fn waits(&self) -> bool {
+        match self.phase {
+            Phase::Waiting { .. } | Phase::Draining(_) => true,
+            Phase::Undoing(..) => !self.calls.is_empty(),
+            Phase::New | Phase::Done => false,
+        }
+    }
+
     /// The place of an open call in `calls`.
     pub fn find_call(&self, id: CallId) -> Option<usize> {
         self.calls.binary_search_by_key(&id, |call| call.id).ok()
@@ -112,7 +131,7 @@ impl Task {
     /// Fetches all that it holds, and returns what stands for its actor.
     pub fn prefetch(&self) -> Tag {
         if let Phase::Waiting { image, .. } = &self.phase {
-            image.prefetch();
+            prefetch_shared(&image.0);
         }
         self.start.letter.prefetch();
         prefetch(&self.calls[..]);
@@ -129,12 +148,22 @@ impl Task {
     }
 
     pub fn check(&self) -> Result<(), Fault> {
-        if let Phase::Waiting { image, .. } = &self.phase {
-            image.check()?;
+        if let Phase::Waiting { module, image, .. } = &self.phase
+            && !image.is_intact(&module.0)
+        {
+            return Err(Fault::Damaged("a task's image does not match its checksum".into()));
         }
         self.undos.check()?;
         self.early.iter().chain([&self.start.letter]).try_for_each(Stored::check)
     }
+}
+
+fn write_image<S: Serializer>(image: &Image, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(&image.0)
+}
+
+fn read_image<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Image, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(|bytes| Image(bytes.into()))
 }
 
 /// What the message that started a task says.

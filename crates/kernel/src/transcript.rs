@@ -18,7 +18,7 @@ use crate::stored::Stored;
 use crate::task::Due;
 use crate::{Hash, Time};
 
-/// One batch, as it was hashed: the hash before it, its inputs, each crank's steps, and its outputs.
+/// One batch, as it was hashed: the hash before it, its inputs, each crank's steps, its outputs, and padding.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transcript(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
@@ -65,7 +65,7 @@ impl Step {
         let link = *rest.split_off_first()?;
         let is = |expected: Link| link == expected as u8;
         Some(if is(Link::Write) {
-            let (_, place, value): (ActorName, Place, Option<Stored>) = take(rest)?;
+            let (_, place, value): (Option<ActorName>, Place, Option<Stored>) = take(rest)?;
             let value = value.and_then(|value| Some(bare(value.read().ok()?)));
             match place {
                 Place::Timer(_) => Self::Timer { set: value.is_some() },

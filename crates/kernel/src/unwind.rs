@@ -19,7 +19,7 @@ use crate::{ActorId, Fault, Incident, Invocation};
 
 impl Crank<'_> {
     /// Fails a task whose crank has been rolled back.
-    pub fn fail(&mut self, mut task: Task, failure: Failure) -> Result<(), Fault> {
+    pub fn fail(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
         self.work.chain.add(Link::Failure, &failure);
         self.observe(|trace| trace.failure = Some(failure.clone()));
         for call in mem::take(&mut task.calls) {
@@ -36,9 +36,9 @@ impl Crank<'_> {
     /// Goes on with a failed task, one of whose calls has ended.
     pub fn unwind_after(
         &mut self,
-        mut task: Task,
+        task: &mut Task,
         call: CallId,
-        verdict: Verdict<'_>,
+        verdict: &Verdict<'_>,
     ) -> Result<(), Fault> {
         if let Phase::Undoing(failure, failed) = &mut task.phase
             && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
@@ -53,21 +53,18 @@ impl Crank<'_> {
         self.unwind(task)
     }
 
-    fn unwind(&mut self, mut task: Task) -> Result<(), Fault> {
+    fn unwind(&mut self, task: &mut Task) -> Result<(), Fault> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
             task.phase = Phase::Undoing(failure.clone(), Vec::new());
-            self.send_undos(&mut task)?;
+            self.send_undos(task)?;
         }
         match &task.phase {
             Phase::Undoing(failure, _) if task.calls.is_empty() => {
-                self.report(&task, failure.clone())
+                self.report(task, failure.clone())
             }
-            _ => {
-                self.keep(task);
-                Ok(())
-            }
+            _ => Ok(()),
         }
     }
 

@@ -59,7 +59,7 @@ impl State {
     }
 
     /// Why a message cannot be delivered yet, if it may come from code that this kernel lacks.
-    pub fn missing_code(&self, message: &Message, start: Start<'_>) -> Option<Failure> {
+    pub fn missing_code(&self, message: &Message, start: &Start<'_>) -> Option<Failure> {
         let (Sender::Vat(vat), Caller::Actor(caller)) = (message.lane.from, start.caller) else {
             return None;
         };

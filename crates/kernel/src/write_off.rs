@@ -100,7 +100,7 @@ impl Crank<'_> {
             Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => None,
             Manner::Timer(_) => return Ok(false),
         };
-        let mut task = self.new_task(message, start, handle);
+        let mut task = self.new_task(message, &start, handle);
         if handle.is_some() {
             task.undos.add_uncovered();
         }

@@ -9,7 +9,6 @@ use crate::actors::{ActorName, Place, RowName};
 use crate::apps::Program;
 use crate::branches::refuse_branch;
 use crate::crank::Crank;
-use crate::effects::Effects;
 use crate::encoding::{append, decode_own, encode};
 use crate::message::{Body, Handle, Manner, Start, Waiter};
 use crate::reader::{Answers, Halt, Reader, answered_twice, check_row, check_size};
@@ -23,7 +22,6 @@ use crate::{ActorId, Event, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX}
 /// A method's side of its crank.
 pub(crate) struct Writer<'a, 'k> {
     pub crank: &'a mut Crank<'k>,
-    pub effects: &'a mut Effects,
     pub task: &'a Task,
     pub program: &'a Program,
     pub actor: Address<'a>,
@@ -54,7 +52,8 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Destroy => return self.destroy(),
             Ask::Send(envelope) => {
-                self.effects.sent_one_way |= !self.effects.bookkeeping.is_on();
+                self.crank.work.effects.sent_one_way |=
+                    !self.crank.work.effects.bookkeeping.is_on();
                 self.send(envelope, Manner::OneWay)?;
             }
             Ask::Call { message, timeout_ms } => {
@@ -69,15 +68,15 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Fetch(request) => append(answer, &self.fetch(request)?),
             Ask::Together(count) => {
-                let next = self.task.next_call + self.effects.calls.len() as u32;
-                self.effects.party = next..next.saturating_add(count);
+                let next = self.task.next_call + self.crank.work.effects.calls.len() as u32;
+                self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
             Ask::Undo(envelope) => self.register_undo(envelope, None)?,
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::ClearUndo => {
-                self.effects.undos.clear();
-                self.effects.clear_undo = true;
+                self.crank.work.effects.undos.clear();
+                self.crank.work.effects.clear_undo = true;
             }
             Ask::SetTimer { at_ms, method, argument } => {
                 let envelope = Envelope { to: self.actor, method, argument };
@@ -87,8 +86,8 @@ impl Answers for Writer<'_, '_> {
                 append(answer, &self.cancel_timer(timer)?);
             }
             Ask::Random => {
-                self.effects.draws += 1;
-                let draw = (self.crank.work.seed, self.crank.id, self.effects.draws);
+                self.crank.work.effects.draws += 1;
+                let draw = (self.crank.work.seed, self.crank.id, self.crank.work.effects.draws);
                 let draw = blake3::hash(encode(&mut self.crank.work.scratch, &draw));
                 answer.extend_from_slice(draw.as_bytes());
             }
@@ -98,7 +97,7 @@ impl Answers for Writer<'_, '_> {
                 // Readers and their tokens know a split actor only by its own name.
                 let actor = ActorId::new(self.actor.actor_type, home_id(self.actor.id));
                 let (topic, data) = (topic.into(), Bytes::copy_from_slice(data));
-                self.effects.events.push(Event { actor, topic, data });
+                self.crank.work.effects.events.push(Event { actor, topic, data });
             }
             Ask::Return(result) => {
                 check_size("a result", result, VALUE_BYTES_MAX)?;
@@ -106,7 +105,7 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Undone(message) => self.declare_undone(message, question)?,
             Ask::Bookkeeping(is_on) => {
-                self.effects.bookkeeping.switch(is_on, self.crank.state.actors.writes());
+                self.crank.work.effects.bookkeeping.switch(is_on, self.crank.state.actors.writes());
                 return Ok(0);
             }
             Ask::Locate(actor) => append(answer, &self.locate(actor)?),
@@ -160,7 +159,8 @@ impl Writer<'_, '_> {
 
     fn send(&mut self, envelope: Envelope<'_>, manner: Manner) -> Result<(), Halt> {
         check_envelope(envelope)?;
-        self.effects.messages.push(self.crank.address(self.actor, envelope, manner, false));
+        let message = self.crank.address(self.actor, envelope, manner, false);
+        self.crank.work.effects.messages.push(message);
         Ok(())
     }
 
@@ -170,7 +170,7 @@ impl Writer<'_, '_> {
         to: Receiver,
         wake_after_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
-        let made = self.effects.calls.len();
+        let made = self.crank.work.effects.calls.len();
         // Ids are kept back for the undo calls.
         let ids_left = self.task.next_call < u32::MAX - 3 * TASK_CALLS_MAX as u32;
         if self.task.calls.len() + made >= TASK_CALLS_MAX || !ids_left {
@@ -181,13 +181,14 @@ impl Writer<'_, '_> {
         let alarm = wake_after_ms.map(|after_ms| {
             let head = &mut self.crank.state.head;
             let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
-            self.effects.alarms.push((due, Some(self.crank.alarm(Body::Wake(self.task.id, id)))));
+            let wake = self.crank.alarm(Body::Wake(self.task.id, id));
+            self.crank.work.effects.alarms.push((due, Some(wake)));
             due
         });
-        let party = &self.effects.party;
+        let party = &self.crank.work.effects.party;
         let party = if party.contains(&id.0) { CallId(party.start) } else { id };
         let covered = wait == Wait::Sleep;
-        self.effects.calls.push(OpenCall { id, wait, alarm, to, covered, party });
+        self.crank.work.effects.calls.push(OpenCall { id, wait, alarm, to, covered, party });
         Ok(id)
     }
 
@@ -197,12 +198,13 @@ impl Writer<'_, '_> {
         let waiter = Waiter::Task(self.task.id, call);
         let (key, delivery) = (self.crank.fetch_key(waiter), self.crank.id);
         let (app, request) = (self.program.manifest.name.clone(), Bytes::copy_from_slice(request));
-        self.effects.fetches.push((Fetch { key, delivery, app, request }, waiter));
+        self.crank.work.effects.fetches.push((Fetch { key, delivery, app, request }, waiter));
         Ok(call)
     }
 
     fn attach_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {
-        let Some(call) = self.effects.calls.last_mut().filter(|call| !call.covered) else {
+        let Some(call) = self.crank.work.effects.calls.last_mut().filter(|call| !call.covered)
+        else {
             return Err(Halt::violation("an undo was attached, but to no call that lacks one"));
         };
         call.covered = true;
@@ -212,19 +214,23 @@ impl Writer<'_, '_> {
 
     fn register_undo(&mut self, envelope: Envelope<'_>, call: Option<CallId>) -> Result<(), Halt> {
         check_envelope(envelope)?;
-        let kept = if self.effects.clear_undo { &[] } else { self.task.undos.list() };
-        if kept.len() + self.effects.undos.len() >= TASK_CALLS_MAX {
+        let kept = if self.crank.work.effects.clear_undo { &[] } else { self.task.undos.list() };
+        if kept.len() + self.crank.work.effects.undos.len() >= TASK_CALLS_MAX {
             let message = format!("a task may register at most {TASK_CALLS_MAX} undo calls");
             return Err(Halt::violation(message));
         }
         let message = Stored::new(encode(&mut self.crank.work.scratch, &envelope));
-        let others = kept.iter().chain(self.effects.undos.iter().map(|(_, undo)| undo));
+        let others = kept.iter().chain(self.crank.work.effects.undos.iter().map(|(_, undo)| undo));
         if others.map(|undo| undo.message.len()).sum::<usize>() + message.len() > UNDO_BYTES_MAX {
             let message =
                 format!("a task may register at most {UNDO_BYTES_MAX} bytes of undo calls");
             return Err(Halt::violation(message));
         }
-        self.effects.undos.push((Receiver::new(self.actor, envelope.to), Undo { message, call }));
+        self.crank
+            .work
+            .effects
+            .undos
+            .push((Receiver::new(self.actor, envelope.to), Undo { message, call }));
         Ok(())
     }
 
@@ -233,7 +239,8 @@ impl Writer<'_, '_> {
         let due = (at, self.crank.state.head.next_number());
         let (timer, caller) = (TimerId(due.1), Caller::Actor(self.actor));
         let start = Start { caller, envelope, manner: Manner::Timer(timer), after_effects: false };
-        self.effects.alarms.push((due, Some(self.crank.alarm(Body::Start(start)))));
+        let message = self.crank.alarm(Body::Start(start));
+        self.crank.work.effects.alarms.push((due, Some(message)));
         let due = encode(&mut self.crank.work.scratch, &due);
         self.crank.state.actors.write(self.name, Place::Timer(timer), Some(due));
         Ok(timer)
@@ -244,7 +251,7 @@ impl Writer<'_, '_> {
         let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
             return Ok(false);
         };
-        self.effects.alarms.push((decode_own(due.read()?)?, None));
+        self.crank.work.effects.alarms.push((decode_own(due.read()?)?, None));
         Ok(true)
     }
 
@@ -255,10 +262,10 @@ impl Writer<'_, '_> {
             return Err(Halt::violation(advice));
         }
         let (location, vat) = self.crank.state.nearest(actor);
-        self.effects.located.extend(vat);
+        self.crank.work.effects.located.extend(vat);
         if let Location::Branch(_) = location {
             // A branch passes on what it cannot decide, so a backlog for the home must hold requests back too.
-            self.effects.located.extend(self.crank.state.apps.vat_of(actor));
+            self.crank.work.effects.located.extend(self.crank.state.apps.vat_of(actor));
         }
         Ok(location)
     }
@@ -266,23 +273,23 @@ impl Writer<'_, '_> {
     /// A handler can speak only for effects that it knows of.
     fn declare_undone(&mut self, message: &str, question: &[u8]) -> Result<(), Halt> {
         check_size("an error's message", message, VALUE_BYTES_MAX)?;
-        let mut calls = self.task.calls.iter().chain(&self.effects.calls);
+        let mut calls = self.task.calls.iter().chain(&self.crank.work.effects.calls);
         if calls.any(|call| call.wait != Wait::Sleep) || open_start(&self.task.start)?.after_effects
         {
             return Err(Halt::violation(format!(
                 "{message}; the handler says that all is undone, but it has a call open, or was forwarded to after effects"
             )));
         }
-        self.effects.is_undone = true;
+        self.crank.work.effects.is_undone = true;
         self.spend_handle(question)
     }
 
     fn spend_handle(&mut self, question: &[u8]) -> Result<(), Halt> {
-        if self.task.answered || !self.effects.answer.is_empty() {
+        if self.task.answered || !self.crank.work.effects.answer.is_empty() {
             return Err(answered_twice());
         }
-        self.effects.answer.extend_from_slice(question);
-        self.effects.sent_before_answer = self.effects.messages.len();
+        self.crank.work.effects.answer.extend_from_slice(question);
+        self.crank.work.effects.sent_before_answer = self.crank.work.effects.messages.len();
         Ok(())
     }
 }

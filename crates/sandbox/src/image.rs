@@ -18,13 +18,30 @@ use crate::Fault;
 
 pub const WORD_BYTES: usize = 8;
 pub const LINE_BYTES: usize = 8 * WORD_BYTES;
-const CHECKSUM_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 8;
 
 type Line = [u8; LINE_BYTES];
 
 /// A waiting task: how the guest's memory and globals differ from the module's pristine image.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Image(pub Arc<[u8]>);
+
+impl Image {
+    /// The checksum that it ends with.
+    pub fn checksum(&self) -> u64 {
+        self.0.last_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
+
+    /// Whether it is as it was written, by this module. A run checks that by itself.
+    pub fn is_intact(&self, module_hash: &[u8; 32]) -> bool {
+        self.body(module_hash).is_some()
+    }
+
+    fn body(&self, module_hash: &[u8; 32]) -> Option<&[u8]> {
+        let (body, found) = self.0.split_last_chunk()?;
+        (*found == checksum(body, module_hash)).then_some(body)
+    }
+}
 
 /// Writes an image into a buffer that outlives it.
 pub struct ImageWriter<'a>(&'a mut Vec<u8>);
@@ -109,11 +126,7 @@ pub struct ImageReader<'a>(&'a [u8]);
 impl<'a> ImageReader<'a> {
     /// Returns the reader and the number of pages grown.
     pub fn new(image: &'a Image, module_hash: &[u8; 32]) -> Result<(Self, usize), Fault> {
-        let (body, found) = image.0.split_last_chunk::<CHECKSUM_BYTES>().ok_or_else(damaged)?;
-        if *found != checksum(body, module_hash) {
-            return Err(damaged());
-        }
-        let mut reader = Self(body);
+        let mut reader = Self(image.body(module_hash).ok_or_else(damaged)?);
         let pages_grown = reader.number()?;
         Ok((reader, pages_grown))
     }
@@ -159,8 +172,8 @@ impl<'a> ImageReader<'a> {
 }
 
 fn checksum(body: &[u8], module_hash: &[u8; 32]) -> [u8; CHECKSUM_BYTES] {
-    let seed = u32::from_le_bytes(*module_hash.first_chunk().expect("a hash is longer"));
-    (xxh3_64(body) as u32 ^ seed).to_le_bytes()
+    let seed = u64::from_le_bytes(*module_hash.first_chunk().expect("a hash is longer"));
+    (xxh3_64(body) ^ seed).to_le_bytes()
 }
 
 #[cold]

@@ -55,7 +55,7 @@ fn memory_put_back_as_it_was_is_not_in_the_image() {
          (memory.fill (i32.const 0) (i32.const 0) (local.get $length)) (return (i32.const 1))",
     );
     assert_eq!(guest.run(100_000).image(), guest.run(0).image());
-    assert_eq!(guest.run(0).image().0.len(), 7);
+    assert_eq!(guest.run(0).image().0.len(), 11);
 }
 
 #[test]
