@@ -15,10 +15,10 @@ use smallvec::SmallVec;
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::congestion::Load;
-use crate::encoding::{encode, take};
+use crate::encoding::{decode, encode, take};
 use crate::era::Tally;
 use crate::lookahead::Needs;
-use crate::message::{Body, Manner, Sender, Start};
+use crate::message::{Body, Letter, Manner, Sender, Start};
 use crate::parcel::{Frame, Parcel};
 use crate::prefetch::prefetch;
 use crate::rules::ENCODING;
@@ -355,16 +355,17 @@ impl Streams {
         matches!(message.lane.from, Sender::Vat(from) if self.slots.owner(from) == peer)
             && self.slots.owner(message.lane.to) == self.id
             && matches!(
-                message
-                    .open()
+                decode::<Letter<'_>>(message.letter.unchecked())
                     .map(|letter| letter.body)
                     .inspect(|it| needs.note(message.lane.to, it)),
-                Ok(Body::Reply(..)
-                    | Body::Start(Start {
-                        caller: Caller::Actor(_),
-                        manner: Manner::Call(_) | Manner::OneWay,
-                        ..
-                    }))
+                Some(
+                    Body::Reply(..)
+                        | Body::Start(Start {
+                            caller: Caller::Actor(_),
+                            manner: Manner::Call(_) | Manner::OneWay,
+                            ..
+                        })
+                )
             )
     }
 }

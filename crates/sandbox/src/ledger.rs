@@ -108,12 +108,11 @@ impl Ledger<'_> {
             if words.iter().fold(0, |any, word| any | u64::from_le_bytes(*word)) == 0 {
                 continue;
             }
-            for (word_index, word) in words.iter().enumerate() {
-                // A mark is the byte 1, so each set bit is one card.
-                let mut marks = u64::from_le_bytes(*word);
+            for (half, words) in words.as_chunks::<8>().0.iter().enumerate() {
+                let mut marks = bits_of(words);
                 while marks != 0 {
-                    let first_card = group_index * GROUP + word_index * 8;
-                    let start = (first_card + marks.trailing_zeros() as usize / 8) * CARD_BYTES;
+                    let card = group_index * GROUP + half * 64 + marks.trailing_zeros() as usize;
+                    let start = card * CARD_BYTES;
                     let end = (start + REACH_BYTES).min(memory_bytes);
                     match dirty.last_mut() {
                         Some(last) if start <= last.end => last.end = end,
@@ -135,4 +134,10 @@ impl Ledger<'_> {
     fn write(&mut self, address: usize, value: i64) {
         self.0[address..][..WORD_BYTES].copy_from_slice(&value.to_le_bytes());
     }
+}
+
+/// A bit for each of 64 marks. A mark is the byte 1, so one product gathers eight of them in its top byte.
+fn bits_of(words: &[[u8; 8]; 8]) -> u64 {
+    let gather = |word| u64::from_le_bytes(word).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    words.iter().rev().fold(0, |bits, word| bits << 8 | gather(*word))
 }

@@ -81,6 +81,7 @@ fn is_short_ascii(bytes: &[u8]) -> bool {
         })
     }
     match bytes.len() {
+        1..=3 => bytes[0] | bytes[bytes.len() / 2] | bytes[bytes.len() - 1] < 0x80,
         4..=8 => both_ends::<4>(bytes),
         9..=16 => both_ends::<8>(bytes),
         17..=32 => both_ends::<16>(bytes),
