@@ -136,7 +136,7 @@ impl Cursor<'_> {
         // Taken even where it is not wanted, or the kernel's lists of changes would only grow.
         let (delta, batch) = (self.kernel.checkpoint(), self.batch());
         let Some(sum) = &mut self.sum else { return Ok(()) };
-        delta.seal(sum);
+        delta.add_to(sum);
         let ours = sum.root();
         let differs = |theirs| format!("replay gives root {ours}, the history {theirs}");
         if let Some(theirs) = self.root.filter(|theirs| *theirs != ours) {

@@ -141,8 +141,7 @@ impl Delta {
     /// Encodes the changes, in the order of their keys, and moves `sum` from the last checkpoint's
     /// records to this one's.
     pub fn seal(self, sum: &mut RootSum) -> Vec<Record> {
-        let mut sealer = Sealer { sum, bytes: Vec::new(), spans: Vec::new(), scratch: Vec::new() };
-        self.sections.into_iter().for_each(|seal_section| seal_section(&mut sealer));
+        let sealer = self.encode(sum);
         let bytes = Bytes::from(sealer.bytes);
         let record = |(key, value): (_, Option<_>)| Record {
             key: bytes.slice(key),
@@ -153,6 +152,17 @@ impl Delta {
         records.sort_by(|a, b| (&a.key, a.value.is_none()).cmp(&(&b.key, b.value.is_none())));
         records.dedup_by(|later, earlier| later.key == earlier.key);
         records
+    }
+
+    /// Only moves `sum`, for one who wants the root and not the records.
+    pub fn add_to(self, sum: &mut RootSum) {
+        self.encode(sum);
+    }
+
+    fn encode(self, sum: &mut RootSum) -> Sealer<'_> {
+        let mut sealer = Sealer { sum, bytes: Vec::new(), spans: Vec::new(), scratch: Vec::new() };
+        self.sections.into_iter().for_each(|seal_section| seal_section(&mut sealer));
+        sealer
     }
 
     pub(crate) fn push<K: Field, V: Field>(
