@@ -22,6 +22,9 @@ const BATCH_OVERHEAD_BYTES: u64 = 128;
 /// change many, so this brings on a checkpoint too.
 const CHANGED_BYTES_MAX: u64 = 8 << 20;
 
+/// The usual work between two checkpoints is divided into so many shares.
+const SHARES: u64 = 256;
+
 /// Invariant: `previous <= kept <= keeping`, and every one of `sealed` is after `kept` and no later
 /// than `handed`.
 #[derive(Default)]
@@ -109,16 +112,20 @@ impl Keeper {
 
     /// Whether the next batch should ask for a checkpoint.
     ///
-    /// Kernels share a load evenly, so they would all reach the limit in the same second, time after time.
-    /// Each therefore takes its first checkpoint early, by a share of its own, and they stay out of step.
+    /// Kernels share a load evenly, so they would all reach a fixed limit in the same second, time after
+    /// time. Each checkpoint therefore has a limit of its own, from a half to one and a half of the usual.
+    /// An offset that is set only once does not last: a change of load brings the kernels back together.
     pub fn is_due(&self, kernel: KernelId, limits: &Limits) -> bool {
-        // Multiples of the golden ratio lie evenly, however many there are.
-        let early = if self.handed.0 == 0 { kernel.0.wrapping_mul(0x9e37_79b9) >> 24 } else { 0 };
-        let reached = |work: u64, limit: u64| work >= limit - limit / 256 * u64::from(early);
-        let factor = if self.unsealed == 0 { 1 } else { OVERDUE_FACTOR };
-        reached(self.bytes / factor, limits.checkpoint_bytes)
-            || reached(self.fuel / factor, limits.checkpoint_fuel)
-            || self.changed_bytes / factor >= CHANGED_BYTES_MAX
+        let share = match self.unsealed {
+            0 => SHARES / 2 + scatter(kernel, self.handed),
+            _ => SHARES * OVERDUE_FACTOR,
+        };
+        let reached = |work: u64, limit: u64| {
+            u128::from(work) * u128::from(SHARES) >= u128::from(limit) * u128::from(share)
+        };
+        reached(self.bytes, limits.checkpoint_bytes)
+            || reached(self.fuel, limits.checkpoint_fuel)
+            || reached(self.changed_bytes, CHANGED_BYTES_MAX)
     }
 
     /// Since when checkpoints have been queueing for the archive, if they are.
@@ -184,5 +191,36 @@ impl Keeper {
     /// beyond need, so that a follower that is a little behind is sent entries and not a checkpoint.
     pub fn expendable(&self, archived: BatchIndex) -> BatchIndex {
         self.previous.min(archived)
+    }
+}
+
+/// A number below [`SHARES`] that looks random.
+fn scatter(kernel: KernelId, last_checkpoint: BatchIndex) -> u64 {
+    let mix = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mixed = mix((u64::from(kernel.0) << 40) ^ last_checkpoint.0);
+    mix(mixed ^ (mixed >> 32)) >> (u64::BITS - SHARES.ilog2())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kernels_that_took_a_checkpoint_together_take_the_next_ones_at_different_times() {
+        const BATCHES_AN_INTERVAL: u64 = 1000;
+        let limits = Limits::default();
+        let mut counts = [0; 100];
+        for kernel in (0..64).map(KernelId) {
+            let mut keeper = Keeper { handed: BatchIndex(5000), ..Keeper::default() };
+            for step in 0..10 * BATCHES_AN_INTERVAL {
+                keeper.bytes += limits.checkpoint_bytes / BATCHES_AN_INTERVAL;
+                if keeper.is_due(kernel, &limits) {
+                    counts[(step * 10 / BATCHES_AN_INTERVAL) as usize] += 1;
+                    (keeper.bytes, keeper.handed) = (0, BatchIndex(5000 + step));
+                }
+            }
+        }
+        assert!(counts.iter().all(|&count| count <= 16), "{counts:?}");
+        assert!((580..=660).contains(&counts.iter().sum()), "{counts:?}");
     }
 }
