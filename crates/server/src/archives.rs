@@ -1,12 +1,14 @@
 //! The threads that keep checkpoints and history.
 //!
 //! Each kernel's archive takes its orders one at a time, on whichever thread is free. After each order
-//! it goes to the back of the line, so that one kernel's backlog holds up no other.
+//! it goes to the back of the line, so that one kernel's backlog holds up no other. Orders to
+//! seal or keep a checkpoint first pass the [`CheckpointQueue`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use crank_kernel::{KernelId, Sandbox};
 use crank_node::archive::{Order, Report};
@@ -15,6 +17,7 @@ use crank_node::{Event, Limits, Placement};
 use crank_storage::{Archive, ArchiveConfig, Folder, Handled, Reader, Store};
 use parking_lot::Mutex;
 
+use crate::checkpoint_queue::CheckpointQueue;
 use crate::crash::{catch_panic, fail};
 use crate::custody::Custody;
 use crate::inbox::Inbox;
@@ -32,7 +35,10 @@ pub struct Archives {
     seats: BTreeMap<KernelId, Arc<Mutex<Seat>>>,
     /// Holds each archive at most once.
     pool: Arc<Pool<Turn>>,
+    queue: Arc<Queue>,
 }
+
+type Queue = Mutex<CheckpointQueue<Turn>>;
 
 /// The histories of the replicas that are here, for any thread to read.
 #[derive(Clone)]
@@ -86,10 +92,12 @@ impl Archives {
             seats.insert(kernel, Arc::new(Mutex::new(Seat { idle, orders: VecDeque::new() })));
         }
         let (inbox, metrics) = (inbox.clone(), Arc::clone(metrics));
-        let work = move |turn: Turn, pool: &_| turn.take(pool, &inbox, &metrics);
+        let queue = Arc::new(Mutex::new(CheckpointQueue::new()));
+        let shared = Arc::clone(&queue);
+        let work = move |turn: Turn, pool: &_| turn.take(pool, &shared, &inbox, &metrics);
         let pool = Pool::start("archive", settings.threads.archives.min(seats.len()), work)?;
         let histories = Histories(Arc::new(readers));
-        Ok((Self { histories: histories.clone(), seats, pool }, histories))
+        Ok((Self { histories: histories.clone(), seats, pool, queue }, histories))
     }
 
     /// Passes on an order. Never blocks.
@@ -97,10 +105,19 @@ impl Archives {
         if matches!(order, Order::Load { .. } | Order::LookBeyond(_) | Order::Erase) {
             self.histories.0[&kernel].1.store(!matches!(order, Order::Erase), Relaxed);
         }
+        if matches!(order, Order::Seal { .. }) {
+            self.queue.lock().note_checkpoint(kernel, Instant::now());
+        }
+        // Ticks come here too, so the queue moves on even if all that is running has stalled.
+        submit(self.take_or_queue(kernel, order), &self.pool, &self.queue);
+    }
+
+    /// Takes the archive for an order if it is idle, and otherwise leaves the order for it.
+    fn take_or_queue(&self, kernel: KernelId, order: Order) -> Option<Turn> {
         let mut seat = self.seats[&kernel].lock();
         if let Some(archive) = seat.idle.take() {
             let seat = Arc::clone(&self.seats[&kernel]);
-            return self.pool.submit(Turn { kernel, archive, order, seat });
+            return Some(Turn { kernel, archive, order, seat });
         }
         let needless = match order {
             // Ticks that had piled up would come all at once, and pass for seconds without an answer.
@@ -111,11 +128,30 @@ impl Archives {
         if !needless {
             seat.orders.push_back(order);
         }
+        None
+    }
+}
+
+/// Hands the threads a new turn, unless it must wait in the queue, and those in the queue that may begin.
+fn submit(turn: Option<Turn>, pool: &Pool<Turn>, queue: &Queue) {
+    let (mut queue, now) = (queue.lock(), Instant::now());
+    match turn {
+        Some(turn) if turn.is_for_checkpoint() => queue.push(turn.kernel, now, turn),
+        Some(turn) => pool.submit(turn),
+        None => {}
+    }
+    while let Some(turn) = queue.begin(now) {
+        pool.submit(turn);
     }
 }
 
 impl Turn {
-    fn take(self, pool: &Pool<Self>, inbox: &Inbox, metrics: &Metrics) {
+    fn is_for_checkpoint(&self) -> bool {
+        matches!(self.order, Order::Seal { .. } | Order::Keep(_))
+    }
+
+    fn take(self, pool: &Pool<Self>, queue: &Queue, inbox: &Inbox, metrics: &Metrics) {
+        let was_queued = self.is_for_checkpoint();
         let Self { kernel, mut archive, order, seat } = self;
         let handled = match catch_panic(|| archive.handle(order)) {
             Ok(Ok(handled)) => handled,
@@ -131,11 +167,16 @@ impl Turn {
         for report in handled.reports {
             inbox.report(kernel, Event::Archive(kernel, report));
         }
-        let mut waiting = seat.lock();
+        if was_queued {
+            queue.lock().finish();
+        }
+        let (mut waiting, mut next) = (seat.lock(), None);
         match waiting.orders.pop_front() {
-            Some(order) => pool.submit(Self { kernel, archive, order, seat: Arc::clone(&seat) }),
+            Some(order) => next = Some(Self { kernel, archive, order, seat: Arc::clone(&seat) }),
             None => waiting.idle = Some(archive),
         }
+        drop(waiting);
+        submit(next, pool, queue);
     }
 }
 
@@ -195,10 +236,11 @@ mod tests {
         let idle = Some(Box::new(Archive::new(config, Arc::new(PanicsOnce::default()))));
         let seat = Arc::new(Mutex::new(Seat { idle, orders: VecDeque::new() }));
         let pool = Pool::start("archive", 0, |_: Turn, _: &_| {}).unwrap();
+        let queue = Mutex::new(CheckpointQueue::new());
         let load = || {
             let archive = seat.lock().idle.take().expect("the archive came back");
             let (order, seat) = (Order::Load { at_least: BatchIndex(0) }, Arc::clone(&seat));
-            Turn { kernel, archive, order, seat }.take(&pool, &inbox, &Metrics::default());
+            Turn { kernel, archive, order, seat }.take(&pool, &queue, &inbox, &Metrics::default());
             match mail[0].try_iter().last() {
                 Some(Mail::Event(Event::Archive(_, report))) => format!("{report:?}"),
                 _ => panic!("there is no report"),

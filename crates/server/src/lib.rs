@@ -22,6 +22,7 @@
 
 mod archives;
 mod catalog;
+mod checkpoint_queue;
 mod compiler;
 mod control;
 mod crash;
