@@ -126,12 +126,16 @@ struct OpenPage {
     clock: (Time, Time),
 }
 
+/// A page's number, high byte first. New pages then come last among a checkpoint's records, and storage
+/// need not write the older ones again when it merges.
+type PageKey = [u8; 8];
+
 pub(crate) struct Keys {
     window_ms: u64,
     running: HashedTable<KeyDigest, Running>,
     /// Those that ended in the batch under way, and wait for its hash. Empty between batches.
     ended: BTreeMap<KeyDigest, (Running, BatchIndex, Outcome)>,
-    pages: Table<u64, Page>,
+    pages: Table<PageKey, Page>,
     open: Register<(), OpenPage>,
     /// Derived: from the start of each key's digest to the low half of its page's number.
     index: Index,
@@ -143,11 +147,11 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub fn restore(window_ms: u64, saved: &mut Saved) -> Result<Self, Fault> {
-        let pages = Table::<u64, Page>::restore(Section::KeyPages, saved)?;
+        let pages = Table::<PageKey, Page>::restore(Section::KeyPages, saved)?;
         let open = saved.take::<(), OpenPage>(Section::OpenKeyPage)?.remove(&());
         let open = Register::new(Section::OpenKeyPage, (), open);
         let mut index = Index::new();
-        let full = pages.range(..).map(|(number, page)| (*number, page.items()));
+        let full = pages.range(..).map(|(key, page)| (u64::from_be_bytes(*key), page.items()));
         for (number, items) in full.chain([(open.number, Items(&open.pieces))]) {
             items.tags(&index)?.into_iter().for_each(|tag| index.add(tag, number as u32));
         }
@@ -158,7 +162,10 @@ impl Keys {
             open,
             index,
             soonest: Time(0),
-            expiry: pages.range(..).map(|(number, page)| (page.latest, *number)).collect(),
+            expiry: pages
+                .range(..)
+                .map(|(key, page)| (page.latest, u64::from_be_bytes(*key)))
+                .collect(),
             pages,
         })
     }
@@ -211,7 +218,7 @@ impl Keys {
             let items = match (self.open.number as u32).wrapping_sub(low) {
                 0 => Items(&self.open.pieces),
                 age => {
-                    let page = self.pages.get(&(self.open.number - u64::from(age)));
+                    let page = self.pages.get(&(self.open.number - u64::from(age)).to_be_bytes());
                     page.expect("the index names only pages that are kept").items()
                 }
             };
@@ -294,7 +301,7 @@ impl Keys {
         }
         self.expiry.insert((latest, number));
         self.soonest = self.soonest.min(latest);
-        self.pages.insert(number, Page { latest, items: Stored::new(items) });
+        self.pages.insert(number.to_be_bytes(), Page { latest, items: Stored::new(items) });
         Ok(())
     }
 
@@ -309,7 +316,8 @@ impl Keys {
                 break;
             }
             self.expiry.pop_first();
-            let page = self.pages.remove(&number).expect("only kept pages are due to expire");
+            let page = self.pages.remove(&number.to_be_bytes());
+            let page = page.expect("only kept pages are due to expire");
             for tag in page.items().tags(&self.index)? {
                 self.index.remove(tag, number as u32);
             }
@@ -401,7 +409,7 @@ impl Part for Keys {
         listing.unsaved("Keys::expiry", || expiry);
         listing.unsaved("whether Keys::soonest holds", || expiry.iter().all(|it| it.0 >= *soonest));
         listing.unsaved("the size of Keys::index, and how many keys it finds", || {
-            let full = pages.range(..).map(|(number, page)| (*number, page.items()));
+            let full = pages.range(..).map(|(key, page)| (u64::from_be_bytes(*key), page.items()));
             let found = full.chain([(open.number, Items(&open.pieces))]).map(|(number, items)| {
                 let tags = items.tags(index).unwrap_or_default().into_iter();
                 tags.filter(|&tag| index.get_all(tag).any(|it| it == number as u32)).count()

@@ -182,9 +182,8 @@ impl Archive {
             let is_damaged =
                 |layer: &Layer| layer.pieces.iter().any(|id| self.damaged.contains(id));
             let floor = layers.iter().rposition(is_damaged).map_or(0, |damaged| damaged + 1);
-            let Some(start) = merge::due(&layers[floor..]).map(|start| floor + start) else {
-                break;
-            };
+            let due = merge::due(self.config.kernel, &layers[floor..]);
+            let Some(start) = due.map(|start| floor + start) else { break };
             match merge::merge(layers, start, self.config.tuning.piece_bytes, &*self.store) {
                 Ok(merged) => {
                     self.remark(if start == 0 { Remark::MergedAll } else { Remark::MergedNewest });

@@ -3,36 +3,49 @@
 //! Most bytes are idempotency keys, written once and removed a quarter of an hour later. Merging gains
 //! nothing until the removal meets the key, so it is done as seldom as two bounds allow:
 //!
-//! - **Few layers.** [`FAN_IN`] layers of one tier become one of the next, so `n` checkpoints leave at
-//!   most `7 log8 n` layers.
-//! - **Little garbage.** All layers become one when those above the oldest outweigh it, or have removed
-//!   half as many records as it holds. Only then can removals be forgotten.
+//! - **Few layers.** About eight layers of one tier become one of the next, so `n` checkpoints leave about
+//!   `7 log8 n` layers at most.
+//! - **Little garbage.** All layers become one when those above the oldest about outweigh it, or have removed
+//!   about half as many records as it holds. Only then can removals be forgotten.
 //!
-//! The rule looks at the records alone, so replicas end up with the same pieces and can mend each other's.
+//! Kernels under an even load would all merge at the same checkpoint, so these bounds differ among them by
+//! up to a quarter. The rule looks only at the kernel's number and the records, so replicas end up with the
+//! same pieces and can mend each other's.
+//!
+//! A piece in whose range no other layer has a key is taken over as it is. Records that are added in the
+//! order of their keys and never changed, as idempotency keys are, are thus not written again at every merge.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use bytes::Bytes;
-use crank_kernel::Record;
+use crank_kernel::{KernelId, Record};
 
-use super::layer::Cursor;
-use super::{CheckpointError, Layer, Pieces};
+use super::layer::{Cursor, Writer};
+use super::piece::Contents;
+use super::{CheckpointError, Layer, PieceId, Pieces};
 use crate::{Damage, Store};
 
-const FAN_IN: usize = 8;
+/// How many layers are merged at once, by the kernel's number. The first is their mean.
+const FAN_INS: [u64; 5] = [8, 6, 9, 7, 10];
+
+/// A piece that is under this part of the usual size is written again, to join it to its neighbours.
+const SMALL_PIECE_PART: usize = 4;
 
 /// If a merge is due: the first of the layers to merge with all that follow it.
-pub(crate) fn due(layers: &[Layer]) -> Option<usize> {
+pub(crate) fn due(kernel: KernelId, layers: &[Layer]) -> Option<usize> {
     let (base, above) = layers.split_first()?;
     let newest = above.last()?;
+    let fan_in = FAN_INS[kernel.0 as usize % FAN_INS.len()];
+    let bound = |usual: u64| usual.saturating_mul(fan_in) / FAN_INS[0];
     let total = |part: fn(&Layer) -> u64| above.iter().map(part).fold(0, u64::saturating_add);
-    if total(|layer| layer.bytes) >= base.bytes || total(|layer| layer.removals) > base.records / 2
+    if total(|layer| layer.bytes) >= bound(base.bytes)
+        || total(|layer| layer.removals) > bound(base.records / 2)
     {
         return Some(0);
     }
     let alike = above.iter().rev().take_while(|layer| layer.tier == newest.tier).count();
-    (alike >= FAN_IN).then_some(layers.len() - alike)
+    (alike as u64 >= fan_in).then_some(layers.len() - alike)
 }
 
 /// Writes the layer that stands for `layers[start..]`.
@@ -43,10 +56,27 @@ pub(crate) fn merge(
     store: &dyn Store,
 ) -> Result<Layer, CheckpointError> {
     let pieces: Pieces<'_> = &|id| store.get(&id.name());
-    let records = Merged::new(&layers[start..], pieces)?
-        .filter(|record| start > 0 || !matches!(record, Ok(Record { value: None, .. })));
-    let layer = Layer::write(records, piece_bytes, |id, file| Ok(store.put(&id.name(), file)?))?;
-    Ok(Layer { tier: layers[start].tier.saturating_add(1), ..layer })
+    let put = |(id, file): (PieceId, Bytes)| store.put(&id.name(), file);
+    let keeps_removals = start > 0;
+    let may_stay = |piece: &Contents| {
+        piece.bytes >= (piece_bytes / SMALL_PIECE_PART) as u64
+            && (keeps_removals || piece.removals == 0)
+    };
+    let mut merged = Merged::new(&layers[start..], pieces)?;
+    let mut writer = Writer::new(piece_bytes);
+    loop {
+        let filled = match merged.take_piece(may_stay)? {
+            Some((id, contents)) => writer.push_piece(id, &contents),
+            None => match merged.next().transpose()? {
+                Some(record) if keeps_removals || record.value.is_some() => writer.push(&record),
+                Some(_) => None,
+                None => break,
+            },
+        };
+        filled.map(put).transpose()?;
+    }
+    writer.cut().map(put).transpose()?;
+    Ok(Layer { tier: layers[start].tier.saturating_add(1), ..writer.finish() })
 }
 
 /// The newest record for each key in some layers, in the order of the keys.
@@ -74,6 +104,24 @@ impl<'a> Merged<'a> {
         Ok(())
     }
 
+    /// Takes a whole piece, if the next records are those of one and it passes a test.
+    fn take_piece(
+        &mut self,
+        test: impl Fn(&Contents) -> bool,
+    ) -> Result<Option<(PieceId, Contents)>, CheckpointError> {
+        let Some(&Reverse((_, place, _))) = self.heads.peek() else { return Ok(None) };
+        let Some(&(id, ref rows)) = self.cursors[place].opened() else { return Ok(None) };
+        let contents = rows.contents()?;
+        let heads_within = self.heads.iter().filter(|Reverse((key, ..))| *key <= contents.last_key);
+        if heads_within.count() > 1 || !test(&contents) {
+            return Ok(None);
+        }
+        self.heads.pop();
+        self.cursors[place].skip_piece();
+        self.advance(place, Some(&contents.last_key))?;
+        Ok(Some((id, contents)))
+    }
+
     fn take(&mut self) -> Result<Option<Record>, CheckpointError> {
         let Some(Reverse((key, place, value))) = self.heads.pop() else { return Ok(None) };
         self.advance(place, Some(&key))?;
@@ -92,5 +140,73 @@ impl Iterator for Merged<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.take().transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::MemoryStore;
+
+    const PIECE_BYTES: usize = 256;
+
+    type Changes = BTreeMap<u32, Option<u64>>;
+
+    fn records(changes: &Changes) -> Vec<Record> {
+        let record = |(key, value): (&u32, &Option<u64>)| Record {
+            key: key.to_be_bytes().to_vec().into(),
+            value: value.map(|value| value.to_be_bytes().to_vec().into()),
+        };
+        changes.iter().map(record).collect()
+    }
+
+    fn write(changes: &Changes, store: &MemoryStore) -> Layer {
+        let (layer, files) = Layer::draft(records(changes), PIECE_BYTES);
+        files.into_iter().for_each(|file| store.put(&PieceId::of(&file).name(), file).unwrap());
+        layer
+    }
+
+    #[test]
+    fn records_that_are_only_added_at_the_end_are_not_written_again() {
+        let store = MemoryStore::default();
+        let changed_and_added = |round: u32| {
+            let keys = (0..10).chain(1000 * round..1000 * (round + 1)).chain([u32::MAX]);
+            write(&keys.map(|key| (key, Some(round.into()))).collect(), &store)
+        };
+        let layers: Vec<_> = (1..=4).map(changed_and_added).collect();
+        let before = store.files().len();
+        let merged = merge(&layers, 0, PIECE_BYTES, &store).unwrap();
+        let written = store.files().len() - before;
+        assert!(merged.pieces.len() > 200 && written <= 10, "{written} pieces were written");
+    }
+
+    #[test]
+    fn a_merged_layer_holds_and_counts_the_newest_records() {
+        for seed in 0..500 {
+            let (mut random, store) = (fastrand::Rng::with_seed(seed), MemoryStore::default());
+            let (mut layers, mut newest) = (Vec::new(), Changes::new());
+            let start = random.usize(..2);
+            for place in 0..5 {
+                let mut changes = Changes::new();
+                for _ in 0..3 {
+                    let (first, removals) = (random.u32(..600), random.choice([0, 1, 20]).unwrap());
+                    for key in first..first + random.u32(1..80) {
+                        changes.insert(key, (random.u8(..20) >= removals).then(|| random.u64(..)));
+                    }
+                }
+                layers.push(write(&changes, &store));
+                newest.extend(changes.into_iter().filter(|_| place >= start));
+            }
+            newest.retain(|_, value| start > 0 || value.is_some());
+
+            let merged = [merge(&layers, start, PIECE_BYTES, &store).unwrap()];
+            let pieces: Pieces<'_> = &|id| store.get(&id.name());
+            let found: Vec<_> = Merged::new(&merged, pieces).unwrap().map(Result::unwrap).collect();
+            assert_eq!(found, records(&newest), "seed {seed}");
+            let counts = |layer: &Layer| (layer.bytes, layer.records, layer.removals);
+            assert_eq!(counts(&merged[0]), counts(&write(&newest, &store)), "seed {seed}");
+        }
     }
 }

@@ -20,8 +20,17 @@ pub struct PieceId(Hash);
 pub(super) struct Draft(Vec<u8>);
 
 /// What is left to read of a piece.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Rows(Bytes);
+
+/// What a piece holds, counted as a [`Layer`](super::Layer) does.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub bytes: u64,
+    pub records: u64,
+    pub removals: u64,
+    pub last_key: Bytes,
+}
 
 impl PieceId {
     /// The id of the piece in a file.
@@ -68,6 +77,20 @@ impl Rows {
         let file = pieces(id)?.filter(|file| id.names(file)).ok_or(CheckpointError::Piece(id))?;
         let packed: Bytes = envelope::unwrap(KIND, &file)?;
         Ok(Self(envelope::unpack(&packed, envelope::UNPACKED_BYTES_MAX)?))
+    }
+
+    /// Goes through all the rows, and checks their order.
+    pub fn contents(&self) -> Result<Contents, Damage> {
+        let mut contents = Contents { bytes: self.0.len() as u64, ..Contents::default() };
+        let (mut rest, mut last) = (&self.0[..], None);
+        while !rest.is_empty() {
+            let (key, value): Row<'_>;
+            ((key, value), rest) = postcard::take_from_bytes(rest).map_err(Damage::new)?;
+            Damage::unless(last.replace(key) < Some(key), "its records are out of order")?;
+            contents.records += 1;
+            contents.removals += u64::from(value.is_none());
+        }
+        Ok(Contents { last_key: self.0.slice_ref(last.unwrap_or_default()), ..contents })
     }
 
     pub fn take(&mut self) -> Result<Option<Record>, Damage> {
