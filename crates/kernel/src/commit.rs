@@ -57,16 +57,12 @@ impl Crank<'_> {
     }
 
     /// Whether the run that has just ended would feed something that is over its limit.
-    pub fn overload(&self) -> Result<Option<Problem>, Fault> {
-        let Effects { messages, answer, located, .. } = &self.work.effects;
-        let forward = match (!answer.is_empty()).then(|| decode_own(answer)).transpose()? {
-            Some(Ask::Forward(envelope)) => self.state.apps.vat_of(envelope.to),
-            _ => None,
-        };
+    pub fn overload(&self) -> Option<Problem> {
+        let Effects { messages, forwarded_to, located, .. } = &self.work.effects;
         let vats = messages
             .iter()
             .map(|message| message.lane.to)
-            .chain(forward)
+            .chain(*forwarded_to)
             .chain(located.iter().copied());
         // The request's own vat had room when it came in, and it is part of that backlog itself.
         let mut others = vats.filter(|vat| *vat != self.vat);
@@ -75,7 +71,7 @@ impl Crank<'_> {
         let is_stuck = |vat| messages.iter().any(|sent| mail.is_stuck_between(sent.lane.to, vat));
         let stuck = || located.iter().find(|vat| is_stuck(**vat)).map(|vat| (*vat, "vat"));
         let overloaded = others.find_map(|vat| Some((vat, mail.overload(vat)?))).or_else(stuck);
-        Ok(overloaded.map(|(vat, what)| mail.turn_away(vat, what)))
+        overloaded.map(|(vat, what)| mail.turn_away(vat, what))
     }
 
     pub fn roll_back(&mut self) {

@@ -110,7 +110,7 @@ impl Crank<'_> {
         let name = ActorName::new(self.vat, to);
         let run = self.run(&task, &program, to, &name, start.cause())?;
         let problem = match &run.end {
-            Ok(_) => self.overload()?,
+            Ok(_) => self.overload(),
             Err(Failure { kind: FailureKind::BadArgument, message }) => {
                 Some(Problem::new(Code::BadArgument, message))
             }

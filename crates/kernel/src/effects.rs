@@ -31,6 +31,8 @@ pub(crate) struct Effects {
     /// The encoded `Return` or `Forward`, or nothing. It becomes a message only at the commit,
     /// since it must say whether the handler had effects.
     pub answer: Vec<u8>,
+    /// The vat that a `Forward` is for.
+    pub forwarded_to: Option<VatId>,
     /// How many of `messages` were sent before the answer.
     pub sent_before_answer: usize,
     /// How many random numbers were drawn.
@@ -48,6 +50,7 @@ impl Effects {
         self.undos.clear();
         self.answer.clear();
         self.located.clear();
+        self.forwarded_to = None;
         self.bookkeeping = Bookkeeping::default();
         (self.clear_undo, self.sent_one_way, self.is_undone) = (false, false, false);
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);

@@ -113,6 +113,7 @@ impl Answers for Writer<'_, '_> {
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
                 self.spend_handle(question)?;
+                self.crank.work.effects.forwarded_to = self.crank.state.apps.vat_of(envelope.to);
             }
         }
         Ok(EFFECT_FUEL)
