@@ -29,6 +29,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
+- [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
 
