@@ -126,6 +126,11 @@ class Node:
         os.kill(self.pid, signal.SIGKILL)
         wait_for("a node to end", self._has_ended)
 
+    def stop(self):
+        """Lets it exit by itself."""
+        os.kill(self.pid, signal.SIGTERM)
+        wait_for("a node to end", self._has_ended)
+
     def _has_ended(self):
         """Its ports and its folder's lock are free only once its last thread is a zombie."""
         try:

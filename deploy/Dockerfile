@@ -9,12 +9,14 @@ FROM rust:1.95-bookworm AS crank
 WORKDIR /source
 COPY . .
 COPY --from=console /source/console/dist console/dist
-RUN cargo build --release --locked --package crank
+# As `cargo xtask build` does it.
+ENV RUSTFLAGS="-Cprofile-use=/source/crates/cli/crank.profdata -Cllvm-args=-no-pgo-warn-mismatch"
+RUN cargo build --profile optimised --target host-tuple --locked --package crank
 
 FROM debian:bookworm-slim
 # For the shared store, and the servers that actors call.
 COPY --from=crank /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=crank /source/target/release/crank /usr/local/bin/
+COPY --from=crank /source/target/*/optimised/crank /usr/local/bin/
 RUN install --directory --owner 7401 --group 7401 /var/lib/crank
 USER 7401:7401
 # The node makes its own folder inside the volume, since it must own that and find it empty.

@@ -62,6 +62,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 
 - [The shell](the-shell.md): its threads, its allocator and its panics.
 - [Threads and wake-ups](threads-and-wake-ups.md): what a batch costs outside the kernel.
+- [Compiler options](compiler-options.md): what link-time and profile-guided optimisation gain, and what they cost a build.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [Streams at scale](streams-at-scale.md): pacing against couriers on 320 machines, and how the bottleneck moved.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.

@@ -6,6 +6,7 @@ mod demo;
 mod dependencies;
 mod fuzz;
 mod planted;
+mod profile;
 mod shell;
 mod test;
 mod tools;
@@ -30,6 +31,8 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Plant known bugs in a scratch copy, and see how many seeds the simulator needs to find each
     Planted(planted::Options),
+    /// Count where crank spends its work under a mix of loads, for `build` to optimise by
+    Profile(profile::Options),
     /// Run whole clusters from seeds, through storms of faults, and check every promise
     Sim(tools::Options),
     /// Run everything that CI runs: format, lints and all tests
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         Task::Dependencies(options) => options.run(),
         Task::Fuzz(options) => options.run(),
         Task::Planted(options) => options.run(),
+        Task::Profile(options) => options.run(),
         Task::Sim(options) => options.simulate(),
         Task::Test(options) => options.run(),
     };
