@@ -29,6 +29,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Tracking changes](tracking-changes.md): checkpoints that do not stop the cranks.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
+- [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
 
@@ -61,6 +62,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 
 - [The shell](the-shell.md): its threads, its allocator and its panics.
 - [Threads and wake-ups](threads-and-wake-ups.md): what a batch costs outside the kernel.
+- [Compiler options](compiler-options.md): what link-time and profile-guided optimisation gain, and what they cost a build.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [Streams at scale](streams-at-scale.md): pacing against couriers on 320 machines, and how the bottleneck moved.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.
