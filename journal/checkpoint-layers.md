@@ -46,6 +46,7 @@ exact. Times are from one run on a badly overloaded machine.
 
 Merges run inside `Keep`, so the archive answers nothing else meanwhile. The crank loop does not wait for it, unless several
 checkpoints back up. At ten times this state a full merge should be done a piece at a time between other orders.
+[Slow seconds](slow-seconds.md) tells how merges were later spread over time, and how keys were kept out of them.
 
 ## What went wrong
 

@@ -50,7 +50,7 @@ pub struct Limits {
     pub batch_bytes: usize,
     /// The fuel budget that each batch is given.
     pub batch_fuel: u64,
-    /// A checkpoint is taken once the batches since the last one are this large...
+    /// A checkpoint is taken once the batches since the last one are this large, on average...
     pub checkpoint_bytes: u64,
     /// ...or have spent this much fuel, which bounds the time that a restart takes.
     pub checkpoint_fuel: u64,
