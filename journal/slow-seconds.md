@@ -66,4 +66,7 @@ On a shared machine, `bench/run steady --key-window-ms 60000 --seconds 420` held
 - A long interval can leave entries in the log's oldest files, which raft-engine then moves. That took 0.5 to 0.8 s on its own thread, once a node in each run,
   and did not happen before. Its effect on the p99 could not be told from that of the checkpoints.
 - One kernel may have half as much again to replay after a restart, though a node's kernels together have about the same. Restarts were not timed.
-- A merge of a very large state still holds that kernel's archive throughout, and a kernel whose archive is three checkpoints behind still stops outright.
+- A merge of a very large state still holds that kernel's archive throughout.
+
+A kernel whose archive is three checkpoints behind stops. On its way from two to three, its leader now leaves longer and longer pauses between batches, up to 400 ms.
+Taking fewer requests into each batch was considered instead, but at 500 batches a second even one request each would hardly slow a kernel at peak.

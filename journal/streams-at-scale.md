@@ -1,5 +1,7 @@
 # Streams between 64 kernels on small machines
 
+The couriers that this entry chose were later [deleted](the-beat.md).
+
 ## The problem
 
 Each leader has a packet for dozens of other leaders after every batch. Reckoned by hand at 45 µs a packet out and in, an ordinary leader would spend 43% of a core

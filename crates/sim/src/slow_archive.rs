@@ -123,6 +123,20 @@ fn a_follower_whose_archive_stalls_does_not_hold_on_to_its_whole_log() {
 }
 
 #[test]
+fn a_lone_replica_whose_archive_stalls_slows_down_before_it_stops() {
+    let mut cluster = Cluster::new(1);
+    cluster.stall_archive(NodeId(1));
+    let waits = std::iter::from_fn(|| {
+        let began = cluster.world.now();
+        (cluster.call(1) == 1).then(|| cluster.world.now() - began)
+    });
+    let waits: Vec<_> = waits.take(CALLS).collect();
+    for (least, most) in [(0, 20), (20, 100), (100, 400)] {
+        assert!(waits.iter().any(|wait| (ms(least)..ms(most)).contains(wait)), "{waits:?}");
+    }
+}
+
+#[test]
 fn a_lone_replica_whose_archive_stalls_refuses_input() {
     let mut cluster = Cluster::new(1);
     cluster.stall_archive(NodeId(1));

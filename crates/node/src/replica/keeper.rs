@@ -2,6 +2,8 @@
 //!
 //! The work is the archive's. This only knows what was ordered and what has been reported.
 
+use std::time::Duration;
+
 use crank_kernel::{BatchIndex, KernelId};
 
 use crate::archive::Checkpoint;
@@ -131,6 +133,22 @@ impl Keeper {
     /// Since when checkpoints have been queueing for the archive, if they are.
     pub fn behind_since(&self) -> Option<Instant> {
         self.behind_since
+    }
+
+    /// How long a leader should leave between two batches, so that it does not run into
+    /// [a stop](Self::is_backed_up) at full speed.
+    ///
+    /// That is nothing until the next checkpoint would stop the kernel. It then grows to `longest` with the square of the
+    /// work done towards that checkpoint.
+    pub fn pause(&self, limits: &Limits, longest: Duration) -> Duration {
+        if self.sealing < SEALS_IN_FLIGHT {
+            return Duration::ZERO;
+        }
+        let shares = |work: u64, limit: u64| work.saturating_mul(SHARES / OVERDUE_FACTOR) / limit;
+        let done = shares(self.bytes, limits.checkpoint_bytes)
+            .max(shares(self.fuel, limits.checkpoint_fuel))
+            .max(shares(self.changed_bytes, CHANGED_BYTES_MAX));
+        longest * done.min(SHARES).pow(2) as u32 / SHARES.pow(2) as u32
     }
 
     /// Whether the kernel must wait for the archive. It never waits for checkpoints that are held at

@@ -50,6 +50,7 @@ pub struct Lead {
     pub standstill: Standstill,
     /// When it last cut a batch, or served a read that needs heartbeats.
     stirred: Instant,
+    last_cut: Instant,
     /// The last batch that was told to take a checkpoint.
     checkpoint: BatchIndex,
     /// When the kernel's next timer falls due, or the beat that inputs or reads wait for.
@@ -108,6 +109,7 @@ impl Replica {
             progressed: now,
             standstill: Standstill::default(),
             stirred: now,
+            last_cut: now,
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
@@ -250,6 +252,11 @@ impl Replica {
             if !has_room || (lead.intake.is_empty() && !due && !pressure.runnable) {
                 break;
             }
+            let allowed = lead.last_cut + self.keeper.pause(&limits, cx.config.timing.election / 2);
+            if now < allowed {
+                wake = Some(allowed);
+                break;
+            }
             if let Err(next) = cx.beat.take(&limits, now)
                 && !pressure.runnable
             {
@@ -279,7 +286,7 @@ impl Replica {
             let members = (checkpoint || is_first).then(|| Members::clone(&self.members));
             let batch = Batch { members, time, fuel, seed, checkpoint, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
-            lead.stirred = cx.now.steady;
+            (lead.last_cut, lead.stirred) = (now, now);
             for (query, origin) in lead.reads.ride() {
                 self.executor.ask(last.next(), query, Asker::Client(origin));
             }
