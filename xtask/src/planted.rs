@@ -90,3 +90,21 @@ fn simulate(scratch: &Path, seeds: u64, faults: Option<&str>) -> Result<bool> {
     first.inspect(|(_, line)| println!("    {line:.220}"));
     Ok(first.is_some())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Planting them all takes too long for every change, so a stale patch would go unnoticed.
+    #[test]
+    fn every_planted_bug_still_applies() {
+        let mut stale = Vec::new();
+        for folder in ["crates/sim/planted", "crates/chaos/planted"] {
+            for file in fs::read_dir(root().join(folder)).unwrap() {
+                let mut check = command("git", &["apply", "--check"]);
+                stale.extend(read(check.arg(file.unwrap().path())).err().map(|it| it.to_string()));
+            }
+        }
+        assert!(stale.is_empty(), "plant these bugs anew:\n{}", stale.concat());
+    }
+}

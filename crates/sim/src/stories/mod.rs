@@ -130,7 +130,9 @@ impl goldenscript::Runner for Stage {
                 let up: Vec<_> = world.shape.node_ids().filter(|&id| world.is_up(id)).collect();
                 up.into_iter().for_each(|node| world.inform(node));
             }
-            Command::Locate(actors) => return Ok(actors.iter().map(|it| self.locate(it)).collect()),
+            Command::Locate(actors) => {
+                return Ok(actors.iter().map(|it| self.locate(it)).collect());
+            }
             Command::Wait(seconds) => self.wait(Duration::from_secs(*seconds)),
             Command::KeepBusy(node, seconds) => {
                 let until = world.now() + Duration::from_secs(*seconds);
