@@ -394,3 +394,7 @@ manifest, so `ed00d99` took its segments for ones that may have been given up, a
 upgrade a shop of 6,000 assets from Rust to TypeScript while a message waits that TypeScript lacks the fuel for. A branch that had failed to open answered a recall with
 nothing, so a sale of 60 out of 60 was refused. A merged branch's accounts became a dead letter that was too large to be kept. Such a message is now held back, as
 after a failed migration, until the next release or a `resume`. The other actors of its vat wait with it. Quotas, pauses and parking only ever delayed these messages.
+
+**A slow run could hold up other kernels while threads slept.** One thread is woken for several runs that look short. If the first had to compile a module,
+those behind it got another thread only when further runs came, and on a quiet node none come. An independent check found it by reading, and a test of the pool
+showed it. The node now looks every 10 ms while a run is out, and a thread is woken for each run that has waited that long.

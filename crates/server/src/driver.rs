@@ -22,6 +22,7 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::{Channel, Peers};
+use crate::pool::PATIENCE;
 use crate::runs::Runs;
 
 /// Mail that keeps coming must not keep the node from ever being polled.
@@ -54,6 +55,8 @@ pub struct Driver {
     waiting: FxHashMap<Ticket, Waiting>,
     waiting_bytes: usize,
     next_ticket: u64,
+    /// The runs that were handed out and have not come back.
+    runs_out: usize,
     /// Empty between rounds, and kept for their capacity.
     unflushed: Vec<(NodeId, Channel)>,
     replies: Vec<(Ticket, Reply)>,
@@ -84,6 +87,7 @@ impl Driver {
                 waiting: FxHashMap::default(),
                 waiting_bytes: 0,
                 next_ticket: 0,
+                runs_out: 0,
                 unflushed: Vec::new(),
                 replies: Vec::new(),
             };
@@ -97,6 +101,7 @@ impl Driver {
         loop {
             if letters.is_empty() {
                 let sleep = self.node.deadline() - Instant(STARTED.elapsed());
+                let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
                 mail.take(sleep, self.node.awaits_beat(), &mut letters);
             }
             let now = now();
@@ -111,7 +116,10 @@ impl Driver {
 
     fn open(&mut self, now: Now, letter: Mail) {
         match letter {
-            Mail::Event(event) => self.node.handle(now, event),
+            Mail::Event(event) => {
+                self.runs_out -= usize::from(matches!(event, Event::Ran(_)));
+                self.node.handle(now, event);
+            }
             Mail::Messages(from, messages, _allowance) => {
                 for message in messages {
                     self.node.handle(now, Event::Message(from, message));
@@ -183,7 +191,10 @@ impl Driver {
         for (to, channel) in self.unflushed.drain(..) {
             self.hands.peers.flush(to, channel);
         }
-        self.hands.runs.submit(runs);
+        self.runs_out += runs.len();
+        if self.runs_out > 0 {
+            self.hands.runs.submit(runs);
+        }
         let mut replies = std::mem::take(&mut self.replies);
         replies.drain(..).for_each(|(ticket, reply)| self.end(ticket, reply));
         self.replies = replies;

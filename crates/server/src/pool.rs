@@ -7,8 +7,12 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+
+/// A job that has waited for this long is behind a slow one, and is worth a thread of its own.
+pub const PATIENCE: Duration = Duration::from_millis(10);
 
 /// Starts jobs in the order that they came. Whoever submits them bounds the queue.
 pub struct Pool<J> {
@@ -18,7 +22,8 @@ pub struct Pool<J> {
 }
 
 struct Queue<J> {
-    jobs: VecDeque<J>,
+    /// Each with the time at which it came.
+    jobs: VecDeque<(Instant, J)>,
     sleepers: Vec<usize>,
 }
 
@@ -48,11 +53,13 @@ impl<J: Send + 'static> Pool<J> {
         self.submit_all([job], 1);
     }
 
-    /// Adds jobs, and wakes up to so many threads for them.
+    /// Adds jobs, and wakes up to so many threads for them, and one for each that has waited for [`PATIENCE`].
     pub fn submit_all(&self, jobs: impl IntoIterator<Item = J>, threads: usize) {
         let mut queue = self.queue.lock();
-        queue.jobs.extend(jobs);
-        let kept = queue.sleepers.len().saturating_sub(threads);
+        let now = Instant::now();
+        let overdue = queue.jobs.partition_point(|&(came, _)| now - came >= PATIENCE);
+        queue.jobs.extend(jobs.into_iter().map(|job| (now, job)));
+        let kept = queue.sleepers.len().saturating_sub(threads + overdue);
         let sleepers = queue.sleepers.split_off(kept);
         drop(queue);
         for sleeper in sleepers.into_iter().rev() {
@@ -62,13 +69,13 @@ impl<J: Send + 'static> Pool<J> {
 
     /// Takes the next job, if one waits and is wanted.
     pub fn next_if(&self, is_wanted: impl FnOnce(&mut J) -> bool) -> Option<J> {
-        self.queue.lock().jobs.pop_front_if(is_wanted)
+        self.queue.lock().jobs.pop_front_if(|(_, job)| is_wanted(job)).map(|(_, job)| job)
     }
 
     fn next(&self, thread: usize) -> J {
         let mut queue = self.queue.lock();
         loop {
-            if let Some(job) = queue.jobs.pop_front() {
+            if let Some((_, job)) = queue.jobs.pop_front() {
                 return job;
             }
             // These bells never ring by themselves, so a thread is on the list at most once.
@@ -76,4 +83,23 @@ impl<J: Send + 'static> Pool<J> {
             self.bells[thread].wait(&mut queue);
         }
     }
+}
+
+#[test]
+fn a_job_behind_a_slow_one_gets_a_thread_although_no_further_jobs_come() {
+    use std::sync::mpsc::channel;
+
+    type Job = Box<dyn FnOnce() + Send>;
+    let pool = Pool::start("test", 2, |job: Job, _: &_| job()).unwrap();
+    while pool.queue.lock().sleepers.len() < 2 {
+        std::thread::yield_now();
+    }
+    let ((_release, released), (finish, finished)) = (channel::<()>(), channel());
+    let slow: Job = Box::new(move || _ = released.recv());
+    pool.submit_all([slow, Box::new(move || finish.send(()).unwrap())], 1);
+    let is_done = (0..1_000).any(|_| {
+        pool.submit_all([], 0);
+        finished.recv_timeout(PATIENCE).is_ok()
+    });
+    assert!(is_done, "the job waits although a thread sleeps");
 }

@@ -5,7 +5,8 @@
 //!
 //! A beat brings many short runs at once, and waking a thread for each would cost about as much as the runs. So
 //! one thread is woken for each [`SLICE`] of work, and it wakes the node once for all that it did in that time.
-//! If a run that looked short is slow, the others wait only until the node's next event or its next runs.
+//! If a run that looked short is slow, the others of its slice wait for about [`PATIENCE`](crate::pool::PATIENCE):
+//! the node looks that often while any run is out, takes the results that were left, and has more threads woken.
 
 use std::io;
 use std::sync::Arc;
@@ -30,12 +31,10 @@ impl Runs {
         Pool::start("run", threads, move |run, pool: &_| perform_slice(run, pool, &inbox)).map(Self)
     }
 
-    /// Has runs performed, and the node told. Each call wakes a thread for runs that earlier ones left waiting.
+    /// Has runs performed, and the node told. Even a call with no runs wakes threads for those that have waited long.
     pub fn submit(&self, runs: Vec<Run>) {
-        if !runs.is_empty() {
-            let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
-            self.0.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
-        }
+        let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
+        self.0.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
     }
 }
 
