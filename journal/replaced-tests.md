@@ -265,3 +265,12 @@ Checked by someone who wrote neither. The verdicts rest on reading.
 |---|---|
 | The broken hold | *As strict*. The first firm's crank still fails against its will while the other firm is not open. The trade must end as `failed`, with the books whole and no hold open, and must now name the trap too. The cause is a panic and no longer a limit of the kernel, but both take the same path, and `tidewater-nine` keeps the old cause |
 | A branch as a party | *As strict*. All three placings are still tried, and the books checked. The old trades failed in `ctx.nearest`, which the new test calls on an open branch that has the rights, so without the kernel's refusal its order would succeed |
+
+## The guest's questions, and an image's checksum
+
+Checked by someone who changed neither test.
+
+| Test | Verdict |
+|---|---|
+| `the_bytes_are_postcards_at_every_length` | *Weaker in four cases, which were put back and pass*: a call with no timeout, long keys, a map's name of every length in a `Put`, and values of 300 to 400 bytes. It is stricter in that no ask may be passed over, and it has more asks and lengths of three bytes. The order of a message's fields is now written by the callers, so the kernel's tests check that and this one does not |
+| `memory_put_back_as_it_was_is_not_in_the_image` | *As strict*. The two images must still be equal, and hold nothing but three bytes of framing and the checksum. That grew from 4 bytes to 8, so the exact length went from 7 to 11 |

@@ -219,7 +219,7 @@ mod tests {
     #[test]
     fn the_bytes_are_postcards_at_every_length() {
         let text: String = ('a'..='z').cycle().take(17_000).collect();
-        let longs = (0..300).chain(16_375..16_390);
+        let longs = (0..400).chain(16_375..16_390);
         for (short, long) in longs.flat_map(|long| (0..130).map(move |short| (short, long))) {
             let (name, long) = (&text[..short], &text[1..=long]);
             let (key, value) = (&key::encode(name)[..], &encode(long)[..]);
@@ -235,22 +235,33 @@ mod tests {
                 question.flag(true);
                 question.number(u64::MAX >> (short / 3));
             };
+            let plain_call = |question: &mut Question| {
+                envelope(question);
+                question.flag(false);
+            };
+            let long_key = &key::encode(long)[..];
             let timeout_ms = Some(u64::MAX >> (short / 3));
             for (question, ask) in [
                 (written(Tag::SetRoot, |it| it.bytes(value)), Ask::SetRoot(value)),
                 (Question::of_row(Tag::Get, name, name), Ask::Get { map: name, key }),
-                (Question::of_put::<()>("m", name, None), Ask::Put { map: "m", key, value: None }),
+                (Question::of_row(Tag::Get, name, long), Ask::Get { map: name, key: long_key }),
                 (
-                    Question::of_put("m", name, Some(&long)),
-                    Ask::Put { map: "m", key, value: Some(value) },
+                    Question::of_put::<()>(name, long, None),
+                    Ask::Put { map: name, key: long_key, value: None },
+                ),
+                (
+                    Question::of_put(name, name, Some(&long)),
+                    Ask::Put { map: name, key, value: Some(value) },
                 ),
                 (written(Tag::Send, envelope), Ask::Send(message)),
                 (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
+                (written(Tag::Call, plain_call), Ask::Call { message, timeout_ms: None }),
                 (written(Tag::Undo, envelope), Ask::Undo(message)),
                 (Question::new(Tag::ClearUndo), Ask::ClearUndo),
                 (Question::new(Tag::Random), Ask::Random),
                 (written(Tag::Return, |it| it.value(long)), Ask::Return(value)),
                 (written(Tag::Forward, envelope), Ask::Forward(message)),
+                (written(Tag::Together, |it| it.number(2)), Ask::Together(2)),
                 (written(Tag::Together, |it| it.number(300)), Ask::Together(300)),
                 (written(Tag::AttachUndo, envelope), Ask::AttachUndo(message)),
                 (written(Tag::Locate, |it| it.address(to)), Ask::Locate(to)),
