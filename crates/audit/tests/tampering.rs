@@ -14,7 +14,8 @@ use crank_audit::{
 use crank_kernel::{
     Batch, BatchIndex, Command, Hash, Input, Kernel, KernelId, Members, NodeId, RootSum, Time,
 };
-use crank_node::archive::Recorded;
+use crank_node::archive::{Checkpoint, Recorded};
+use crank_storage::checkpoint::{MANIFEST, Manifest};
 use crank_storage::segment::{Segment, Span};
 use crank_storage::{MemoryStore, Reader, Signer, Statement, Store, Summary, envelope};
 use script::{SANDBOX, SPAN, script, settings};
@@ -66,6 +67,11 @@ impl Nodes {
                     |&node| signer(node).sign(&Statement::Checkpoint { kernel: id, digest, root });
                 let segment = segment.attested(root, signers.iter().map(sign).collect());
                 store.put(&segment.span().name(), segment.encode()).unwrap();
+                // An export takes segments for history only as far as a checkpoint confirms them.
+                let mut manifest = Manifest::genesis(id);
+                manifest.checkpoint = Checkpoint { batch: summary.batch, root };
+                manifest.summary = summary.clone();
+                store.put(MANIFEST, manifest.encode()).unwrap();
             }
             store
         };
@@ -79,6 +85,14 @@ impl Nodes {
     fn export(&self) -> MemoryStore {
         let store = MemoryStore::default();
         export(self, &store, &Progress::default()).unwrap();
+        // These nodes' checkpoints hold no state, and an export needs none.
+        let is_kept = |name: &str| !name.contains("checkpoints/");
+        store.files().retain(|name, _| is_kept(name));
+        edit_index(&store, |index| {
+            for listing in index["kernels"].as_array_mut().unwrap() {
+                listing["files"].as_object_mut().unwrap().retain(|name, _| is_kept(name));
+            }
+        });
         store
     }
 }
