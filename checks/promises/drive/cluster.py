@@ -50,7 +50,6 @@ class Cluster:
         flags = dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0, dir=self.folder / "dev", app=self.programs.app)
         flags |= {"checkpoint-bytes": 30_000, "key-window-ms": KEY_WINDOW_MS, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
         flags |= {"allow-outbound": self.witness} | ({"archive": self.store, "local-batches": 20} if story.archived else {})
-        flags |= {"packets": 10} if story.relayed else {}
         command = [self.programs.crank, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
         with open(self.folder / "dev.log", "w") as log:
             self.dev = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)

@@ -5,7 +5,8 @@ import signal
 import time
 from datetime import datetime
 
-from .client import poll
+from .client import call, poll
+from .market import fresh_key, id_of
 
 
 def kill_minority(stage):
@@ -92,6 +93,36 @@ def partition_one_way(stage):
             stage.linger()
         stage.heal()
         stage.recovered()
+
+
+def cut_between_leaders(stage):
+    """Two leaders cannot reach each other, so followers must carry their packets. Then those followers are killed."""
+
+    def leaders():
+        return {kernel: seen["leader"] for kernel, seen in stage.survey(stage.nodes).items() if kernel != "control"}
+
+    def cross():
+        stage.heal()
+        before = leaders()
+        pairs = [(a, b) for a in before for b in before if before[a] and before[b] and before[a] != before[b]]
+        if not pairs:
+            return None
+        near, far = stage.chance.choice(pairs)
+        ends, breaking = [before[near], before[far]], stage.chance.random() < 0.5
+        stage.record.add("fault", what="cut a link", nodes=ends, breaking=breaking)
+        stage.network.cut(ends[:1], ends[1:], breaking)
+        relay = call(stage.traffic.drills[near], "relay", {"path": [id_of(stage.traffic.drills[far])], "forward": False}, fresh_key())
+        stage.wait("notices", f"kernel {near} calls kernel {far} across a cut link", lambda: stage.traffic.submit(ends[0], relay)["status"] == 200)
+        after = leaders()
+        # Had either lead moved, the packets could have gone directly.
+        return [after.get(near), after.get(far)] == ends and [node for node in stage.groups[near] if node not in ends]
+
+    followers = stage.wait("notices", "followers carry packets", cross)
+    stage.linger(2)
+    stage.cluster.kill(*followers)
+    stage.cluster.start(*followers)
+    stage.linger()
+    stage.heal()
 
 
 def slow_a_leader(stage):

@@ -25,7 +25,6 @@ class Story:
     afterwards: tuple = ()
     secure: bool = False
     archived: bool = False
-    relayed: bool = False
 
 
 FAILURES = (
@@ -43,25 +42,25 @@ CHANGES = (
 # Between the changes, so that these meet groups that have moved.
 BETWEEN = (
     outages.kill_minority, outages.kill_majority, outages.partition, outages.slow_a_leader, outages.storm,
-    disks.wipe_minority, disks.roll_back_minority, disks.forget_by_old_disk, divergence.diverge_leader,
+    disks.wipe_minority, disks.roll_back_minority, disks.forget_by_old_disk, divergence.diverge_leader, outages.cut_between_leaders,
 )
-EVERY_FAULT = (*FAILURES, *CHANGES, changes.orders_outlast_a_crash)
+EVERY_FAULT = (*FAILURES, *CHANGES, changes.orders_outlast_a_crash, outages.cut_between_leaders)
 
 THREE = Story("three", 3, 3, 4, FAILURES, (disks.lose_most_disks, disks.leave_a_disk_out))
 FIVE = Story("five", 5, 5, 3, FAILURES, (disks.lose_most_disks, disks.leave_a_disk_out))
 # Groups of three on five nodes: some kernels fail while others go on, and some nodes only forward.
 SPREAD = Story("spread", 5, 3, 5, FAILURES, (contract.everything,))
-# As it would be run: TLS and tokens, history in a shared store, and so few packets that followers carry some.
-SECURE = Story("secure", 5, 3, 5, (*CHANGES, *BETWEEN, changes.orders_outlast_a_crash), (audit.audit_the_store, audit.try_forgeries), secure=True, archived=True, relayed=True)
+# As it would be run: TLS and tokens, and history in a shared store.
+SECURE = Story("secure", 5, 3, 5, (*CHANGES, *BETWEEN, changes.orders_outlast_a_crash), (audit.audit_the_store, audit.try_forgeries), secure=True, archived=True)
 # Groups of five, which can be healed while other members restart.
-ROOMY = Story("roomy", 6, 5, 3, (*CHANGES, *BETWEEN), relayed=True)
+ROOMY = Story("roomy", 6, 5, 3, (*CHANGES, *BETWEEN))
 
 FULL = (THREE, FIVE, SPREAD, SECURE, ROOMY)
 QUICK = (
     replace(THREE, faults=(disks.forget_by_old_disk, divergence.diverge_majority, disks.fail_a_sync, outages.kill_all)),
     replace(FIVE, faults=(divergence.diverge_leader, outages.wake_a_deposed_leader, disks.forget_by_wipe, disks.damage_everything), afterwards=(audit.try_forgeries,)),
     replace(SPREAD, faults=(outages.kill_majority, outages.jump_a_clock)),
-    replace(SECURE, faults=(changes.move_amid_kills, changes.heal_amid_kills, changes.upgrade_amid_kills, changes.orders_outlast_a_crash), afterwards=(audit.audit_the_store,)),
+    replace(SECURE, faults=(changes.move_amid_kills, changes.heal_amid_kills, changes.upgrade_amid_kills, changes.orders_outlast_a_crash, outages.cut_between_leaders), afterwards=(audit.audit_the_store,)),
 )
 
 
@@ -100,9 +99,6 @@ def tell(story, programs, folder, seed):
         stage.recovered()
         incidents.send_dead_letters(stage)
         traffic.start()
-        if story.relayed:
-            traffic.keep_load_running()
-            stage.wait("notices", "followers carry packets", lambda: any("followers now carry" in cluster.log(node).read_text(errors="replace") for node in cluster.ids))
         for fault in chance.sample(story.faults, len(story.faults)):
             traffic.keep_load_running()
             stage.linger(0.5)
