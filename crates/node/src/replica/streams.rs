@@ -62,6 +62,8 @@ struct Stream {
     resent: Option<(u64, Instant)>,
     /// The node that passes the packets on, and since when.
     relay: Option<(NodeId, Instant)>,
+    /// The peer's last known leader. The routes forget one whose connection closes, but a relay may still reach it.
+    receiver: Option<Leader>,
 }
 
 impl Streams {
@@ -165,7 +167,12 @@ impl Streams {
     /// A peer has a new leader, which may have missed anything.
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(stream) = self.streams.get_mut(&peer) {
-            (stream.resent, stream.probes, stream.relay) = (None, 0, None);
+            (stream.resent, stream.probes) = (None, 0);
+            // The same leader may have been found through the relay, which must then stay.
+            let receiver = cx.routes.leader(peer);
+            if std::mem::replace(&mut stream.receiver, receiver) != receiver {
+                stream.relay = None;
+            }
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
@@ -228,12 +235,13 @@ impl Streams {
 
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
         let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
-        match cx.routes.leader(peer) {
+        let lasts = cx.config.timing.election * RELAY_ELECTIONS;
+        let relay = stream.relay.filter(|(_, since)| cx.since(*since) < lasts);
+        match cx.routes.leader(peer).or(relay.and(stream.receiver)) {
             Some(receiver) => {
+                stream.receiver = Some(receiver);
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
-                let lasts = cx.config.timing.election * RELAY_ELECTIONS;
-                let relay = stream.relay.filter(|(_, since)| cx.since(*since) < lasts);
                 let sender = Leader { node: cx.config.me, term: self.term };
                 let body = Body::Stream { sender, receiver, packet };
                 cx.send(relay.map_or(receiver.node, |(node, _)| node), peer, body);
