@@ -398,3 +398,8 @@ after a failed migration, until the next release or a `resume`. The other actors
 **A slow run could hold up other kernels while threads slept.** One thread is woken for several runs that look short. If the first had to compile a module,
 those behind it got another thread only when further runs came, and on a quiet node none come. An independent check found it by reading, and a test of the pool
 showed it. The node now looks every 10 ms while a run is out, and a thread is woken for each run that has waited that long.
+
+**A stream stopped for good when the connection between its two leaders closed and could not be made again.** Followers should then have carried its packets.
+But a node forgets a leader whose connection closes, only that leader could name itself again, and a packet needs a leader's name. No answer was wrong. The story `cut_link`
+missed it, since its cut is silent. The independent check met it on both clusters that had its new fault `cut_between_leaders`. A stream now remembers its last
+receiver for relayed packets, and keeps its relay when it finds the same leader again. **Not fixed:** two leaders that have never heard of each other still wait for their link.

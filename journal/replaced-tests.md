@@ -274,3 +274,9 @@ Checked by someone who changed neither test.
 |---|---|
 | `the_bytes_are_postcards_at_every_length` | *Weaker in four cases, which were put back and pass*: a call with no timeout, long keys, a map's name of every length in a `Put`, and values of 300 to 400 bytes. It is stricter in that no ask may be passed over, and it has more asks and lengths of three bytes. The order of a message's fields is now written by the callers, so the kernel's tests check that and this one does not |
 | `memory_put_back_as_it_was_is_not_in_the_image` | *As strict*. The two images must still be equal, and hold nothing but three bytes of framing and the checksum. That grew from 4 bytes to 8, so the exact length went from 7 to 11 |
+
+## Followers that carry packets
+
+Two clusters of the independent check were started with `--packets 10`, and waited for a line in the log which said that followers carried packets. That flag and
+that line are gone, so neither cluster started. Followers now carry packets only around a link that fails. Those clusters therefore have a new fault, `cut_between_leaders`:
+a call must cross a cut link while both leaders stay, and then the followers are killed. Their other faults no longer meet carried packets throughout.

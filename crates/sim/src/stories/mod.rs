@@ -8,7 +8,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use crank_kernel::{Answer, BatchIndex, KernelId, Key, Outcome, Request};
-use crank_node::{Freshness, Intervention, NodeId, Operation, Reply, Until};
+use crank_node::{Event, Freshness, Intervention, NodeId, Operation, Reply, Until};
 use serde_json::Value;
 
 use crate::shape::ms;
@@ -40,6 +40,8 @@ enum Command {
     Reconnect(Node),
     /// Cuts the link between two nodes, in both directions.
     Cut(Node, Node),
+    /// Tells each of two nodes that its connection to the other has closed.
+    Disconnect(Node, Node),
     /// Stops a node and its steady clock.
     Suspend(Node),
     Resume(Node),
@@ -108,6 +110,10 @@ impl goldenscript::Runner for Stage {
             Command::Reconnect(node) => world.mend(&links(world, node.0)),
             Command::Cut(Node(one), Node(other)) => {
                 world.cut(&[(*one, *other), (*other, *one)].into())
+            }
+            Command::Disconnect(Node(one), Node(other)) => {
+                world.post(*one, Event::PeerLost(*other));
+                world.post(*other, Event::PeerLost(*one));
             }
             Command::Suspend(node) => world.pause(node.0, true),
             Command::Resume(node) => world.resume(node.0),
