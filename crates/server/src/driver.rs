@@ -75,6 +75,10 @@ impl Driver {
         hands: Arc<Hands>,
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
+        let mut config = config;
+        if let Ok(us) = std::env::var("CW_BEAT") {
+            config.limits.beat = std::time::Duration::from_micros(us.parse().unwrap());
+        }
         let live = move || {
             let driver = Self {
                 me: config.me,

@@ -34,7 +34,9 @@ impl<J: Send + 'static> Pool<J> {
         for number in 0..threads {
             let (pool, work) = (Arc::clone(&pool), work.clone());
             let thread = std::thread::Builder::new().name(format!("{name}-{number}"));
+            let nice = std::env::var(format!("CW_NICE_{name}")).map_or(0, |it| it.parse().unwrap());
             thread.spawn(move || {
+                let _ = rustix::process::nice(nice);
                 loop {
                     work(pool.next(number), &pool);
                 }
