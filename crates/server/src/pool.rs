@@ -14,6 +14,10 @@ use parking_lot::{Condvar, Mutex};
 /// A job that has waited for this long is behind a slow one, and is worth a thread of its own.
 pub const PATIENCE: Duration = Duration::from_millis(10);
 
+/// How far these threads' priority is below that of the node's own, the log's and the sockets'. Those do little
+/// at a time, and every request waits for them, so they should not have to wait for a core.
+const NICENESS: i32 = 5;
+
 /// Starts jobs in the order that they came. Whoever submits them bounds the queue.
 pub struct Pool<J> {
     queue: Mutex<Queue<J>>,
@@ -40,6 +44,7 @@ impl<J: Send + 'static> Pool<J> {
             let (pool, work) = (Arc::clone(&pool), work.clone());
             let thread = std::thread::Builder::new().name(format!("{name}-{number}"));
             thread.spawn(move || {
+                lower_priority();
                 loop {
                     work(pool.next(number), &pool);
                 }
@@ -82,6 +87,13 @@ impl<J: Send + 'static> Pool<J> {
             queue.sleepers.push(thread);
             self.bells[thread].wait(&mut queue);
         }
+    }
+}
+
+/// Only on Linux does a thread have a priority of its own. If it cannot be changed, that costs only speed.
+fn lower_priority() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(NICENESS);
     }
 }
 
