@@ -20,6 +20,8 @@ use crate::skew::TURN_S;
 /// The shortest sleep between bursts. It adds up to this much to a wait, and at 150,000 orders a
 /// second it lets each write carry ten or more.
 const BURST_GAP: Duration = Duration::from_micros(150);
+/// After so many orders the next worker takes over. Otherwise all that is overdue would go to one, which could never catch up.
+const BURST_ORDERS_MAX: usize = 256;
 
 /// What the reads ask for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -133,8 +135,9 @@ pub(crate) fn pace(
     workers: &[Sender<(Instant, Order)>],
 ) {
     let (mut now, mut bursts) = (start, 0);
-    for (elapsed, order) in orders {
+    for (number, (elapsed, order)) in orders.enumerate() {
         let due = start + elapsed;
+        bursts += usize::from(number % BURST_ORDERS_MAX == 0);
         if due > now {
             if let Some(early) = due.checked_duration_since(Instant::now()) {
                 std::thread::sleep(early.max(BURST_GAP));
@@ -157,6 +160,15 @@ mod tests {
     use crate::skew::Skew;
 
     const SCHEDULE: Schedule = Schedule { warmup: 2, seconds: 10, rate: 10_000.0, surge: None };
+
+    #[test]
+    fn orders_that_are_overdue_are_shared_among_all_workers() {
+        let channels = (0..4).map(|_| tokio::sync::mpsc::channel(8 * BURST_ORDERS_MAX));
+        let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
+        let orders = (0..8 * BURST_ORDERS_MAX).map(|_| (Duration::ZERO, Order::Cash { firm: 0 }));
+        pace(orders, (Instant::now(), Instant::now()), &senders);
+        assert!(receivers.iter().all(|receiver| receiver.len() == 2 * BURST_ORDERS_MAX));
+    }
 
     #[test]
     fn the_busy_firms_change_every_five_seconds_and_are_read_as_often_as_they_trade() {
