@@ -157,6 +157,17 @@ The run on groups of five had all its faults, and then filled the 24 GB that wer
 and it took 1; why it now takes more was not looked into. Its record, judged as far as it goes, breaks only *progress*, for not reaching its end. But its final books,
 its replay and `tidewater load` were never judged, and the nodes' logs were lost, so it is no evidence that nothing saved was lost. It was not run again.
 
+### After the beat
+
+These short runs shared one busy machine. The faults do not include upgrades, rollbacks and moves.
+
+| Commit | Group, seed | Minutes | Faults | Moves | Attempts | Result |
+|---|---|---|---|---|---|---|
+| 0e28572 | 3, 2509941405 | 4 | 77 | | 126,193 | passed |
+| 0e28572 | 5, 2153672713 | 4 | 56 | 23 | 142,257 | passed |
+| 7705e80 | 3, 2661458672 | 3 | 52 | 27 | 120,935 | passed |
+| 7705e80 | 5, 937104437 | 3 | 56 | | 102,334 | passed |
+
 ## Runs on separate machines
 
 Twelve machines of one core held 12 kernels of 5 replicas, so each led a kernel, and a thirteenth ran `chaos record` for 600 s at

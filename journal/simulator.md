@@ -179,3 +179,13 @@ With those the twin found it in 2 of 369 seeds (299 and 353, in the dev profile)
 | With that fix, 3,000 from 1799107887000000 | **Three**, all after a forced recovery. Every probe was reached |
 
 Both are in [bugs.md](bugs.md). The second is not fixed.
+
+## After the beat
+
+| Sweep | Failed |
+|---|---|
+| `0e28572`, 20,000 from 1799119603000000 | None, and every probe was reached |
+| `7705e80`, after the fix to relays, 4,000 from 1799120495000000 and 5,000 from 1799120671000000 | None |
+
+No seed met the bug in relays, since no siege cuts the link between two leaders. Three planted bugs no longer applied, and were written anew. On `0e28572` the simulator found
+`absent-kernel-misses-release` at seed 9, `slow-archive-stops-checkpoints` at 33, `write-off-counts-foreign-reply` at 60 and `stream-ack-before-commit` at 0. Each seed passes without its bug.
