@@ -401,8 +401,10 @@ showed it. The node now looks every 10 ms while a run is out, and a thread is wo
 
 **A stream stopped for good when the connection between its two leaders closed and could not be made again.** Followers should then have carried its packets.
 But a node forgets a leader whose connection closes, only that leader could name itself again, and a packet needs a leader's name. No answer was wrong. The story `cut_link`
-missed it, since its cut is silent. The independent check met it on both clusters that had its new fault `cut_between_leaders`. A stream now remembers its last
-receiver for relayed packets, and keeps its relay when it finds the same leader again. **Not fixed:** two leaders that have never heard of each other still wait for their link.
+missed it, since its cut is silent. The independent check met it on both clusters that had its new fault `cut_between_leaders`. Relayed packets now go to the route's
+last known leader, and a stream keeps its relay when it finds the same leader again. The first fix kept that name in the stream, and an independent check found it
+incomplete: a leader that was elected, or a stream that was first used, after the connection had closed had no name, and waited until the link healed.
+**Not fixed:** two leaders that have never heard of each other still wait for their link.
 
 **The load generator never caught up once it had fallen behind.** One run at peak settled 66,000 a second with half of the machine idle, at a p99 of 27 s.
 The generator gave all overdue orders to one of its threads. They now take turns, and offered 330,000 requests a second the same cluster settles 198,000 where it settled 80,000.

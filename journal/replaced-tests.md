@@ -280,3 +280,9 @@ Checked by someone who changed neither test.
 Two clusters of the independent check were started with `--packets 10`, and waited for a line in the log which said that followers carried packets. That flag and
 that line are gone, so neither cluster started. Followers now carry packets only around a link that fails. Those clusters therefore have a new fault, `cut_between_leaders`:
 a call must cross a cut link while both leaders stay, and then the followers are killed. Their other faults no longer meet carried packets throughout.
+
+An independent check found that first form *weaker* than what it replaced: the link was healed before anything had to cross it again. A second call must now cross
+the cut link after the followers have restarted, while both leaders stay. It is still weaker in one way: carried packets used to meet every other fault, and they
+still meet only this one. The second form has not been checked independently.
+
+The same check found the changed fixture of `crates/audit/tests/tampering.rs`, whose nodes now have a manifest, *as strict* as before.

@@ -96,10 +96,14 @@ def partition_one_way(stage):
 
 
 def cut_between_leaders(stage):
-    """Two leaders cannot reach each other, so followers must carry their packets. Then those followers are killed."""
+    """Two leaders cannot reach each other, so followers must carry their packets. Then those followers are killed, and must carry them again."""
 
     def leaders():
         return {kernel: seen["leader"] for kernel, seen in stage.survey(stage.nodes).items() if kernel != "control"}
+
+    def call_across(near, far, door, when):
+        relay = call(stage.traffic.drills[near], "relay", {"path": [id_of(stage.traffic.drills[far])], "forward": False}, fresh_key())
+        stage.wait("notices", f"kernel {near} calls kernel {far} {when}", lambda: stage.traffic.submit(door, relay)["status"] == 200)
 
     def cross():
         stage.heal()
@@ -111,16 +115,23 @@ def cut_between_leaders(stage):
         ends, breaking = [before[near], before[far]], stage.chance.random() < 0.5
         stage.record.add("fault", what="cut a link", nodes=ends, breaking=breaking)
         stage.network.cut(ends[:1], ends[1:], breaking)
-        relay = call(stage.traffic.drills[near], "relay", {"path": [id_of(stage.traffic.drills[far])], "forward": False}, fresh_key())
-        stage.wait("notices", f"kernel {near} calls kernel {far} across a cut link", lambda: stage.traffic.submit(ends[0], relay)["status"] == 200)
-        after = leaders()
-        # Had either lead moved, the packets could have gone directly.
-        return [after.get(near), after.get(far)] == ends and [node for node in stage.groups[near] if node not in ends]
 
-    followers = stage.wait("notices", "followers carry packets", cross)
-    stage.linger(2)
-    stage.cluster.kill(*followers)
-    stage.cluster.start(*followers)
+        def leaders_stayed():
+            """Had either lead moved, the packets could have gone directly."""
+            after = leaders()
+            return [after.get(near), after.get(far)] == ends
+
+        call_across(near, far, ends[0], "across a cut link")
+        followers = [node for node in stage.groups[near] if node not in ends]
+        if not (followers and leaders_stayed()):
+            return None
+        stage.linger(2)
+        stage.cluster.kill(*followers)
+        stage.cluster.start(*followers)
+        call_across(near, far, ends[0], "across a cut link after the followers restarted")
+        return leaders_stayed()
+
+    stage.wait("notices", "followers carry packets before and after a restart", cross)
     stage.linger()
     stage.heal()
 

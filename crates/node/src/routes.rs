@@ -74,6 +74,12 @@ impl Routes {
         self.routes.get(kernel.0 as usize)?.leader.map(|(leader, _)| leader)
     }
 
+    /// The last leader, even if its connection has closed: a relay may still reach it. Its term may be over.
+    pub fn last_leader(&self, kernel: KernelId) -> Option<Leader> {
+        let route = self.routes.get(kernel.0 as usize)?;
+        Some(Leader { node: route.last_leader?, term: route.least_term })
+    }
+
     /// The leader, if it has spoken lately. What is sent to a silent leader can never be called
     /// `refused`, so a door sends only to these.
     pub fn live_leader(&self, kernel: KernelId, now: Instant) -> Option<Leader> {

@@ -60,10 +60,22 @@ struct Stream {
     /// From where messages were last sent again, and when. Every packet that was under way when one
     /// was lost asks for the same, and is not to be answered.
     resent: Option<(u64, Instant)>,
-    /// The node that passes the packets on, and since when.
-    relay: Option<(NodeId, Instant)>,
-    /// The peer's last known leader. The routes forget one whose connection closes, but a relay may still reach it.
-    receiver: Option<Leader>,
+    relay: Option<Relay>,
+}
+
+/// A node that passes a stream's packets on.
+#[derive(Clone, Copy)]
+struct Relay {
+    node: NodeId,
+    since: Instant,
+    /// The peer's last known leader at that time. The direct way to another may well work.
+    chosen_for: Option<Leader>,
+}
+
+impl Relay {
+    fn new(cx: &Context, node: NodeId, peer: KernelId) -> Self {
+        Self { node, since: cx.now.steady, chosen_for: cx.routes.last_leader(peer) }
+    }
 }
 
 impl Streams {
@@ -122,7 +134,7 @@ impl Streams {
             return None;
         }
         if packet.probe {
-            stream.relay = relay.map(|node| (node, cx.now.steady));
+            stream.relay = relay.map(|node| Relay::new(cx, node, packet.from));
         }
         // A peer that was reopened may have forgotten what it acknowledged.
         if packet.ack > stream.acked || packet.era > stream.era {
@@ -169,10 +181,7 @@ impl Streams {
         if let Some(stream) = self.streams.get_mut(&peer) {
             (stream.resent, stream.probes) = (None, 0);
             // The same leader may have been found through the relay, which must then stay.
-            let receiver = cx.routes.leader(peer);
-            if std::mem::replace(&mut stream.receiver, receiver) != receiver {
-                stream.relay = None;
-            }
+            stream.relay.take_if(|relay| relay.chosen_for != cx.routes.last_leader(peer));
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
@@ -199,7 +208,7 @@ impl Streams {
             // The direct way and each follower take turns.
             let stream = self.streams.entry(peer).or_default();
             let turn = stream.probes as usize % (followers.len() + 1);
-            stream.relay = turn.checked_sub(1).map(|place| (followers[place], now));
+            stream.relay = turn.checked_sub(1).map(|place| Relay::new(cx, followers[place], peer));
             self.probe(cx, peer);
         }
     }
@@ -236,15 +245,14 @@ impl Streams {
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
         let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
         let lasts = cx.config.timing.election * RELAY_ELECTIONS;
-        let relay = stream.relay.filter(|(_, since)| cx.since(*since) < lasts);
-        match cx.routes.leader(peer).or(relay.and(stream.receiver)) {
+        let relay = stream.relay.filter(|relay| cx.since(relay.since) < lasts);
+        match cx.routes.leader(peer).or(relay.and(cx.routes.last_leader(peer))) {
             Some(receiver) => {
-                stream.receiver = Some(receiver);
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
                 let sender = Leader { node: cx.config.me, term: self.term };
                 let body = Body::Stream { sender, receiver, packet };
-                cx.send(relay.map_or(receiver.node, |(node, _)| node), peer, body);
+                cx.send(relay.map_or(receiver.node, |relay| relay.node), peer, body);
             }
             // The kernel has the messages, and `peer_found` will take it from here.
             None => {
