@@ -409,3 +409,6 @@ incomplete: a leader that was elected, or a stream that was first used, after th
 **The load generator never caught up once it had fallen behind.** One run at peak settled 66,000 a second with half of the machine idle, at a p99 of 27 s.
 The generator gave all overdue orders to one of its threads. They now take turns, and offered 330,000 requests a second the same cluster settles 198,000 where it settled 80,000.
 Our first guess, Tokio's budget for a task, had been dealt with long before. Earlier figures for paced runs far beyond saturation may have measured this too.
+
+**A relayed packet could name an old leader with the next term.** That node would have answered that the next term was over, and the sender would have ignored the real
+leader for two election timeouts. Found by an independent reading, and not seen in a run. A route now remembers its last leader with that leader's own term.

@@ -286,3 +286,6 @@ the cut link after the followers have restarted, while both leaders stay. It is 
 still meet only this one. The second form has not been checked independently.
 
 The same check found the changed fixture of `crates/audit/tests/tampering.rs`, whose nodes now have a manifest, *as strict* as before.
+
+The form with the second call was checked by reading, by someone who did not write it: *at least as strict as the first form, and it can fail.* It repeats when a lead moves, so it could
+also run out of patience on an unlucky run, and one pass may cover only a silent cut.

@@ -46,7 +46,7 @@ struct Route {
     last_ask: Instant,
     /// The latest members heard of, and the last leader, whose term may be over.
     members: Arc<Members>,
-    last_leader: Option<NodeId>,
+    last_leader: Option<Leader>,
 }
 
 pub struct Routes {
@@ -76,8 +76,7 @@ impl Routes {
 
     /// The last leader, even if its connection has closed: a relay may still reach it. Its term may be over.
     pub fn last_leader(&self, kernel: KernelId) -> Option<Leader> {
-        let route = self.routes.get(kernel.0 as usize)?;
-        Some(Leader { node: route.last_leader?, term: route.least_term })
+        self.routes.get(kernel.0 as usize)?.last_leader
     }
 
     /// The leader, if it has spoken lately. What is sent to a silent leader can never be called
@@ -119,7 +118,7 @@ impl Routes {
         let awaited = route.unanswered_since.take().is_some();
         let known = route.leader.replace((leader, now)).map(|(known, _)| known);
         route.least_term = leader.term;
-        route.last_leader = Some(leader.node);
+        route.last_leader = Some(leader);
         if now - route.last_ask < self.timing.election * REFRESH_ELECTIONS {
             route.next_ask = now + self.timing.heartbeat * 2;
         }
@@ -144,7 +143,7 @@ impl Routes {
     /// Whom it has heard of as holding a kernel.
     pub fn holders(&self, kernel: KernelId) -> impl Iterator<Item = NodeId> {
         let route = &self.routes[kernel.0 as usize];
-        route.members.all().chain(route.last_leader)
+        route.members.all().chain(route.last_leader.map(|leader| leader.node))
     }
 
     /// A leader says that its term is over.
@@ -207,4 +206,21 @@ impl Routes {
         let searching = self.live_leader(kernel, now).is_none() && !self.is_hopeless(kernel, now);
         self.timing.heartbeat / if searching { 4 } else { 1 }
     }
+}
+
+/// The old leader would answer that a later term is over, and its successor would then be ignored.
+#[test]
+fn a_leader_whose_term_has_ended_is_remembered_with_that_term() {
+    let config = Config {
+        me: NodeId(1),
+        boot: 1,
+        placement: crate::Placement::spread(&[NodeId(1)], 1, 1),
+        shard: crate::Shard::whole(),
+        timing: Timing::default(),
+        limits: crate::Limits::default(),
+    };
+    let (mut routes, leader) = (Routes::new(&config), Leader { node: NodeId(2), term: 7 });
+    routes.heard(KernelId(0), leader, Instant::default());
+    routes.ended(KernelId(0), leader.term);
+    assert_eq!(routes.last_leader(KernelId(0)), Some(leader));
 }
