@@ -65,6 +65,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [Threads and wake-ups](threads-and-wake-ups.md): what a batch costs outside the kernel.
 - [Compiler options](compiler-options.md): what link-time and profile-guided optimisation gain, and what they cost a build.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
+- [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.
 - [The beat](the-beat.md): when batches are cut, the end of the couriers, fewer hand-offs, and slow machines that lead.
 - [Streams at scale](streams-at-scale.md): pacing against couriers on 320 machines, and how the bottleneck moved.
 - [JSON at the door](json-at-the-door.md): what is decided before a request reaches a kernel.

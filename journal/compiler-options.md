@@ -43,7 +43,7 @@ Functions that never ran are left out of the file, so the compiler treats them a
 
 `cargo build --release` does not use the counts, and neither do dev and test builds. Stable cargo cannot give a flag to one profile alone, so a flag in
 `.cargo/config.toml` would reach them all. The build has a profile of its own, `optimised`, and xtask copies its programs to `target/release`.
-`cargo xtask build --quick` makes the plain ones, which is better while one works, since every change repeats the link-time optimisation.
+`cargo xtask build --quick` makes the plain ones, which is better while one works and is what the demo and the chaos run use, since every change repeats the link-time optimisation.
 A build prints a few warnings that a profile is "partially ignored". They concern counts alone.
 
 ## When the counts go stale
