@@ -412,3 +412,6 @@ Our first guess, Tokio's budget for a task, had been dealt with long before. Ear
 
 **A relayed packet could name an old leader with the next term.** That node would have answered that the next term was over, and the sender would have ignored the real
 leader for two election timeouts. Found by an independent reading, and not seen in a run. A route now remembers its last leader with that leader's own term.
+
+**Not fixed: a command was refused because its module "is not installed",** for which the simulator knew no cause (seed 77003621 at `f68bfad`, the only failure of 4,000).
+Whether the system or the simulator's expectation is wrong is not known.

@@ -22,7 +22,7 @@ The rule for floods was kept as it was, inside the same type, since its neighbou
 
 ## Measured
 
-Every figure is one short run on lent machines, whose hosts are shared, so only neighbouring runs can be compared.
+Every figure is one short run on separate machines, whose hosts are shared, so only neighbouring runs can be compared.
 
 | Three nodes on one machine of 8 cores | Before (`3de5f8d`) | With the beat (`389672d`) |
 |---|---|---|
