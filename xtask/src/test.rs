@@ -43,6 +43,7 @@ impl Options {
         crank_forge::debian_programs("prometheus")?;
         run_tests()?;
         check_promises()?;
+        show_known_bugs()?;
         crate::console::test()
     }
 }
@@ -86,4 +87,10 @@ fn check_promises() -> Result<()> {
     let programs = ["--crank", "target/debug/crank", "--tidewater", "target/debug/tidewater"];
     let mut check = command("python3", &["-B", "checks/promises/run", "--quick"]);
     run(check.args(programs))
+}
+
+/// The scripts of the open bugs, which are expected to fail. Only a stale list of them is an error.
+fn show_known_bugs() -> Result<()> {
+    let options = ["--crank", "target/debug/crank", "--minutes", "10"];
+    run(command("python3", &["-B", "checks/known-bugs/run"]).args(options))
 }
