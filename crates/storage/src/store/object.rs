@@ -66,7 +66,8 @@ impl ObjectStore {
 
     fn wait<T>(&self, work: impl Future<Output = T>) -> T {
         let _sockets = self.is_remote.then(|| s3::RUNTIME.enter());
-        block_on(work)
+        // A task of tokio's is told to yield after so many waits, and this one could never do so.
+        block_on(tokio::task::unconstrained(work))
     }
 }
 

@@ -3,6 +3,7 @@
 mod folder;
 mod log;
 mod model;
+mod store;
 
 use std::collections::BTreeMap;
 use std::fs;
