@@ -10,15 +10,13 @@ use std::sync::Arc;
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::layout::{self, Layout, MAGIC};
 use crate::Damage;
 
-pub(super) struct DryRun {
-    /// Files that were closed and synced before a later one was begun, and so have no torn tail.
-    pub finished: Vec<PathBuf>,
-}
+pub(super) struct DryRun(pub Layout);
 
 pub(super) struct Untouched {
-    /// `None` for a file that was never made.
+    /// `None` for a file that was never made, or never used.
     path: Option<PathBuf>,
     is_finished: bool,
 }
@@ -40,8 +38,11 @@ impl FileSystem for DryRun {
 
     fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> Result<Untouched> {
         let path = path.as_ref().to_owned();
+        if self.0.unused.contains(&path) {
+            return self.create(path);
+        }
         check_header(&path)?;
-        Ok(Untouched { is_finished: self.finished.contains(&path), path: Some(path) })
+        Ok(Untouched { is_finished: self.0.finished.contains(&path), path: Some(path) })
     }
 
     fn delete<P: AsRef<Path>>(&self, _: P) -> Result<()> {
@@ -67,9 +68,7 @@ impl FileSystem for DryRun {
 /// A file's header has no checksum, and ends with an alignment, which we never set. The engine would
 /// allocate as much as that says, and a failed allocation cannot be caught.
 fn check_header(path: &Path) -> Result<()> {
-    const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
-    let mut header = Vec::new();
-    File::open(path)?.take(MAGIC.len() as u64 + 16).read_to_end(&mut header)?;
+    let header = layout::header(path)?;
     let alignment = header.strip_prefix(MAGIC).and_then(|rest| rest.get(8..)).unwrap_or_default();
     if alignment.iter().all(|&byte| byte == 0) {
         return Ok(());

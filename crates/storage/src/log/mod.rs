@@ -6,6 +6,7 @@
 
 mod dry_run;
 mod engine;
+mod layout;
 mod ledger;
 mod purger;
 mod recovery;

@@ -6,7 +6,7 @@
 //! replica's peers are the witnesses to that.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io, thread};
 
@@ -15,6 +15,7 @@ use crank_node::SavedLog;
 use raft_engine::Engine;
 
 use super::dry_run::DryRun;
+use super::layout::{self, Layout};
 use super::ledger::Ledger;
 use super::stamp::{Salt, Stamp};
 use super::{Log, LogError, LogSizes, OnDamage, engine};
@@ -24,10 +25,6 @@ const LOG: &str = "log";
 const DRAFT: &str = "log.draft";
 /// Only the latest is kept, so a failing disk does not fill itself with evidence.
 const SET_ASIDE: &str = "log.damaged";
-
-/// The extensions of the engine's files: those that we write, and those that it moves old entries to.
-const APPEND_QUEUE: &str = "raftlog";
-const REWRITE_QUEUE: &str = "rewrite";
 
 struct Recovered {
     logs: BTreeMap<KernelId, SavedLog>,
@@ -43,7 +40,7 @@ pub(crate) fn open(
     sizes: LogSizes,
 ) -> Result<(Log, BTreeMap<KernelId, SavedLog>), LogError> {
     let files = folder.join(LOG);
-    let Recovered { mut logs, ledger, serial } = match examine(&files, salt, sizes) {
+    let (Recovered { mut logs, ledger, serial }, layout) = match examine(&files, salt, sizes) {
         Err(LogError::Damaged(_, damage)) if on_damage == OnDamage::SetAside => {
             let evidence = folder.join(SET_ASIDE);
             tracing::error!("the log is damaged ({damage}); moving it to {}", evidence.display());
@@ -52,10 +49,9 @@ pub(crate) fn open(
         }
         other => other?,
     };
-    remove_stillborn(&files)?;
+    layout.remove_unused(&files)?;
     let mut log = Log::start(folder, &files, sizes, salt, serial, ledger)?;
-    // A process that was killed may have left its last write in the page cache alone, and the node is
-    // about to rely on it. The engine syncs even if there is no room for this stamp.
+    // The node is about to rely on the last write, so damage to that must not pass for a torn tail.
     log.flush_if_room()?;
     for &kernel in hosted {
         logs.entry(kernel).or_default();
@@ -81,7 +77,7 @@ pub(crate) fn create(folder: &Path, salt: Salt, damaged: &[KernelId]) -> Result<
     Ok(folder::sync(folder)?)
 }
 
-fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogError> {
+fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<(Recovered, Layout), LogError> {
     let damaged = |reason: String| LogError::Damaged(files.to_owned(), Damage(reason));
     if !files.try_exists()? {
         return Err(damaged("it is missing".into()));
@@ -91,9 +87,15 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogEr
         lock.try_lock()
             .map_err(|error| LogError::Failed(format!("it is open already: {error}")))?;
     }
+    let layout = Layout::of(files, salt)?;
+    if let Some(current) = &layout.current
+        && !layout::has_header(current)?
+    {
+        return Err(damaged(format!("the header of {} is damaged", current.display())));
+    }
     // The engine keeps a cache per thread, by file number and offset, that outlives it. A new thread
     // is sure to read what is on the disk.
-    let reading = thread::scope(|scope| scope.spawn(|| read(files, salt, sizes)).join());
+    let reading = thread::scope(|scope| scope.spawn(|| read(files, &layout, salt, sizes)).join());
     let (recovered, stamp) = match reading {
         Ok(Ok(found)) => found,
         Ok(Err(raft_engine::Error::Io(error))) => {
@@ -102,7 +104,7 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogEr
         Ok(Err(error)) => return Err(damaged(error.to_string())),
         Err(_) => return Err(damaged("its entries do not fit together".into())),
     };
-    let newest = newest_serial(files, salt, stamp.serial)?;
+    let newest = layout.newest_serial;
     if newest > stamp.serial + 1 {
         let lost = stamp.serial + 1;
         return Err(damaged(format!("write {lost} is unreadable, yet write {newest} followed it")));
@@ -110,16 +112,17 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<Recovered, LogEr
     if recovered.ledger.digest() != stamp.digest {
         return Err(damaged(format!("it does not add up to the stamp of write {}", stamp.serial)));
     }
-    Ok(recovered)
+    Ok((recovered, layout))
 }
 
-fn read(files: &Path, salt: Salt, sizes: LogSizes) -> raft_engine::Result<(Recovered, Stamp)> {
-    let mut finished = queue(files, APPEND_QUEUE)?;
-    // While the newest is stillborn, it is the one before that is written to.
-    while let Some(newest) = finished.pop()
-        && fs::metadata(newest)?.len() == 0
-    {}
-    let engine = Engine::open_with_file_system(sizes.config(files), Arc::new(DryRun { finished }))?;
+fn read(
+    files: &Path,
+    layout: &Layout,
+    salt: Salt,
+    sizes: LogSizes,
+) -> raft_engine::Result<(Recovered, Stamp)> {
+    let engine =
+        Engine::open_with_file_system(sizes.config(files), Arc::new(DryRun(layout.clone())))?;
     let stamp = engine::stamp(&engine)
         .and_then(|bytes| Stamp::find_all(&bytes, &salt).next())
         .ok_or(raft_engine::Error::Corruption("no write of this node's is readable".into()))?;
@@ -130,40 +133,6 @@ fn read(files: &Path, salt: Salt, sizes: LogSizes) -> raft_engine::Result<(Recov
         logs.insert(kernel, SavedLog { label: head.label, entries, damaged: head.damaged });
     }
     Ok((Recovered { logs, ledger, serial: stamp.serial }, stamp))
-}
-
-/// The highest serial of any stamp, searching from the newest file back to that of `recovered`.
-fn newest_serial(files: &Path, salt: Salt, recovered: u64) -> io::Result<u64> {
-    for path in queue(files, APPEND_QUEUE)?.iter().rev() {
-        let newest = Stamp::find_all(&fs::read(path)?, &salt).map(|stamp| stamp.serial).max();
-        if let Some(newest) = newest.filter(|&newest| newest >= recovered) {
-            return Ok(newest);
-        }
-    }
-    Ok(recovered)
-}
-
-/// A full disk can leave a newest file without even a header. The engine would insist on writing one, and
-/// so fail to open for as long as the disk stays full.
-fn remove_stillborn(files: &Path) -> io::Result<()> {
-    for extension in [APPEND_QUEUE, REWRITE_QUEUE] {
-        if let [_, .., newest] = &queue(files, extension)?[..]
-            && fs::metadata(newest)?.len() == 0
-        {
-            fs::remove_file(newest)?;
-        }
-    }
-    // The files that the engine will write to must not lose their names in a power cut.
-    folder::sync(files)
-}
-
-/// The files of one of the engine's queues, oldest first.
-fn queue(files: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
-    let mut paths: Vec<_> =
-        fs::read_dir(files)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
-    paths.retain(|path| path.extension().is_some_and(|found| found == extension));
-    paths.sort();
-    Ok(paths)
 }
 
 fn remove(folder: &Path) -> io::Result<()> {

@@ -22,13 +22,13 @@ impl Model {
     }
 }
 
-fn open_log(root: &Path) -> Result<(Log, Logs), LogError> {
+pub fn open_log(root: &Path) -> Result<(Log, Logs), LogError> {
     let (log, saved) = open(root).open_log_with(&KERNELS, OnDamage::Refuse, SIZES)?;
     Ok((log, contents(saved)))
 }
 
 /// What is found in these files, or nothing if they are refused as damaged, and left as they were.
-fn recover(files: &Files) -> Option<Logs> {
+pub fn recover(files: &Files) -> Option<Logs> {
     let root = folder_of(files);
     match open_log(root.path()) {
         Ok((_, logs)) => Some(logs),
@@ -41,14 +41,14 @@ fn recover(files: &Files) -> Option<Logs> {
 }
 
 /// A log that has recycled its files many times over, before and after each of its last three writes.
-struct Ending {
+pub struct Ending {
     /// The file that those went to.
-    file: PathBuf,
-    moments: Vec<(Files, Logs)>,
+    pub file: PathBuf,
+    pub moments: Vec<(Files, Logs)>,
 }
 
 impl Ending {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         let (mut log, _) = open_log(root.path()).unwrap();
         let mut model = Model::new(1);
@@ -69,7 +69,7 @@ impl Ending {
     }
 
     /// The bytes that a write changed.
-    fn extent(&self, write: usize) -> std::ops::Range<usize> {
+    pub fn extent(&self, write: usize) -> std::ops::Range<usize> {
         let [before, after] = [write - 1, write].map(|moment| &self.moments[moment].0[&self.file]);
         let changed = || (0..after.len()).filter(|&at| before[at] != after[at]);
         changed().next().unwrap()..changed().next_back().unwrap() + 1

@@ -1,6 +1,7 @@
 //! The data folder and the log, on real files.
 
 mod folder;
+mod leftovers;
 mod log;
 mod model;
 mod store;
