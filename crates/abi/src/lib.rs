@@ -16,7 +16,7 @@
 //! whole instead of a byte at a time.
 //!
 //! These encodings are part of the rules that a history is replayed under: add variants at the end,
-//! and never reorder them.
+//! and never reorder them. Any other change needs a new [`VERSION`].
 
 mod ask;
 mod branch;
@@ -25,6 +25,7 @@ mod failure;
 mod fetch;
 mod manifest;
 mod placement;
+mod version;
 pub mod words;
 
 pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
@@ -34,6 +35,7 @@ pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};
 pub use placement::{SLOTS, Slot, VatId, VatRule, Vats};
+pub use version::{VERSION, VERSION_MARK, split_version};
 
 /// The only module that a guest may import from.
 pub const IMPORT_MODULE: &str = "crank";

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use crank_kernel::{BatchIndex, Hash, KernelId, Settings, Time};
 use crank_storage::checkpoint::landmark;
 use crank_storage::segment::Span;
-use crank_storage::{Damage, Signature, Store, StoreError, envelope};
+use crank_storage::{Damage, OtherFormat, Signature, Store, StoreError, envelope};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{End, Finding};
@@ -72,8 +72,8 @@ pub enum IndexError {
     #[error(transparent)]
     Incomplete(Finding),
     /// Another build wrote it.
-    #[error("the export is in format {0}, and this build reads {VERSION}", VERSION = envelope::VERSION)]
-    Format(u16),
+    #[error("the export {0}")]
+    Format(OtherFormat),
     /// The store failed.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -81,10 +81,9 @@ pub enum IndexError {
 
 impl Index {
     pub fn read(store: &dyn Store) -> Result<Self, IndexError> {
-        let index: Self = envelope::unwrap_json(&store.get(INDEX)?.ok_or(IndexError::Absent)?)?;
-        if index.format != envelope::VERSION {
-            return Err(IndexError::Format(index.format));
-        }
+        let file = store.get(INDEX)?.ok_or(IndexError::Absent)?;
+        envelope::check_format(&file).map_err(IndexError::Format)?;
+        let index: Self = envelope::unwrap_json(&file)?;
         if !index.kernels.iter().map(|listing| listing.kernel.0).eq(0..index.settings.kernels) {
             return Err(Damage::new("it does not list every kernel once").into());
         }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{append, decode_own};
-use crate::rules::ENCODING;
+use crate::rules::FORMAT;
 use crate::{
     ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Packet, Release, Remedy,
     Revision, Time, Vat,
@@ -214,7 +214,7 @@ impl Settings {
 impl Batch {
     /// The bytes that the log and the history hold.
     pub fn encode(&self) -> Bytes {
-        let mut bytes = vec![ENCODING];
+        let mut bytes = vec![FORMAT];
         append(&mut bytes, self);
         bytes.into()
     }
@@ -228,9 +228,9 @@ impl Batch {
     pub fn decode(bytes: &Bytes) -> Result<Self, Fault> {
         match bytes.split_first() {
             None => Ok(Self::default()),
-            Some((&ENCODING, batch)) => decode_own(batch),
-            Some((encoding, _)) => Err(Fault::Damaged(format!(
-                "a batch has encoding {encoding}; this build knows {ENCODING}"
+            Some((&FORMAT, batch)) => decode_own(batch),
+            Some((format, _)) => Err(Fault::Damaged(format!(
+                "a batch is in format {format}, and this build reads only format {FORMAT}"
             ))),
         }
     }

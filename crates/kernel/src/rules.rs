@@ -10,8 +10,11 @@
 pub const RULES: u8 = VERSIONS.len() as u8;
 /// The version under which every kernel is born.
 pub const FIRST_RULES: u8 = 1;
-/// How batches and packets are written. It leads each, and is the same under all rules so far.
-pub(crate) const ENCODING: u8 = 1;
+/// The number of the format of all that is stored: batches, packets, records, and the files that hold them.
+///
+/// A build reads only its own format. Raise this with any change to those bytes, or to a result under rules
+/// that already exist.
+pub const FORMAT: u8 = 2;
 
 /// What differs between versions of the rules.
 pub(crate) struct Rules {

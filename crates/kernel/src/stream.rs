@@ -21,7 +21,7 @@ use crate::lookahead::Needs;
 use crate::message::{Body, Letter, Manner, Sender, Start};
 use crate::parcel::{Frame, Parcel};
 use crate::prefetch::prefetch;
-use crate::rules::ENCODING;
+use crate::rules::FORMAT;
 use crate::slots::Slots;
 use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
 
@@ -315,7 +315,7 @@ impl Streams {
         parcels: &[&Parcel],
         scratch: &mut Vec<u8>,
     ) -> Result<Packet, Fault> {
-        encode(scratch, &(ENCODING, self.slots.epoch));
+        encode(scratch, &(FORMAT, self.slots.epoch));
         for parcel in parcels {
             scratch.extend_from_slice(parcel.frames.read()?);
         }
@@ -341,7 +341,7 @@ impl Streams {
                 frames.push(frame);
             }
         }
-        (header == (ENCODING, self.slots.epoch) && rest.is_empty()).then_some(())
+        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(())
     }
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {

@@ -40,7 +40,7 @@ pub use event::{Event, Intervention};
 pub use histogram::Histogram;
 pub use id::{Instant, Now, Position};
 pub use log::{Entry, SavedLog, Write, WriteId};
-pub use message::Message;
+pub use message::{Message, PROTOCOL};
 pub use node::Node;
 pub use placement::{Placement, Wanted};
 pub use remark::Remark;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, KernelId, Packet, Time};
+use crank_kernel::{BatchIndex, FORMAT, Hash, KernelId, Packet, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Checkpoint;
@@ -12,6 +12,11 @@ use crate::consensus::{RaftMessage, Verb};
 use crate::lag::Lag;
 use crate::routes::Leader;
 use crate::{Members, Operation, Position, Reply, rejoin};
+
+/// The version of everything that passes between nodes. Nodes of different versions refuse each other.
+///
+/// Raise the first term with any change to a message. The second is there because messages carry stored data.
+pub const PROTOCOL: u16 = 1 + FORMAT as u16;
 
 /// One message about one kernel. Drivers encode and carry it without looking inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

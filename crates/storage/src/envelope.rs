@@ -8,12 +8,12 @@ use std::io::Read;
 
 use bytes::Bytes;
 use crank_kernel::Hash;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// The version of every format in this crate.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = crank_kernel::FORMAT as u16;
 
 /// Nothing unpacks to more than this, whatever its bytes claim.
 pub(crate) const UNPACKED_BYTES_MAX: usize = 1 << 30;
@@ -34,6 +34,20 @@ pub(crate) type Kind = [u8; 4];
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Damage(pub String);
+
+/// Bytes are as they were written, but by a build with another format. This is not damage, and nothing may
+/// mend it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "is in format {0}, and this build reads only format {VERSION}; use a build of format {0} for it"
+)]
+pub struct OtherFormat(pub u16);
+
+impl OtherFormat {
+    fn unless_ours(version: u16) -> Result<(), Self> {
+        if version == VERSION { Ok(()) } else { Err(Self(version)) }
+    }
+}
 
 impl Damage {
     /// Damage, described.
@@ -56,13 +70,36 @@ pub(crate) fn wrap(kind: Kind, value: &impl Serialize) -> Bytes {
 
 /// The reverse of [`wrap`].
 pub(crate) fn unwrap<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Result<T, Damage> {
-    let (wrapped, checksum) = bytes.split_last_chunk().ok_or(Damage::new("it is cut short"))?;
-    Damage::unless(xxh3_128(wrapped).to_le_bytes() == *checksum, "its checksum is wrong")?;
-    let rest = wrapped.strip_prefix(&kind).ok_or(Damage::new("it is another kind of file"))?;
-    let content = rest
-        .strip_prefix(&VERSION.to_le_bytes())
-        .ok_or(Damage::new("its format is of a version that this build cannot read"))?;
+    let (found, version, content) = open(bytes)?;
+    Damage::unless(found == kind, "it is another kind of file")?;
+    OtherFormat::unless_ours(version).map_err(|other| Damage(format!("it {other}")))?;
     postcard::from_bytes(content).map_err(Damage::new)
+}
+
+/// The kind, version and content of an intact file. This much is the same in every format.
+fn open(bytes: &[u8]) -> Result<(Kind, u16, &[u8]), Damage> {
+    let Some((wrapped @ &[a, b, c, d, low, high, ref content @ ..], checksum)) =
+        bytes.split_last_chunk()
+    else {
+        return Err(Damage::new("it is cut short"));
+    };
+    Damage::unless(xxh3_128(wrapped).to_le_bytes() == *checksum, "its checksum is wrong")?;
+    Ok(([a, b, c, d], u16::from_le_bytes([low, high]), content))
+}
+
+/// Fails if a file is intact and of another format, whatever else that format has changed. A damaged
+/// file passes, and is found out when it is read.
+///
+/// Call this first on the file that says what a folder or a store is, which may be wrapped in either way.
+pub fn check_format(file: &[u8]) -> Result<(), OtherFormat> {
+    #[derive(Deserialize)]
+    struct Numbered {
+        /// In the first format, a shared store had no number.
+        format: Option<u16>,
+    }
+    let json = || unwrap_json(file).map(|it: Numbered| it.format.unwrap_or(1));
+    let version = open(file).map(|(_, version, _)| version).or_else(|_| json());
+    version.map_or(Ok(()), OtherFormat::unless_ours)
 }
 
 /// Compresses.
@@ -121,6 +158,18 @@ mod tests {
             unwrap::<(u64, String)>(*b"TEST", bytes).is_ok()
         });
         every_flip_and_cut(&wrap_json(&value), |bytes| unwrap_json::<(u64, String)>(bytes).is_ok());
+    }
+
+    #[test]
+    fn a_flipped_bit_is_never_taken_for_another_format() {
+        let json = wrap_json(&serde_json::json!({"format": VERSION}));
+        for file in [wrap(*b"TEST", &1_u8), json] {
+            for bit in 0..file.len() * 8 {
+                let mut flipped = file.to_vec();
+                flipped[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(check_format(&flipped), Ok(()), "bit {bit}");
+            }
+        }
     }
 
     #[test]

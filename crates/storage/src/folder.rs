@@ -9,9 +9,12 @@ use crank_kernel::{KernelId, Settings};
 use crank_node::{NodeId, SavedLog};
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::MANIFEST;
 use crate::log::{self, Salt};
-use crate::memo::{read_either, write_both};
-use crate::{Log, LogError, LogSizes, Memo, ObjectStore, OnDamage, Space, StoreError, envelope};
+use crate::memo::{self, read_either, write_both};
+use crate::{
+    Log, LogError, LogSizes, Memo, ObjectStore, OnDamage, Space, StoreError, envelope, segment,
+};
 
 /// No peer can say whose a folder is, so this is written twice.
 const IDENTITY_FILES: [&str; 2] = ["identity.json", "identity.copy.json"];
@@ -83,6 +86,7 @@ impl Claim {
             TryLockError::WouldBlock => FolderError::Locked(path.clone()),
             TryLockError::Error(error) => failed(error),
         })?;
+        check_format(&path)?;
         let found = read_either(&path, IDENTITY_FILES, envelope::unwrap_json).map_err(failed)?;
         if found.is_none() && path.join(KERNELS).exists() {
             return Err(FolderError::Nameless(path));
@@ -160,9 +164,7 @@ impl Folder {
 impl IdentityFile {
     fn difference(&self, wanted: &Identity) -> Option<String> {
         let Identity { cluster, node, settings } = &self.identity;
-        Some(if self.format != envelope::VERSION {
-            format!("is in format {}, and this build reads {}", self.format, envelope::VERSION)
-        } else if *cluster != wanted.cluster {
+        Some(if *cluster != wanted.cluster {
             format!("belongs to another cluster: {cluster:?}, not {:?}", wanted.cluster)
         } else if *node != wanted.node {
             format!("belongs to node {node}, not to node {}", wanted.node)
@@ -172,6 +174,29 @@ impl IdentityFile {
             return None;
         })
     }
+}
+
+/// Fails if a build of another format has written to a folder. Every reader would take its files for damaged
+/// ones and replace them, so this comes before any of them.
+///
+/// The identity speaks for the whole folder. The other files tell of one that has lost its identity, or has been
+/// given another's archives.
+fn check_format(folder: &Path) -> Result<(), FolderError> {
+    let inside = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+    let archives = inside(folder.join(KERNELS)).flat_map(|archive| {
+        let segments = || inside(archive.path().join(segment::FOLDER)).map(|it| it.path());
+        [Some(archive.path().join(MANIFEST)), segments().min()]
+    });
+    let own = IDENTITY_FILES.into_iter().chain(memo::FILES).map(|name| folder.join(name));
+    for path in own.chain(archives.flatten()) {
+        // A file that cannot be read is for its reader to report.
+        if let Ok(Err(other)) = fs::read(&path).map(|file| envelope::check_format(&file)) {
+            let name = path.strip_prefix(folder).unwrap_or(&path).display();
+            let why = format!("was left as it is: its {name} {other}");
+            return Err(FolderError::Foreign(folder.to_owned(), why));
+        }
+    }
+    Ok(())
 }
 
 fn open_store(folder: &Path, kernel: KernelId) -> Result<ObjectStore, StoreError> {

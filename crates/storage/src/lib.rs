@@ -33,7 +33,7 @@ mod summary;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, Handled, Remark, Tuning};
 pub use courier::{Courier, CourierError};
-pub use envelope::Damage;
+pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};
 pub use key_file::KEY_FILE;
 pub use log::{Log, LogError, LogSizes, OnDamage, catches_panics};

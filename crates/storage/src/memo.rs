@@ -11,7 +11,7 @@ use crate::Damage;
 use crate::envelope::{self, Kind};
 use crate::folder::sync;
 
-const FILES: [&str; 2] = ["map", "map.copy"];
+pub(crate) const FILES: [&str; 2] = ["map", "map.copy"];
 const KIND: Kind = *b"CWMP";
 
 /// The node's copy of the cluster map.

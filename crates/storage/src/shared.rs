@@ -1,7 +1,7 @@
 //! The store to which all nodes of a cluster carry their history: a bucket, or a folder that they share.
 //!
 //! ```text
-//! archive.json                    whose it is, and the kernels' settings
+//! archive.json                    its format, whose it is, and the kernels' settings
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
@@ -45,6 +45,13 @@ struct Owner {
     settings: Settings,
 }
 
+/// The owner is nested so that builds of the first format, which look for no number, cannot read it either.
+#[derive(Serialize, Deserialize)]
+struct OwnerFile {
+    format: u16,
+    owner: Owner,
+}
+
 impl SharedStore {
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
@@ -67,7 +74,7 @@ impl SharedStore {
     /// Makes it this cluster's, unless it is another's. Two histories in one store would ruin both.
     pub(crate) fn claim(&self) -> Result<(), StoreError> {
         if !Self::is_in(&*self.store)? {
-            self.store.put_new(OWNER, envelope::wrap_json(&self.owner))?;
+            self.store.put_new(OWNER, self.owner.encode())?;
         }
         self.check_owner()
     }
@@ -105,8 +112,16 @@ impl SharedStore {
 
 impl Owner {
     fn of(store: &dyn Store) -> Result<Option<Self>, StoreError> {
-        let owner = store.get(OWNER)?.map(|file| envelope::unwrap_json(&file)).transpose();
-        owner.map_err(|damage| StoreError::Failed(format!("{OWNER} is damaged: {damage}")))
+        let Some(file) = store.get(OWNER)? else { return Ok(None) };
+        envelope::check_format(&file)
+            .map_err(|other| StoreError::Failed(format!("the shared store {other}")))?;
+        let OwnerFile { owner, .. } = envelope::unwrap_json(&file)
+            .map_err(|damage| StoreError::Failed(format!("{OWNER} is damaged: {damage}")))?;
+        Ok(Some(owner))
+    }
+
+    fn encode(&self) -> Bytes {
+        envelope::wrap_json(&OwnerFile { format: envelope::VERSION, owner: self.clone() })
     }
 }
 

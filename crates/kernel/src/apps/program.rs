@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crank_abi::{ActorType, Manifest};
+use crank_abi::{ActorType, Manifest, VERSION, split_version};
 use crank_sandbox::{LoadError, Module, Sandbox};
 
 use crate::encoding::decode;
@@ -27,10 +27,7 @@ impl Program {
         };
         let manifest = describe(&module)?
             .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
-            .and_then(|bytes| {
-                decode(&bytes)
-                    .ok_or("the module's manifest is malformed; rebuild it with the SDK".into())
-            })
+            .and_then(|description| read_manifest(&description))
             .and_then(check_names);
         Ok(manifest.map(|manifest| {
             let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
@@ -66,6 +63,17 @@ pub(super) fn places(actor_type: &ActorType) -> impl Iterator<Item = (Option<&st
         let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
         (map, migrations.map(|it| &*it.before_schema).chain([latest]).collect())
     })
+}
+
+fn read_manifest(description: &[u8]) -> Result<Manifest, String> {
+    match split_version(description) {
+        (VERSION, manifest) => decode(manifest)
+            .ok_or("the module's manifest is malformed; rebuild it with the SDK".into()),
+        (other, _) => Err(format!(
+            "the module's manifest is for version {other} of the guest ABI, and this build runs only \
+             version {VERSION}; rebuild it with this build's SDK"
+        )),
+    }
 }
 
 fn check_names(manifest: Manifest) -> Result<Manifest, String> {

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::cluster::{Cluster, actor, encode};
 use crate::fate::Fate;
-use crate::mimic::{Move, manifest, mimic, module, moves, postcard, say};
+use crate::mimic::{Move, described_as, manifest, mimic, module, moves, postcard, say};
 use crate::network::Weather::Calm;
 use crate::puppets::stage;
 
@@ -106,6 +106,8 @@ fn a_module_that_cannot_be_deployed() {
         (running("(i32.const 0)"), &["manifest"]),
         (running("(i32.const 1)"), &["manifest"]),
         (module(b"\xff\xff\xff", "", ""), &["manifest"]),
+        (described_as(&good, "", ""), &["version 1 of the guest ABI", "rebuild"]),
+        (described_as(b"any shape abi\xc8", "", ""), &["version 200 of the guest ABI"]),
         (module(&postcard(&twice), "", ""), &["twice"]),
     ] {
         let problem = cluster.deploy(&wasm).unwrap_err();

@@ -35,7 +35,12 @@ pub fn postcard(value: &impl serde::Serialize) -> Vec<u8> {
 /// A module that describes itself with `manifest`, and otherwise runs `body` with `$length` set to
 /// the entry's length. `$answer` returns up to 127 bytes from address 2. Bytes from 1024 to 4096 are taken.
 pub fn module(manifest: &[u8], items: &str, body: &str) -> Vec<u8> {
-    let description = postcard(&Ask::Return(manifest));
+    described_as(&[manifest, &crank_abi::VERSION_MARK].concat(), items, body)
+}
+
+/// The same, for a description that need not end in this build's version.
+pub fn described_as(description: &[u8], items: &str, body: &str) -> Vec<u8> {
+    let description = postcard(&Ask::Return(description));
     let escaped: String = description.iter().map(|byte| format!("\\{byte:02x}")).collect();
     let (length, return_tag) = (description.len(), description[0]);
     wat::parse_str(format!(

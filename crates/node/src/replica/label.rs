@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era};
+use crank_kernel::{BatchIndex, Era, FORMAT};
 use serde::{Deserialize, Serialize};
 
 use super::upkeep::Halt;
@@ -11,9 +11,6 @@ use crate::consensus::Memory;
 use crate::id::first_term_of;
 use crate::rejoin::Disk;
 use crate::{Members, NodeId, Position, SavedLog};
-
-/// Comes first in every label. The log's own checksums cover the rest.
-const FORMAT_VERSION: u8 = 1;
 
 /// Goes with every write, so it is never out of step with the entries.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -45,10 +42,10 @@ impl SavedLog {
 
 impl Label {
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("a label always encodes").into()
+        postcard::to_extend(self, vec![FORMAT]).expect("a label always encodes").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+        postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
     }
 }

@@ -1,9 +1,9 @@
 //! How two nodes make sure of each other before any message passes.
 //!
 //! ```text
-//! caller ── MAGIC, VERSION, Hello ──▶ called
-//! caller ◀── MAGIC, VERSION, Hello ── called     also when they differ, so that both can say how
-//! caller ── CONFIRM ────────────────▶ called
+//! caller ── MAGIC, PROTOCOL, Hello ──▶ called
+//! caller ◀── MAGIC, PROTOCOL, Hello ── called     also when they differ, so that both can say how
+//! caller ── CONFIRM ─────────────────▶ called
 //! ```
 //!
 //! The third step is for a node that was paused. It wakes to a backlog of connections whose callers
@@ -18,7 +18,7 @@ use std::io;
 
 use bytes::{BufMut, BytesMut};
 use crank_control::Charter;
-use crank_node::NodeId;
+use crank_node::{NodeId, PROTOCOL};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -30,8 +30,6 @@ use crate::join::knock::{Knock, Reception};
 use crate::trust::{self, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
-/// Of everything that passes between nodes.
-const VERSION: u16 = 2;
 const CONFIRM: u8 = b'!';
 const GREETING_BYTES_MAX: usize = 64 << 10;
 
@@ -103,7 +101,7 @@ pub async fn greeting(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> Result<Greeting, PeerError> {
     let version = hear_version(stream).await?;
-    if version != VERSION {
+    if version != PROTOCOL {
         say(stream, &()).await?;
     }
     hear_frame(stream, version, GREETING_BYTES_MAX).await
@@ -132,7 +130,7 @@ pub async fn say(
     words: &impl Serialize,
 ) -> Result<(), PeerError> {
     let mut greeting = BytesMut::from(MAGIC.as_slice());
-    greeting.put_u16_le(VERSION);
+    greeting.put_u16_le(PROTOCOL);
     frame::append(&mut greeting, words)?;
     stream.write_all(&greeting).await?;
     Ok(stream.flush().await?)
@@ -170,10 +168,10 @@ async fn hear_frame<T: DeserializeOwned>(
     version: u16,
     bytes_max: usize,
 ) -> Result<T, PeerError> {
-    if version != VERSION {
-        let older = if version < VERSION { "it" } else { "this node" };
+    if version != PROTOCOL {
+        let older = if version < PROTOCOL { "it" } else { "this node" };
         return Err(PeerError::Stranger(format!(
-            "it speaks version {version} of the peer protocol, not {VERSION}; {older} must be upgraded"
+            "it speaks version {version} of the peer protocol, not {PROTOCOL}; {older} must be upgraded"
         )));
     }
     let mut input = BytesMut::with_capacity(256);

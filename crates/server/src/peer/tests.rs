@@ -189,9 +189,9 @@ fn garbage_costs_only_its_own_connection() {
     two.runtime.block_on(async {
         two.asks(3).await;
         let map = two.peers.desk.control.map();
-        for garbage in
-            [&b"GET / HTTP/1.1\r\n\r\n"[..], b"crank\0\x02\0aaaabbbbccccdddd", b"crank\0\x09\0"]
-        {
+        let version = crank_node::PROTOCOL.to_le_bytes();
+        let garbled = [&b"crank\0"[..], &version, b"aaaabbbbccccdddd"].concat();
+        for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &garbled, b"crank\0\xff\0"] {
             let mut socket =
                 TcpStream::connect(&map.node(NodeId(3)).unwrap().profile.peer).await.unwrap();
             socket.write_all(garbage).await.unwrap();

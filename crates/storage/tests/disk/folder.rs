@@ -3,7 +3,7 @@ use std::fs;
 use bytes::Bytes;
 use crank_kernel::{KernelId, Settings};
 use crank_node::NodeId;
-use crank_storage::{Folder, FolderError, Identity, ObjectStore, Store};
+use crank_storage::{Folder, FolderError, Identity, ObjectStore, Store, envelope};
 
 use crate::{identity, open, snapshot};
 
@@ -66,4 +66,18 @@ fn the_store_keeps_files_and_sweeps_drafts() {
     assert_eq!(folder.store(KernelId(3)).unwrap().list("pieces").unwrap(), ["pieces/b"]);
     assert!(!draft.exists());
     assert!(ObjectStore::create("gs://bucket/key").is_err());
+}
+
+#[test]
+fn a_folder_of_a_later_format_is_refused_as_that_whatever_its_identity_looks_like() {
+    let root = tempfile::tempdir().unwrap();
+    drop(open(root.path()));
+    let later = envelope::wrap_json(&serde_json::json!({"format": 200, "whose": "unknown"}));
+    for name in ["identity.copy.json", "identity.json"] {
+        fs::write(root.path().join(name), &later).unwrap();
+        let before = snapshot(root.path());
+        let error = Folder::open(root.path(), &identity()).unwrap_err().to_string();
+        assert!(error.contains("is in format 200"), "{error}");
+        assert_eq!(snapshot(root.path()), before);
+    }
 }
