@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::Charter;
+use crank_control::{Fact, Map};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 use crank_storage::{
     Archive, ArchiveConfig, Courier, KEY_FILE, ObjectStore, Reader, SharedStore, Signer, Store,
-    Tuning,
+    StoreError, Tuning,
 };
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -22,6 +22,9 @@ use crate::http::Door;
 use crate::{Settings, StartError};
 
 const ROUND: Duration = Duration::from_secs(1);
+
+/// The map's note of the shared store's id.
+const STORE_NOTE: &str = "store";
 
 /// Couriers at work at once. Each holds a thread and a whole file.
 static TRIPS: Semaphore = Semaphore::const_new(4);
@@ -52,7 +55,7 @@ type Trip = (Box<Courier>, bool);
 
 impl Custody {
     /// The shared store is not asked anything yet: a node must start while that is down.
-    pub fn open(settings: &Settings, node: NodeId, charter: &Charter) -> Result<Self, StartError> {
+    pub fn open(settings: &Settings, node: NodeId, map: &Map) -> Result<Self, StartError> {
         let Archiving { store, signing_key, .. } = &settings.archiving;
         let key = signing_key.clone().unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
         let signer = Signer::from_file(node, &key).map_err(|error| {
@@ -60,8 +63,9 @@ impl Custody {
         })?;
         let store =
             store.clone().map(ObjectStore::on_demand).transpose().map_err(StartError::storage)?;
-        let (cluster, kernels) = (charter.to_string(), &settings.kernel);
+        let (cluster, kernels) = (map.charter().to_string(), &settings.kernel);
         let shared = store.map(|store| SharedStore::new(store, cluster, kernels.clone()));
+        shared.iter().zip(store_id(map)).for_each(|(shared, id)| shared.expect(id));
         Ok(Self { node, signer, shared })
     }
 
@@ -87,14 +91,47 @@ impl Custody {
     }
 }
 
+fn store_id(map: &Map) -> Option<&str> {
+    str::from_utf8(map.note(STORE_NOTE)?).ok()
+}
+
+/// Sees that the map names a store, and that this node expects that one. Only a cluster that has none yet
+/// may claim the place: to any other, an empty place means that its store is away.
+async fn agree_on_store(door: &Door, shared: &SharedStore) -> Result<(), StoreError> {
+    let failed = |error: crate::control::Unamended| StoreError::Failed(error.to_string());
+    let mut map = door.control.map();
+    if store_id(&map).is_none() {
+        // This copy may only be old.
+        map = door.control.amend(|_| Ok(Vec::new())).await.map_err(failed)?;
+    }
+    if store_id(&map).is_none() {
+        let (shared, location) = (shared.clone(), door.settings.archiving.store.clone());
+        let claim = move || {
+            location.map(ObjectStore::create).transpose()?;
+            shared.claim()
+        };
+        let id = spawn_blocking(claim).await.expect("a panic ends the process")?;
+        let fact = Fact::Note(STORE_NOTE.into(), Some(id.into()));
+        let note =
+            |map: &Map| Ok(store_id(map).is_none().then(|| fact.clone()).into_iter().collect());
+        map = door.control.amend(note).await.map_err(failed)?;
+    }
+    store_id(&map).into_iter().for_each(|id| shared.expect(id));
+    Ok(())
+}
+
 /// Sends a courier on a round for each replica here, every second, unless it is still on the last.
 pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
     let mut trips = BTreeMap::<KernelId, JoinHandle<Trip>>::new();
-    while door.custody.shared.is_some() {
+    while let Some(shared) = &door.custody.shared {
         tokio::time::sleep(ROUND).await;
         // What a halted replica holds may be wrong, and one that is loading has nothing new.
         let mut replicas = door.inbox.status().await;
         replicas.retain(|replica| replica.answers);
+        let agreed = match shared.id() {
+            None if !replicas.is_empty() => agree_on_store(&door, shared).await,
+            _ => Ok(()),
+        };
         trips.retain(|&kernel, trip| {
             !trip.is_finished() || replicas.iter().any(|it| it.kernel == kernel)
         });
@@ -111,13 +148,17 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
                     continue;
                 }
                 Some(trip) => trip.await.expect("a panic ends the process"),
-                None => (Box::new(Courier::new(&local, shared.clone())), false),
+                None => {
+                    let local_batches = door.settings.archiving.tuning.local_batches;
+                    (Box::new(Courier::new(&local, shared.clone(), local_batches)), false)
+                }
             };
             let leads = replica.leader == Some(door.custody.node);
-            let (door, hands) = (Arc::clone(&door), Arc::clone(&hands));
+            let (door, hands, agreed) = (Arc::clone(&door), Arc::clone(&hands), agreed.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;
-                let round = spawn_blocking(move || go_round(trip, (kernel, leads), &door, &hands));
+                let round =
+                    spawn_blocking(move || go_round(trip, (kernel, leads), agreed, &door, &hands));
                 round.await.expect("a panic ends the process")
             };
             trips.insert(kernel, tokio::spawn(round));
@@ -125,13 +166,19 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
     }
 }
 
-fn go_round(trip: Trip, (kernel, leads): (KernelId, bool), door: &Door, hands: &Hands) -> Trip {
+fn go_round(
+    trip: Trip,
+    (kernel, leads): (KernelId, bool),
+    agreed: Result<(), StoreError>,
+    door: &Door,
+    hands: &Hands,
+) -> Trip {
     let (mut courier, had_failed) = trip;
     let before = courier.stored();
     let tail =
         || Handle::current().block_on(door.inbox.inspect(kernel, move |node| node.tail(kernel)));
-    let result = courier.round(leads, tail);
-    if courier.stored() > before {
+    let result = agreed.map_err(Into::into).and_then(|()| courier.round(leads, tail));
+    if courier.stored() > before || courier.has_compared() {
         hands.archives.order(kernel, courier.order());
     }
     door.metrics.archive_failures.add(result.is_err().into());

@@ -180,7 +180,7 @@ fn start(
     let shards = Shards::new(&placement, me, settings.threads.shards.min(most).max(1));
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
-    let custody = Custody::open(&settings, me, map.charter())?;
+    let custody = Custody::open(&settings, me, &map)?;
     restore((&settings, &map), (folder, &custody), &sandbox, &mut saved)?;
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;

@@ -5,8 +5,9 @@
 //! when the store has stood still for long, and a conditional write settles any race. So a segment is as
 //! a rule sent once, and is never replaced.
 //!
-//! Each courier reads the store's copy back and compares it with its own before it reports, since its
-//! archive will delete on that report. After a restart it begins again with the oldest segment on the disk.
+//! Each courier reads the store's copy back and compares it with its own before it counts it as stored, and
+//! again in the round in which it lets its archive delete it. After a restart it begins again with the oldest
+//! segment on the disk.
 //! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
 
 use std::collections::BTreeSet;
@@ -17,14 +18,16 @@ use crank_node::archive::{Order, Recorded};
 
 use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{self, Segment, Span};
-use crate::shared::TAIL;
-use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader};
+use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader, tail};
 
 /// For how many rounds a follower leaves a segment to the leader.
 const PATIENCE_ROUNDS: u32 = 15;
 
 /// After so many rounds without a new segment, the batches since the last are sent as they are.
 const TAIL_ROUNDS: u32 = 5;
+
+/// A tail that has not changed is compared with the store's at every so many of those times.
+const TAIL_TURNS_BETWEEN_CHECKS: u32 = 3;
 
 /// The most segments in a round, so that one kernel's backlog holds up no other.
 const SEGMENTS_A_ROUND: usize = 16;
@@ -39,19 +42,20 @@ pub struct Courier {
     store: Arc<dyn Store>,
     /// The store holds our history up to this batch, which has this digest. None until it is asked.
     stored: Option<(BatchIndex, Hash)>,
-    /// The segments on this disk whose copies in the store it has read back.
-    compared: BTreeSet<Span>,
+    /// So many of the latest batches stay on this disk.
+    local_batches: u64,
+    /// The segments that are due to be deleted, and whose copies in the store were read back in the last round.
+    compared: Vec<Span>,
     /// The segments here that are not known to be history, and that the store does not have.
     unmatched: BTreeSet<Span>,
-    /// Whether the last round found a wrong file in the store. While it does, nothing is deleted.
-    has_found_damage: bool,
     /// Rounds since `stored` moved, or since the store last failed.
     still: u32,
     /// Whether the last segment was put there by this courier.
     is_carrying: bool,
     /// The pieces of the last landmark that it sent, which the next mostly shares.
     pieces: BTreeSet<PieceId>,
-    tail_end: BatchIndex,
+    /// The digest of the last tail that it sent, and how many turns have passed since.
+    sent_tail: (Hash, u32),
 }
 
 /// Why the store is no further. It will be tried again, and meanwhile the disk keeps everything.
@@ -66,6 +70,11 @@ pub enum CourierError {
     /// The store has something else in a segment's place.
     #[error("its {} is damaged, or of another history; move that file away", .0.name())]
     Occupied(Span),
+    /// The store no longer has what it once had.
+    #[error(
+        "it has lost the segment that begins at batch {0}; put that back, unless a replica does"
+    )]
+    Lost(BatchIndex),
     /// The store has a segment that overlaps the next one, of batches that were given up in a recovery.
     #[error(
         "its {} is of another history; move away its checkpoints, and then its segments, after batch {}",
@@ -82,8 +91,8 @@ pub enum CourierError {
 type Result<T> = std::result::Result<T, CourierError>;
 
 impl Courier {
-    /// A courier for the archive that a reader reads.
-    pub fn new(archive: &Reader, shared: SharedStore) -> Self {
+    /// A courier for the archive that a reader reads, which keeps so many of the latest batches.
+    pub fn new(archive: &Reader, shared: SharedStore, local_batches: u64) -> Self {
         let (kernel, local) = archive.unshared();
         Self {
             kernel,
@@ -91,13 +100,13 @@ impl Courier {
             store: shared.kernel(kernel),
             shared,
             stored: None,
-            compared: BTreeSet::new(),
+            local_batches,
+            compared: Vec::new(),
             unmatched: BTreeSet::new(),
-            has_found_damage: false,
             still: 0,
             is_carrying: false,
             pieces: BTreeSet::new(),
-            tail_end: BatchIndex(0),
+            sent_tail: Default::default(),
         }
     }
 
@@ -106,43 +115,53 @@ impl Courier {
         self.stored.unwrap_or_default().0
     }
 
-    /// Tells the archive how far the store has come, and which segments it may delete.
+    /// Whether the last round found segments that may be deleted.
+    pub fn has_compared(&self) -> bool {
+        !self.compared.is_empty()
+    }
+
+    /// Tells the archive how far the store has come, and which segments it may delete. Give it at once.
     pub fn order(&self) -> Order {
-        let compared = self.compared.iter().filter(|_| !self.has_found_damage);
-        let compared = compared.map(|span| (span.first, span.last)).collect();
+        let compared = self.compared.iter().map(|span| (span.first, span.last)).collect();
         Order::Stored { through: self.stored(), compared }
     }
 
     /// Does what there is to do, or some of it. `tail` gives the batches since the kept checkpoint.
     pub fn round(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
-        let result = self.carry(leads, tail);
-        self.has_found_damage = matches!(result, Err(CourierError::Occupied(_)));
-        if result.is_err() {
-            // After an outage the leader gets its head start again.
-            (self.still, self.is_carrying) = (0, false);
-        }
-        result
-    }
-
-    fn carry(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
-        self.still += 1;
+        self.compared.clear();
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
         let (spares, spans) = self.local.spans(kept.checkpoint.batch)?;
-
-        if self.stored.is_none() || self.stored() > kept.checkpoint.batch {
-            self.shared.claim()?;
-            self.stored = Some(Default::default());
-            self.compared.clear();
+        if let Err(error) = self.carry(leads, &kept, &spans, tail) {
+            // After an outage the leader gets its head start again.
+            (self.still, self.is_carrying) = (0, false);
+            return Err(error);
         }
-        self.compared
-            .retain(|span| [&spans, &spares].iter().any(|it| it.binary_search(span).is_ok()));
-        self.compare_late(&spans, &spares)?;
+        // This comes last, so that the archive deletes just after it.
+        self.compared = self.compare_due(&kept, &spans, &spares)?;
+        Ok(())
+    }
+
+    fn carry(
+        &mut self,
+        leads: bool,
+        kept: &Manifest,
+        spans: &[Span],
+        tail: impl FnOnce() -> Vec<Recorded>,
+    ) -> Result<()> {
+        self.still += 1;
+        let end = (kept.checkpoint.batch, kept.summary.digest);
+        if self.stored.is_none_or(|stored| stored.0 >= end.0 && stored != end) {
+            self.shared.confirm()?;
+            tail::begin(&*self.store)?;
+            self.stored = Some(Default::default());
+            self.unmatched.clear();
+        }
         for _ in 0..SEGMENTS_A_ROUND {
             let next = self.stored().next();
             let has_moved = match spans.iter().find(|span| span.first == next) {
                 Some(&span) => self.deliver(span, leads)?,
-                None => next <= kept.checkpoint.batch && self.skip_gap(&spans, &kept)?,
+                None => next <= kept.checkpoint.batch && self.skip_gap(spans, kept)?,
             };
             if !has_moved {
                 break;
@@ -158,31 +177,41 @@ impl Courier {
         Ok(())
     }
 
-    /// Compares the segments that came to this disk, from a peer, after the courier had passed their place,
-    /// and those before a gap. If the store has another in the place of one of the latter, the store is right.
-    fn compare_late(&mut self, spans: &[Span], spares: &[Span]) -> Result<()> {
-        let is_late = |span: &&Span| span.last <= self.stored() && !self.compared.contains(span);
-        let late: Vec<_> = spans.iter().filter(is_late).take(SEGMENTS_A_ROUND).collect();
-        let spares = spares.iter().filter(is_late).filter(|span| !self.unmatched.contains(span));
-        for &span in spares.take(SEGMENTS_A_ROUND).collect::<Vec<_>>() {
-            if self.digest_of(span)? == Some(self.local.segment(span)?.digest()) {
-                self.compared.insert(span);
-            } else {
-                self.unmatched.insert(span);
+    /// Reads back the oldest segments that are due to be deleted here. Gives none if it finds a wrong file.
+    /// If the store has another in the place of one that is before a gap, the store is right.
+    fn compare_due(
+        &mut self,
+        kept: &Manifest,
+        spans: &[Span],
+        spares: &[Span],
+    ) -> Result<Vec<Span>> {
+        let old = kept.checkpoint.batch.0.saturating_sub(self.local_batches.max(1));
+        let through = self.stored().min(BatchIndex(old));
+        let is_due = |span: &&Span| span.last <= through && !self.unmatched.contains(span);
+        // It may take more than a round sends, or a backlog would never shrink.
+        let due = spares.iter().chain(spans).filter(is_due).take(2 * SEGMENTS_A_ROUND);
+        let mut compared = Vec::new();
+        for span in due.copied().collect::<Vec<_>>() {
+            // The archive may have deleted it by now. If it is damaged, the scrub sees to that.
+            let Ok(ours) = self.local.segment(span) else { continue };
+            match self.digest_of(span)? {
+                Some(theirs) if theirs == ours.digest() => compared.push(span),
+                _ if spares.contains(&span) => _ = self.unmatched.insert(span),
+                Some(_) => return Err(CourierError::Occupied(span)),
+                None => {
+                    // Begin again, and so send it again.
+                    self.stored = None;
+                    return Err(CourierError::Lost(span.first));
+                }
             }
         }
-        for &span in late {
-            if self.holds(span, self.local.segment(span)?.digest())? {
-                self.compared.insert(span);
-            }
-        }
-        Ok(())
+        Ok(compared)
     }
 
     /// Passes over batches that are not on this disk, to the nearest point at which we can compare, if
     /// the store has no gap up to there. Says whether it did.
     fn skip_gap(&mut self, spans: &[Span], kept: &Manifest) -> Result<bool> {
-        let gap = self.stored().next();
+        let (gap, once_stored) = (self.stored().next(), self.local.stored()?);
         let mut next = gap;
         for theirs in reader::spans(&*self.store)? {
             if theirs.first != next {
@@ -205,6 +234,8 @@ impl Courier {
         // The kernel was reopened at an earlier batch, and has cut its segments elsewhere since.
         if spans.iter().any(|span| span.contains(gap)) {
             self.stored = None;
+        } else if next <= once_stored {
+            return Err(CourierError::Lost(next));
         }
         Ok(false)
     }
@@ -229,7 +260,6 @@ impl Courier {
         } else {
             return Ok(false);
         }
-        self.compared.insert(span);
         (self.stored, self.still) = (Some((span.last, segment.digest())), 0);
         Ok(true)
     }
@@ -285,12 +315,15 @@ impl Courier {
     }
 
     fn deliver_tail(&mut self, batches: Vec<Recorded>) -> Result<()> {
-        if let Some(tail) = self.local.tail(&batches)?
-            && tail.span().first == self.stored().next()
-            && tail.span().last != self.tail_end
-        {
-            self.store.put(TAIL, tail.encode())?;
-            self.tail_end = tail.span().last;
+        let next = self.stored().next();
+        let Some(ours) = self.local.tail(&batches)?.filter(|it| it.span().first == next) else {
+            return Ok(());
+        };
+        let (digest, turns) = &mut self.sent_tail;
+        *turns += 1;
+        if *digest != ours.digest() || *turns >= TAIL_TURNS_BETWEEN_CHECKS {
+            tail::advance(&*self.store, self.kernel, &ours)?;
+            self.sent_tail = (ours.digest(), 0);
         }
         Ok(())
     }

@@ -30,6 +30,7 @@ mod signing;
 mod space;
 mod store;
 mod summary;
+mod tail;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, Handled, Remark, Tuning};
 pub use courier::{Courier, CourierError};

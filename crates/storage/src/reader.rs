@@ -178,6 +178,11 @@ impl Reader {
         Ok((spares, joined))
     }
 
+    /// How far this disk says that the shared store has come.
+    pub(crate) fn stored(&self) -> Result<BatchIndex, StoreError> {
+        stored(&*self.store)
+    }
+
     pub(crate) fn manifest(&self) -> Result<Option<Manifest>, StoreError> {
         Ok(self.store.get(MANIFEST)?.and_then(|file| Manifest::decode(self.kernel, &file).ok()))
     }

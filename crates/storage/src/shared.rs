@@ -2,37 +2,38 @@
 //!
 //! ```text
 //! archive.json                    its format, whose it is, and the kernels' settings
+//! store-id                        what tells it from any other place, such as its empty mount point
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
 //! kernels/7/tail                  the batches since the last segment, if that was a while ago
 //! ```
+//!
+//! A path or a URL may lead elsewhere at any moment. So the cluster agrees once on the store's id, and every
+//! operation reads that id before it begins and after it ends.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use crank_kernel::{KernelId, Settings};
+use crank_kernel::{Hash, KernelId, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
-use crate::{Inventory, Store, StoreError, envelope, reader};
-
-/// The name of a kernel's tail: the one file that is ever replaced.
-pub(crate) const TAIL: &str = "tail";
+use crate::{Inventory, Store, StoreError, envelope, reader, tail};
 
 const OWNER: &str = "archive.json";
+const ID: &str = "store-id";
 
 /// A cluster's shared store.
 #[derive(Clone)]
 pub struct SharedStore {
     store: Arc<dyn Store>,
     owner: Owner,
-    /// Whether the store was seen to name that owner.
-    is_confirmed: Arc<AtomicBool>,
+    /// The id that the cluster has agreed on, once this node knows it.
+    id: Arc<OnceLock<String>>,
 }
 
-/// One kernel's folder. Every call fails if the store is another cluster's.
+/// One kernel's folder. Every call fails unless it has reached the cluster's store.
 struct KernelFolder {
     shared: SharedStore,
     /// With its final `/`.
@@ -55,7 +56,7 @@ struct OwnerFile {
 impl SharedStore {
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
-        Self { store, owner: Owner { cluster, settings }, is_confirmed: Arc::default() }
+        Self { store, owner: Owner { cluster, settings }, id: Arc::default() }
     }
 
     /// The store that some cluster has written.
@@ -71,22 +72,64 @@ impl SharedStore {
         Ok(store.get(OWNER)?.is_some())
     }
 
-    /// Makes it this cluster's, unless it is another's. Two histories in one store would ruin both.
-    pub(crate) fn claim(&self) -> Result<(), StoreError> {
+    /// Makes the place the store of a cluster that has none yet, and returns its id. Nodes may get different
+    /// answers, if they do not reach the same place, so they must agree on one before they [`expect`](Self::expect) it.
+    pub fn claim(&self) -> Result<String, StoreError> {
+        self.name_owner()?;
+        let mut id = Hash::default();
+        getrandom::fill(&mut id.0).map_err(|error| StoreError::Failed(error.to_string()))?;
+        self.store.put_new(ID, format!("{id}\n").into())?;
+        self.found_id()?.ok_or(StoreError::Failed(format!("its {ID} is gone")))
+    }
+
+    /// From now on, takes only the store with this id for the cluster's. A second call changes nothing.
+    pub fn expect(&self, id: &str) {
+        self.id.get_or_init(|| id.into());
+    }
+
+    /// The id that it expects.
+    pub fn id(&self) -> Option<&str> {
+        self.id.get().map(String::as_str)
+    }
+
+    /// Fails unless history may be written here: the cluster has agreed on a store, and this is that one.
+    pub fn confirm(&self) -> Result<(), StoreError> {
+        self.id().ok_or(StoreError::Failed("the cluster has not yet agreed on it".into()))?;
+        self.check()?;
+        self.name_owner()
+    }
+
+    /// Says whose it is, unless it is another's. Two histories in one store would ruin both.
+    fn name_owner(&self) -> Result<(), StoreError> {
         if !Self::is_in(&*self.store)? {
             self.store.put_new(OWNER, self.owner.encode())?;
         }
         self.check_owner()
     }
 
-    /// Fails if another cluster has claimed the store.
     fn check_owner(&self) -> Result<(), StoreError> {
-        let owner = Owner::of(&*self.store)?;
-        self.is_confirmed.store(owner.as_ref() == Some(&self.owner), Relaxed);
-        let Some(Owner { cluster, .. }) = owner.filter(|owner| *owner != self.owner) else {
+        Err(StoreError::Failed(match Owner::of(&*self.store)? {
+            Some(owner) if owner == self.owner => return Ok(()),
+            Some(Owner { cluster, .. }) => {
+                format!("it belongs to another cluster, {cluster}; choose another")
+            }
+            None => format!("there is no {OWNER}"),
+        }))
+    }
+
+    /// Fails unless the place is the cluster's store at this moment.
+    fn check(&self) -> Result<(), StoreError> {
+        let Some(id) = self.id() else { return self.check_owner() };
+        if self.found_id()?.as_deref() == Some(id) {
             return Ok(());
-        };
-        Err(StoreError::Failed(format!("it belongs to another cluster, {cluster}; choose another")))
+        }
+        Err(StoreError::Failed(format!(
+            "it is not this cluster's store, whose file {ID} says {id}; is a mount missing?"
+        )))
+    }
+
+    fn found_id(&self) -> Result<Option<String>, StoreError> {
+        Ok(self.store.get(ID)?.map(|file| String::from_utf8_lossy(&file).trim().into()))
     }
 
     /// What its kernels were born with.
@@ -103,7 +146,7 @@ impl SharedStore {
     pub fn inventory(&self, kernel: KernelId) -> Result<Inventory, StoreError> {
         let store = self.kernel(kernel);
         // The tail comes first: it is only written once the segments before it are.
-        let tail = store.get(TAIL)?;
+        let tail = tail::read(&*store)?;
         let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
         let settings = self.settings().clone();
         Ok(Inventory { settings, manifest: None, spans, spares: Vec::new(), landmarks, tail })
@@ -126,11 +169,14 @@ impl Owner {
 }
 
 impl KernelFolder {
-    fn store(&self) -> Result<&dyn Store, StoreError> {
-        if !self.shared.is_confirmed.load(Relaxed) {
-            self.shared.check_owner()?;
-        }
-        Ok(&*self.shared.store)
+    /// The first check keeps writes out of a wrong place. The second voids what was done if the store left meanwhile.
+    fn checked<T>(
+        &self,
+        operation: impl FnOnce(&dyn Store) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.shared.check()?;
+        let result = operation(&*self.shared.store)?;
+        self.shared.check().map(|()| result)
     }
 
     fn path(&self, name: &str) -> String {
@@ -144,26 +190,36 @@ impl KernelFolder {
 
 impl Store for KernelFolder {
     fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
-        self.store()?.put(&self.path(name), bytes)
+        self.checked(|store| store.put(&self.path(name), bytes))
     }
 
     fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
-        self.store()?.put_new(&self.path(name), bytes)
+        self.checked(|store| store.put_new(&self.path(name), bytes))
+    }
+
+    fn replace_if(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        is_outdated: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        self.checked(|store| store.replace_if(&self.path(name), bytes, is_outdated))
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        self.store()?.get(&self.path(name))
+        self.checked(|store| store.get(&self.path(name)))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        Ok(self.names(&self.store()?.list(&self.path(folder))?))
+        Ok(self.names(&self.checked(|store| store.list(&self.path(folder)))?))
     }
 
     fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
-        Ok(self.names(&self.store()?.list_after(&self.path(folder), &self.path(after))?))
+        let (folder, after) = (self.path(folder), self.path(after));
+        Ok(self.names(&self.checked(|store| store.list_after(&folder, &after))?))
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {
-        self.store()?.delete(&self.path(name))
+        self.checked(|store| store.delete(&self.path(name)))
     }
 }

@@ -39,6 +39,7 @@ fn nothing_is_received_that_was_not_sent_nor_acknowledged_that_was_not_received(
     let cut = |reached: &[usize]| -> Vec<usize> {
         let origin =
             SharedStore::new(Arc::new(MemoryStore::default()), "it".into(), settings.clone());
+        origin.claim().unwrap();
         for (id, &end) in (0..).map(KernelId).zip(reached) {
             let end = BatchIndex(end as u64);
             for span in record.outline(id).unwrap().spans.into_iter().filter(|it| it.first <= end) {

@@ -59,7 +59,7 @@ impl Archive {
         Ok(room)
     }
 
-    /// The courier has seen that the store holds every batch up to this one, and has read some segments back.
+    /// The courier has seen that the store holds every batch up to this one, and has just read some segments back.
     pub(super) fn prune(
         &mut self,
         stored: BatchIndex,

@@ -4,6 +4,7 @@ mod memory;
 mod object;
 mod on_demand;
 mod s3;
+mod swap;
 
 use bytes::Bytes;
 
@@ -21,6 +22,21 @@ pub trait Store: Send + Sync {
     fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
         let is_new = self.get(name)?.is_none();
         is_new.then(|| self.put(name, bytes)).transpose().map(|_| is_new)
+    }
+
+    /// Writes a file unless there is one of that name that is not outdated. A store that several processes
+    /// write must replace only the very file that was judged, however late the write arrives.
+    fn replace_if(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        is_outdated: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        if self.get(name)?.is_none_or(|file| is_outdated(&file)) {
+            self.put(name, bytes)
+        } else {
+            Ok(())
+        }
     }
 
     /// Gives a file a second name, if there is such a file, and says whether there is.

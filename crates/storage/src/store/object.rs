@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,9 +10,12 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use futures::stream::BoxStream;
 use object_store::local::LocalFileSystem;
-use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
 
-use super::{OnDemand, Store, StoreError, s3};
+use super::{OnDemand, Store, StoreError, s3, swap};
+
+/// How often a file is judged again, because another writer has replaced it meanwhile.
+const REPLACE_TRIES: usize = 4;
 
 type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
 
@@ -21,7 +24,8 @@ type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
 #[derive(Debug, Clone)]
 pub struct ObjectStore {
     store: Arc<dyn object_store::ObjectStore>,
-    is_remote: bool,
+    /// None for a bucket.
+    folder: Option<PathBuf>,
 }
 
 impl ObjectStore {
@@ -29,13 +33,14 @@ impl ObjectStore {
     pub fn open(location: impl AsRef<Path>) -> Result<Self, StoreError> {
         let folder = location.as_ref();
         if let Some(path) = in_bucket(folder)? {
-            return Ok(Self { store: s3::connect(path)?, is_remote: true });
+            return Ok(Self { store: s3::connect(path)?, folder: None });
         }
         if !folder.is_dir() {
             return Err(StoreError::Failed(format!("{} is not a folder", folder.display())));
         }
-        let store = Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true));
-        Ok(Self { store, is_remote: false })
+        let folder = folder.canonicalize()?;
+        let store = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
+        Ok(Self { store, folder: Some(folder) })
     }
 
     /// The store at a location. A folder is made if need be; a bucket is not.
@@ -50,11 +55,29 @@ impl ObjectStore {
     }
 
     /// The store at a location that may be out of reach for now. Only a URL that can never work is refused.
+    /// A folder is not made: its mount may be away.
     pub fn on_demand(location: String) -> Result<Arc<dyn Store>, StoreError> {
         Ok(match in_bucket(location.as_ref())? {
             Some(_) => Arc::new(Self::open(location)?),
-            None => Arc::new(OnDemand::new(move || Self::create(&location))),
+            None => Arc::new(OnDemand::new(move || Self::open(&location))),
         })
+    }
+
+    /// Replaces a file if it is still the one that was read, and says whether it did.
+    fn swap(
+        &self,
+        name: &str,
+        (meta, old): (ObjectMeta, Bytes),
+        new: Bytes,
+    ) -> Result<bool, StoreError> {
+        if let Some(folder) = &self.folder {
+            return Ok(swap::swap(&folder.join(name), &old, &new)?);
+        }
+        let mode = PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version });
+        match self.wait(self.store.put_opts(&name.into(), new.into(), mode.into())) {
+            Err(object_store::Error::Precondition { .. }) => Ok(false),
+            other => Ok(other.map(|_| true)?),
+        }
     }
 
     fn names(&self, list: impl FnOnce() -> Listing) -> Result<Vec<String>, StoreError> {
@@ -65,7 +88,7 @@ impl ObjectStore {
     }
 
     fn wait<T>(&self, work: impl Future<Output = T>) -> T {
-        let _sockets = self.is_remote.then(|| s3::RUNTIME.enter());
+        let _sockets = self.folder.is_none().then(|| s3::RUNTIME.enter());
         // A task of tokio's is told to yield after so many waits, and this one could never do so.
         block_on(tokio::task::unconstrained(work))
     }
@@ -93,6 +116,28 @@ impl Store for ObjectStore {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             other => Ok(other.map(|_| true)?),
         }
+    }
+
+    fn replace_if(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        is_outdated: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        for _ in 0..REPLACE_TRIES {
+            let found = self.wait(async {
+                let found = self.store.get(&name.into()).await?;
+                Ok((found.meta.clone(), found.bytes().await?))
+            });
+            let is_done = match unless_absent(found)? {
+                None => self.put_new(name, bytes.clone())?,
+                Some(old) => !is_outdated(&old.1) || self.swap(name, old, bytes.clone())?,
+            };
+            if is_done {
+                return Ok(());
+            }
+        }
+        Err(StoreError::Failed(format!("others keep replacing {name}")))
     }
 
     /// In a folder, this is a hard link.
@@ -124,6 +169,12 @@ fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, StoreE
     }
 }
 
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        if crate::space::is_full(&error) { Self::Full } else { Self::Failed(error.to_string()) }
+    }
+}
+
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
         let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
@@ -132,5 +183,26 @@ impl From<object_store::Error> for StoreError {
             return Self::Full;
         }
         Self::Failed(error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_arrives_late_replaces_nothing_newer_in_a_bucket_or_a_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let bucket = Arc::new(object_store::memory::InMemory::new());
+        let bucket = ObjectStore { store: bucket, folder: None };
+        for store in [bucket, ObjectStore::open(folder.path()).unwrap()] {
+            store.replace_if("a/tail", "1".into(), &|_| true).unwrap();
+            let is_outdated = |found: &[u8]| {
+                store.replace_if("a/tail", "3".into(), &|it| it < &b"3"[..]).unwrap();
+                found < &b"2"[..]
+            };
+            store.replace_if("a/tail", "2".into(), &is_outdated).unwrap();
+            assert_eq!(store.get("a/tail").unwrap().unwrap(), "3");
+        }
     }
 }

@@ -36,6 +36,15 @@ impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
         self.store()?.put_new(name, bytes)
     }
 
+    fn replace_if(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        is_outdated: &dyn Fn(&[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        self.store()?.replace_if(name, bytes, is_outdated)
+    }
+
     fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
         self.store()?.copy(from, to)
     }

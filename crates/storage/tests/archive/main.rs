@@ -4,6 +4,7 @@ mod given_up;
 mod group;
 mod script;
 mod shared;
+mod unsteady_store;
 
 use bytes::Bytes;
 use crank_kernel::BatchIndex;

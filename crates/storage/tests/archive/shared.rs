@@ -9,20 +9,26 @@ use crank_storage::segment::Segment;
 use crank_storage::{Courier, CourierError, Inventory, Reader, SharedStore, Store, Summary};
 
 use crate::group::{Disk, Group, KERNEL, SCRIPT};
-use crate::script::{SANDBOX, settings};
+use crate::script::{SANDBOX, SPAN, settings};
 
 /// A group whose couriers carry to one store.
-struct Depot {
-    group: Group,
-    disk: Arc<Disk>,
-    shared: SharedStore,
-    couriers: Vec<Courier>,
+pub struct Depot {
+    pub group: Group,
+    pub disk: Arc<Disk>,
+    pub shared: SharedStore,
+    pub couriers: Vec<Courier>,
 }
 
 impl Depot {
-    fn new(size: usize) -> Self {
+    pub fn new(size: usize) -> Self {
+        Self::through(size, |disk| disk)
+    }
+
+    /// Its members reach the store through something else.
+    pub fn through(size: usize, wrap: impl FnOnce(Arc<Disk>) -> Arc<dyn Store>) -> Self {
         let disk = Arc::<Disk>::default();
-        let shared = SharedStore::new(disk.clone(), "ours".into(), settings(1));
+        let shared = SharedStore::new(wrap(disk.clone()), "ours".into(), settings(1));
+        shared.expect(&shared.claim().unwrap());
         let group = Group::sharing(size, shared.kernel(KERNEL));
         let mut depot = Self { group, disk, shared, couriers: Vec::new() };
         depot.couriers = (0..size).map(|who| depot.courier(who)).collect();
@@ -34,28 +40,28 @@ impl Depot {
         Reader::new(KERNEL, settings(1), disk).sharing(self.shared.kernel(KERNEL))
     }
 
-    fn courier(&self, who: usize) -> Courier {
-        Courier::new(&self.reader(who), self.shared.clone())
+    pub fn courier(&self, who: usize) -> Courier {
+        Courier::new(&self.reader(who), self.shared.clone(), 2 * SPAN)
     }
 
-    fn round(&mut self, who: usize, leads: bool) -> Result<(), CourierError> {
+    pub fn round(&mut self, who: usize, leads: bool) -> Result<(), CourierError> {
         let result = self.couriers[who].round(leads, Vec::new);
         self.group.order(who, self.couriers[who].order());
         result
     }
 
     /// Member 0 leads, and is the last to look.
-    fn rounds(&mut self, count: usize) {
+    pub fn rounds(&mut self, count: usize) {
         for who in (0..count).flat_map(|_| [2, 1, 0]) {
             self.round(who, who == 0).unwrap();
         }
     }
 
-    fn keep_until(&mut self, batch: u64) {
+    pub fn keep_until(&mut self, batch: u64) {
         (0..self.couriers.len()).for_each(|who| self.group.keep_until(who, batch));
     }
 
-    fn stored(&self, folder: &str) -> Vec<String> {
+    pub fn stored(&self, folder: &str) -> Vec<String> {
         self.shared.kernel(KERNEL).list(folder).unwrap()
     }
 
@@ -162,7 +168,8 @@ fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
     assert_eq!(depot.group.files(1, "history").len(), 5);
 
     let theirs = SharedStore::new(depot.disk.clone(), "theirs".into(), settings(1));
-    let error = Courier::new(&depot.reader(2), theirs).round(true, Vec::new).unwrap_err();
+    let error = theirs.claim().unwrap_err();
+    assert!(Courier::new(&depot.reader(2), theirs, 0).round(true, Vec::new).is_err());
     assert!(error.to_string().contains("another cluster"), "{error}");
 }
 
@@ -295,7 +302,8 @@ fn batches_that_no_checkpoint_follows_are_sent_after_a_while_and_once() {
     (0..20).for_each(|_| depot.couriers[0].round(true, || SCRIPT[4..11].to_vec()).unwrap());
     let tail = Segment::decode(KERNEL, &depot.shared.inventory(KERNEL).unwrap().tail.unwrap());
     assert_eq!(tail.unwrap().batches().unwrap(), SCRIPT[8..11]);
-    assert_eq!(depot.disk.faults.lock().unwrap().puts, depot.disk.memory.files().len());
+    // It has replaced the blank tail.
+    assert_eq!(depot.disk.faults.lock().unwrap().puts, depot.disk.memory.files().len() + 1);
 }
 
 #[test]

@@ -1,0 +1,152 @@
+//! A shared store that goes away, rots, loses files or takes a write late.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use crank_kernel::BatchIndex;
+use crank_storage::segment::Segment;
+use crank_storage::{CourierError, MemoryStore, SharedStore, Store, StoreError};
+
+use crate::group::{Disk, KERNEL, SCRIPT};
+use crate::script::settings;
+use crate::shared::Depot;
+
+/// Leads to the store for so many more operations, and then to the folder under it.
+struct Mount {
+    store: Arc<Disk>,
+    mount_point: MemoryStore,
+    operations_left: Arc<AtomicI64>,
+}
+
+impl Mount {
+    fn place(&self) -> &dyn Store {
+        if self.operations_left.fetch_sub(1, Relaxed) > 0 {
+            &*self.store
+        } else {
+            &self.mount_point
+        }
+    }
+}
+
+impl Store for Mount {
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.place().put(name, bytes)
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.place().get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.place().list(folder)
+    }
+
+    fn delete(&self, name: &str) -> Result<(), StoreError> {
+        self.place().delete(name)
+    }
+}
+
+#[test]
+fn nothing_is_left_to_the_mount_point_whenever_the_mount_drops() {
+    let (mount_point, left) = (MemoryStore::default(), Arc::new(AtomicI64::new(i64::MAX)));
+    // A node that knew no better has even claimed it, for this very cluster.
+    SharedStore::new(Arc::new(mount_point.clone()), "ours".into(), settings(1)).claim().unwrap();
+    let operations_left = Arc::clone(&left);
+    let mut depot =
+        Depot::through(1, |store| Arc::new(Mount { store, mount_point, operations_left }));
+    for (operations, batch) in (0..90).zip((12..).step_by(4)) {
+        depot.keep_until(batch);
+        left.store(operations, Relaxed);
+        let result = depot.round(0, true);
+        assert_eq!(result.is_err(), left.load(Relaxed) < 0, "after {operations} operations");
+        if operations % 3 == 0 {
+            left.store(0, Relaxed);
+            depot.couriers[0] = depot.courier(0);
+            let error = depot.round(0, true).unwrap_err().to_string();
+            assert!(error.contains("not this cluster's store"), "{error}");
+        }
+
+        left.store(i64::MAX, Relaxed);
+        depot.round(0, true).unwrap();
+        assert_eq!(
+            depot.stored("history").len() as u64,
+            batch / 4,
+            "after {operations} operations"
+        );
+    }
+}
+
+/// A lone replica whose segments are all stored, and the name of one that it still has too.
+fn stored_but_not_yet_pruned() -> (Depot, String) {
+    let mut depot = Depot::new(1);
+    depot.keep_until(20);
+    depot.round(0, true).unwrap();
+    let name = depot.group.files(0, "history").remove(0);
+    assert!(depot.stored("history").contains(&name));
+    (depot, name)
+}
+
+#[test]
+fn a_segment_that_rots_in_the_store_after_it_was_compared_is_not_pruned() {
+    let (mut depot, name) = stored_but_not_yet_pruned();
+    depot.disk.flip(&format!("kernels/0/{name}"));
+    depot.keep_until(60);
+    let result = depot.round(0, true);
+    assert!(depot.group.files(0, "history").contains(&name), "the intact copy is gone");
+    assert!(matches!(result, Err(CourierError::Occupied(_))));
+    assert_eq!(depot.stored("history").len(), 15, "later history is still sent");
+}
+
+#[test]
+fn a_segment_that_the_store_loses_is_sent_again_before_it_is_pruned() {
+    let (mut depot, name) = stored_but_not_yet_pruned();
+    depot.shared.kernel(KERNEL).delete(&name).unwrap();
+    depot.keep_until(60);
+    assert!(matches!(depot.round(0, true), Err(CourierError::Lost(_))));
+    assert!(depot.group.files(0, "history").contains(&name), "the only copy is gone");
+    depot.round(0, true).unwrap();
+    assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (15, 2));
+}
+
+#[test]
+fn a_store_that_has_lost_what_was_pruned_is_reported() {
+    let (mut depot, _) = stored_but_not_yet_pruned();
+    depot.shared.kernel(KERNEL).delete(&depot.stored("history")[1]).unwrap();
+    depot.couriers[0] = depot.courier(0);
+    assert!(matches!(depot.round(0, true), Err(CourierError::Lost(BatchIndex(5)))));
+}
+
+/// Has a member lead for so many rounds, with the script up to a batch. Says where the store's tail then ends.
+fn lead(depot: &mut Depot, who: usize, rounds: usize, until: usize) -> Option<u64> {
+    for _ in 0..rounds {
+        depot.couriers[who].round(true, || SCRIPT[..until].to_vec()).unwrap();
+    }
+    let tail = depot.shared.inventory(KERNEL).unwrap().tail?;
+    Some(Segment::decode(KERNEL, &tail).ok()?.span().last.0)
+}
+
+#[test]
+fn a_deposed_leader_does_not_set_the_tail_back() {
+    let mut depot = Depot::new(3);
+    depot.keep_until(8);
+    assert_eq!(lead(&mut depot, 1, 6, 11), Some(11));
+    assert_eq!(lead(&mut depot, 0, 6, 10), Some(11));
+    assert_eq!(lead(&mut depot, 0, 6, 12), Some(12));
+}
+
+#[test]
+fn a_quiet_kernel_s_tail_is_sent_again_if_it_is_damaged_lost_or_old() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(8);
+    let store = depot.shared.kernel(KERNEL);
+    lead(&mut depot, 0, 6, 10);
+    let old = store.get("tail").unwrap().unwrap();
+    assert_eq!(lead(&mut depot, 0, 6, 11), Some(11));
+    depot.disk.flip("kernels/0/tail");
+    assert_eq!(lead(&mut depot, 0, 15, 11), Some(11));
+    store.delete("tail").unwrap();
+    assert_eq!(lead(&mut depot, 0, 15, 11), Some(11));
+    store.put("tail", old).unwrap();
+    assert_eq!(lead(&mut depot, 0, 15, 11), Some(11));
+}

@@ -1,0 +1,27 @@
+# An empty mount point was taken for the shared store
+
+Reproduction: `shared-folder-away`
+
+## How it showed
+
+While the archive's mount was away, nodes archived into the folder under it and pruned their own copies, with no warning.
+
+## Cause
+
+The store was known by its path. Its owner was checked once, and any courier that began claimed whatever empty place it found.
+
+## Fix
+
+The store has a random id, and the cluster map names it. Only a cluster whose latest map names none may claim a place. Every operation, in a folder or a
+bucket, reads the id before and after (`storage/src/shared.rs`). The cluster's name would not do as an id, and nor would a note on each node's disk: a wiped node
+would claim the mount point in that name. A courier also reports a store that lacks a segment which it once had.
+
+## Test
+
+`nothing_is_left_to_the_mount_point_whenever_the_mount_drops` drops the mount before each operation of a round, and
+`an_empty_mount_point_is_not_taken_for_the_store_even_by_a_wiped_node` uses real processes. Both failed with the check of the id taken out.
+
+## Cost
+
+Each operation on the store takes two small reads more. A cluster begins to archive only once its control plane has been up. A store that is lost for good
+must be given the old id by hand. Formats: the store has a new file, `store-id`, and the map a new note, `store`.
