@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::index::{INDEX, Index, Listing, Text};
+use crate::shortfall::shortfalls;
 use crate::source::Source;
 use crate::{End, IndexError, Origin, Progress, cut};
 
@@ -23,6 +24,8 @@ pub struct Exported {
     pub kernels: Vec<End>,
     /// The kernels whose end no majority has signed.
     pub unsigned: Vec<KernelId>,
+    /// Why it lacks history that it should have, if it does. It is then sound as far as it goes, but has failed.
+    pub short: Vec<String>,
     /// How many files there are.
     pub files: u64,
     /// How many bytes were written. Files that an earlier export left are not written again.
@@ -76,6 +79,7 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     let sources = (0..kernels).into_par_iter().map(|id| Source::survey(origin, KernelId(id)));
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let cut = cut::consistent(&sources)?;
+    let short = shortfalls(&sources, &cut, origin.lag_max_ms())?;
     // Nothing is written until every kernel is known to continue what is there.
     (&sources, &cut, &earlier).into_par_iter().try_for_each(|(source, end, earlier)| {
         let continues =
@@ -105,6 +109,7 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     Ok(Exported {
         kernels: index.kernels.iter().map(Listing::end).collect(),
         unsigned: unsigned.map(|(listing, _)| listing.kernel).collect(),
+        short,
         files: index.kernels.iter().map(|listing| listing.files.len() as u64).sum(),
         bytes: bytes.into_inner(),
     })

@@ -42,6 +42,7 @@ mod reading;
 mod receipts;
 mod replay;
 mod restore;
+mod shortfall;
 mod signatures;
 mod source;
 mod streams;

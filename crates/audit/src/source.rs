@@ -20,6 +20,9 @@ use rayon::prelude::*;
 
 use crate::{Endorsement, ExportError};
 
+/// A leader sends its tail every five rounds of a second or more, and it may take as long to replace a leader.
+const STORE_LAG_MAX_MS: u64 = 20_000;
+
 /// A cluster to export from. Every call blocks.
 pub trait Origin: Sync {
     /// How many kernels it has.
@@ -33,6 +36,11 @@ pub trait Origin: Sync {
 
     /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is an error.
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
+
+    /// How far one kernel's history here may be behind another's while all is well, if it is only a copy.
+    fn lag_max_ms(&self) -> Option<u64> {
+        None
+    }
 
     /// A node's signature on [`Reader::cut_statement`](crank_storage::Reader::cut_statement), if it has a key.
     fn endorse(
@@ -55,6 +63,8 @@ pub(crate) struct Source<'a> {
     /// Who holds each segment, by its last batch.
     segments: BTreeMap<(BatchIndex, Span), Vec<NodeId>>,
     tails: Vec<Segment>,
+    /// Whether there was a tail that cannot be read.
+    pub has_lost_tail: bool,
     /// The history's digest at its end, and before each segment that has been seen to join it.
     digests: Mutex<BTreeMap<BatchIndex, Hash>>,
     end: BatchIndex,
@@ -62,8 +72,9 @@ pub(crate) struct Source<'a> {
 
 impl<'a> Source<'a> {
     pub fn survey(origin: &'a dyn Origin, kernel: KernelId) -> Result<Self, ExportError> {
-        let (inventories, segments, tails, digests, end) = Default::default();
-        let mut source = Self { origin, kernel, inventories, segments, tails, digests, end };
+        let (inventories, segments, tails, has_lost_tail, digests, end) = Default::default();
+        let mut source =
+            Self { origin, kernel, inventories, segments, tails, has_lost_tail, digests, end };
         let mut reason = "it has none".to_owned();
         for node in origin.replicas(kernel) {
             let bytes = origin.inventory(node, kernel);
@@ -87,8 +98,11 @@ impl<'a> Source<'a> {
         for &span in inventory.spans.iter().chain(&inventory.spares) {
             self.segments.entry((span.last, span)).or_default().push(node);
         }
-        let tail = inventory.tail.iter().flat_map(|file| Segment::decode(self.kernel, file));
-        self.tails.extend(tail);
+        match inventory.tail.as_ref().map(|file| Segment::decode(self.kernel, file)) {
+            Some(Ok(tail)) => self.tails.push(tail),
+            Some(Err(_)) => self.has_lost_tail = true,
+            None => {}
+        }
         self.inventories.push((node, inventory));
     }
 
@@ -282,6 +296,10 @@ impl Origin for SharedStore {
 
     fn replicas(&self, _: KernelId) -> Vec<NodeId> {
         vec![NodeId(0)]
+    }
+
+    fn lag_max_ms(&self) -> Option<u64> {
+        Some(STORE_LAG_MAX_MS)
     }
 
     fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {

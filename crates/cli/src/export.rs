@@ -19,7 +19,7 @@ use tokio::runtime::{Handle, Runtime};
 
 use crate::progress::showing_progress;
 use crate::remote::Remote;
-use crate::report::{Report, Usage};
+use crate::report::{CheckFailed, Report, Usage};
 
 /// For one file, of a few megabytes at most.
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
@@ -78,9 +78,15 @@ impl Options {
                 kernels.join(", ")
             );
         }
-        let mut json = serde_json::to_value(exported)?;
-        json["ok"] = true.into();
+        let mut json = serde_json::to_value(&exported)?;
+        json["ok"] = exported.short.is_empty().into();
         report.result(&json, words);
+        if !exported.short.is_empty() {
+            bail!(CheckFailed(format!(
+                "the export is short, though it can be replayed and restored as far as it goes:\n{}",
+                exported.short.join("\n")
+            )));
+        }
         Ok(())
     }
 }

@@ -20,5 +20,6 @@ mod cuts;
 mod proofs;
 mod receipts;
 mod record;
+mod shortfalls;
 mod traces;
 mod upgrades;

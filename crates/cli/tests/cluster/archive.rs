@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
 
 use crank_client::api::Replica;
 use crank_harness::{Bucket, Cluster, Setup};
@@ -137,6 +139,43 @@ fn a_node_starts_while_its_shared_folder_is_away() {
     fs::remove_file(&mount).unwrap();
     let is_claimed = |_: &Cluster| fs::metadata(format!("{mount}/archive/archive.json")).ok();
     cluster.wait_for("the store to be used", is_claimed).unwrap();
+}
+
+#[test]
+fn an_empty_mount_point_is_not_taken_for_the_store_even_by_a_wiped_node() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [mount, real, empty, link] =
+        ["mount", "real", "empty", "link"].map(|it| folder.path().join(it));
+    let mount_on = |target: &Path| {
+        fs::create_dir_all(target).and_then(|()| symlink(target, &link)).unwrap();
+        fs::rename(&link, &mount).unwrap();
+    };
+    mount_on(&real);
+    let store = mount.join("store").display().to_string();
+    let flags = ["--checkpoint-bytes", "200000", "--local-batches", "20", "--archive", &store];
+    let mut cluster = setup(3, 1).flags(flags).start().unwrap();
+    let trading = Trading::begin(&mut cluster);
+    let is_pruned = |cluster: &Cluster| (firsts(cluster, 1, 0).first() > Some(&1)).then_some(());
+    cluster.wait_for("a disk to be pruned", is_pruned).unwrap();
+    trading.finish();
+
+    cluster.kill(&cluster.all()).and_then(|()| cluster.wipe(3)).unwrap();
+    fs::create_dir_all(empty.join("store")).unwrap();
+    mount_on(&empty);
+    cluster.restart(&cluster.all()).unwrap();
+    let warns = |cluster: &Cluster, node| cluster.log(node).unwrap().contains("a mount missing");
+    let all_warn = |cluster: &Cluster| (1..=3).all(|node| warns(cluster, node)).then_some(());
+    cluster.wait_for("every node to warn", all_warn).unwrap();
+    assert_eq!(fs::read_dir(empty.join("store")).unwrap().count(), 0);
+
+    cluster.kill(&cluster.all()).unwrap();
+    mount_on(&real);
+    let export =
+        |name| offline(&cluster, &["history", "export", &path(&cluster, name), "--from", &store]);
+    assert_eq!(export("whole").0, 0);
+    fs::write(real.join("store/kernels/0/tail"), "rot").unwrap();
+    let (status, report) = export("short");
+    assert_eq!((status, &report["ok"]), (1, &json!(false)), "{report}");
 }
 
 #[test]

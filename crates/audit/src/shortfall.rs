@@ -1,0 +1,56 @@
+//! Whether an export lacks more than the last few seconds.
+//!
+//! The cut is consistent, so one kernel whose history ends early holds back all that have heard from it.
+//! Such an export is still the best that can be had, but nobody must take it for the whole.
+
+use crank_kernel::{Batch, BatchIndex, KernelId, Time};
+use crank_storage::Summary;
+
+use crate::ExportError;
+use crate::source::Source;
+
+/// Says for each kernel why its history is short, if it is.
+pub(crate) fn shortfalls(
+    sources: &[Source<'_>],
+    cut: &[Summary],
+    lag_max_ms: Option<u64>,
+) -> Result<Vec<String>, ExportError> {
+    let damaged = sources.iter().filter(|source| source.has_lost_tail).map(|source| {
+        let (kernel, end) = (source.kernel, source.end());
+        format!("the tail of kernel {kernel} is damaged or missing, with any batches after {end}")
+    });
+    let mut shortfalls: Vec<_> = damaged.collect();
+    let Some(lag_max_ms) = lag_max_ms else { return Ok(shortfalls) };
+    for (source, kept) in sources.iter().zip(cut).filter(|(it, kept)| kept.batch < it.end()) {
+        let (kernel, first, last) = (source.kernel, kept.batch.next(), source.end());
+        let lost_ms = time_near(source, last)?.0.saturating_sub(time_near(source, first)?.0);
+        if lost_ms > lag_max_ms {
+            let awaited = awaited(source, first, cut)?.map(|it| it.to_string()).unwrap_or_default();
+            shortfalls.push(format!(
+                "batches {first} to {last} of kernel {kernel}, which took {} s, are left out, \
+                 since they follow from batches of kernel {awaited} that cannot be exported",
+                lost_ms / 1000
+            ));
+        }
+    }
+    Ok(shortfalls)
+}
+
+/// The time of a batch. One that only changes the group has none, and takes its neighbour's.
+fn time_near(source: &Source<'_>, batch: BatchIndex) -> Result<Time, ExportError> {
+    let mut batches = source.segment(batch)?.batches().map_err(|_| source.missing(batch))?;
+    batches.sort_by_key(|it| it.index.0.abs_diff(batch.0));
+    let mut times = batches.iter().flat_map(|it| Batch::decode(&it.batch)).map(|it| it.time);
+    Ok(times.find(|&time| time > Time(0)).unwrap_or_default())
+}
+
+/// A kernel from beyond whose end in the cut this batch has heard.
+fn awaited(
+    source: &Source<'_>,
+    batch: BatchIndex,
+    cut: &[Summary],
+) -> Result<Option<KernelId>, ExportError> {
+    let heard = source.segment(batch)?.summary(batch).map_err(|_| source.missing(batch))?.heard;
+    let end = |kernel: KernelId| cut.get(kernel.0 as usize).map(Summary::moment);
+    Ok(heard.into_iter().find(|&(kernel, heard)| end(kernel) < Some(heard)).map(|it| it.0))
+}

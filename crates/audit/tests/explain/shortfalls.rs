@@ -1,0 +1,61 @@
+//! Exports from a shared store that lacks some of the history.
+
+use std::sync::Arc;
+
+use crank_audit::{History, Progress, SharedStore, export};
+use crank_kernel::{KernelId, Settings};
+use crank_storage::segment::Segment;
+use crank_storage::{MemoryStore, Store};
+
+use crate::network::Weather;
+use crate::record::{Record, logs, tangle};
+
+/// A store with the history of three kernels, whose time passes so many times as fast as it did. Kernel 1
+/// has only this share of its segments there. The last of each kernel is its tail.
+fn store(speed: u64, percent: usize) -> (SharedStore, MemoryStore) {
+    let (settings, files) = (Settings::new(3), MemoryStore::default());
+    let cluster = tangle(&settings, Weather::Calm, 1);
+    let record = Record::of(&cluster);
+    let store = SharedStore::new(Arc::new(files.clone()), "it".into(), settings);
+    store.claim().unwrap();
+    for (id, mut log) in (0..).map(KernelId).zip(logs(&cluster)) {
+        log.iter_mut().for_each(|batch| batch.time.0 *= speed);
+        let mut spans = record.outline(id).unwrap().spans;
+        spans.truncate(if id.0 == 1 { spans.len() * percent / 100 } else { spans.len() });
+        let mut summary = Default::default();
+        for &span in &spans {
+            let mut batches = record.segment(id, span).unwrap().batches().unwrap();
+            batches.iter_mut().for_each(|it| it.batch = log[it.index.0 as usize - 1].encode());
+            let segment = Segment::new(id, &mut summary, &batches).unwrap();
+            let name = if Some(&span) == spans.last() { "tail".into() } else { span.name() };
+            store.kernel(id).put(&name, segment.encode()).unwrap();
+        }
+    }
+    (store, files)
+}
+
+fn shortfalls(store: &SharedStore) -> String {
+    export(store, &MemoryStore::default(), &Progress::default()).unwrap().short.join("\n")
+}
+
+#[test]
+fn an_export_is_short_if_a_tail_is_damaged_or_missing() {
+    let (store, files) = store(1, 100);
+    assert_eq!(shortfalls(&store), "");
+    let mut tail = files.files()["kernels/1/tail"].to_vec();
+    tail[100] ^= 1;
+    files.put("kernels/1/tail", tail.into()).unwrap();
+    assert!(shortfalls(&store).contains("the tail of kernel 1"));
+    files.delete("kernels/1/tail").unwrap();
+    assert!(shortfalls(&store).contains("the tail of kernel 1"));
+}
+
+#[test]
+fn an_export_is_short_if_one_kernel_holds_the_others_back_by_more_than_a_few_seconds() {
+    assert_eq!(shortfalls(&store(1, 50).0), "");
+    let words = shortfalls(&store(1000, 50).0);
+    assert!(
+        words.contains("of kernel 0, which took") && words.contains("of kernel 1 that"),
+        "{words}"
+    );
+}
