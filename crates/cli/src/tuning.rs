@@ -67,7 +67,7 @@ pub struct Tuning {
     /// How far that child's priority is below the node's, from 0 to 19
     #[arg(long, env = "CRANK_EXPLAIN_NICENESS", value_name = "N")]
     explain_niceness: Option<u8>,
-    /// Threads for sockets and HTTP
+    /// Threads for clients' connections, and as many for peers'
     #[arg(long, env = "CRANK_IO_THREADS", value_name = "N")]
     io_threads: Option<NonZeroUsize>,
     /// Threads for consensus and streams

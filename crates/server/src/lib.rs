@@ -43,6 +43,7 @@ mod porch;
 mod pulse;
 mod restoring;
 mod runs;
+mod runtimes;
 mod server;
 mod settings;
 mod survey;

@@ -11,6 +11,7 @@ use crank_kernel::{KernelId, Optimize, Sandbox};
 use crank_node::{Config, Event, ReplicaStatus, Shards};
 use crank_storage::{Claim, Folder, OnDamage};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -32,6 +33,7 @@ use crate::outbound::Calls;
 use crate::peer::Peers;
 use crate::restoring::restore;
 use crate::runs::Runs;
+use crate::runtimes::Runtimes;
 use crate::survey::Surveyor;
 use crate::trust::{Trust, Vigil};
 use crate::{Settings, listen};
@@ -83,15 +85,13 @@ pub enum StartError {
 /// It takes over the process: any panic aborts it, and it should exit once this returns.
 pub fn serve(settings: Settings) -> Result<(), StartError> {
     settings.shape().check().map_err(StartError::Settings)?;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(settings.threads.io).thread_name("io").enable_all();
-    let runtime = runtime.build()?;
-    let served = runtime.block_on(live(settings));
-    runtime.shutdown_background();
+    let runtimes = Runtimes::start(settings.threads.io)?;
+    let served = runtimes.peers.block_on(live(settings, &runtimes));
+    runtimes.stop();
     served
 }
 
-async fn live(settings: Settings) -> Result<(), StartError> {
+async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut stop = pin!(async {
@@ -133,12 +133,16 @@ async fn live(settings: Settings) -> Result<(), StartError> {
         enrolled = enrol => enrolled?,
         () = &mut stop => return Ok(()),
     };
-    let http_listener = listen::open(http_socket).map_err(cannot_listen("clients", &http_at))?;
+    let http_listener = {
+        let _among_clients = runtimes.clients.enter();
+        listen::open(http_socket).map_err(cannot_listen("clients", &http_at))?
+    };
 
-    let (door, log, rounds) = start(settings, membership, &folder, peer_listener, trust)?;
+    let peer_port = (peer_listener, runtimes.greetings.handle().clone());
+    let (door, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
     let charter = door.control.map().charter().clone();
     tracing::info!("node {} of {charter} serves clients at {}", door.me, rounds.profile.url);
-    let clients = tokio::spawn(http::serve(http_listener, Arc::clone(&door)));
+    let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&door)));
 
     let ended = tokio::select! {
         () = stop => Ok(()),
@@ -161,7 +165,7 @@ fn start(
     settings: Settings,
     Membership { me, profile, map, memo }: Membership,
     folder: &Folder,
-    peer_listener: TcpListener,
+    (peer_listener, greetings): (TcpListener, Handle),
     trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<Door>, LogWriter, Rounds), StartError> {
     let (boot, placement) = (rand::random(), control::placement(&map));
@@ -203,7 +207,7 @@ fn start(
     tokio::spawn(async move { counted.pulse.beat().await });
     let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
     trust.iter().for_each(|trust| trust.follow(control.watch()));
-    let port = (peer_listener, trust.clone());
+    let port = (peer_listener, greetings, trust.clone());
     let peers = Peers::start(&settings, (address, boot), port, desk, counters);
 
     let hands = Arc::new(Hands {

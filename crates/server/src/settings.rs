@@ -71,7 +71,7 @@ pub struct Explaining {
 pub struct Threads {
     /// For consensus, doors and streams: each has some of the kernels.
     pub shards: usize,
-    /// For sockets and HTTP.
+    /// For clients' connections, and as many again for peers'.
     pub io: usize,
     /// For kernels. No more are started than the node has replicas.
     pub runs: usize,

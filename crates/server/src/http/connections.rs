@@ -1,8 +1,9 @@
 //! Clients' connections: how many there may be, and how long one may dawdle.
 //!
 //! A connection is a stranger's until the guard has accepted a request on it. Until then it has a seat
-//! on the [`Porch`], ten seconds in all, and only so many answers. Afterwards it lasts a little longer than
-//! that request's token, or a thief could go on holding all of a principal's connections.
+//! on the [`Porch`], ten seconds in all, only so many answers, and only so much [memory](super::meter).
+//! Afterwards it lasts a little longer than that request's token,
+//! or a thief could go on holding all of a principal's connections.
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::body::Drained;
 use super::guard::Visit;
+use super::meter::Metered;
 use super::{Door, body};
 use crate::listen::{accept, open_files_max};
 use crate::porch::{Porch, Seat};
@@ -85,12 +87,15 @@ impl Host {
         Self { door, tls, protocols, service }
     }
 
-    async fn attend(&self, socket: TcpStream, seat: Seat) {
-        let visit = Arc::new(Visit::default());
+    async fn attend(&self, socket: TcpStream, mut seat: Seat) {
+        let (visit, bill) = (Arc::new(Visit::default()), seat.bill());
         let talk = async {
             tune(&socket)?;
+            // Or clients would be charged as strangers for all that they send meanwhile.
+            self.door.guard.ready().await;
+            let socket = Metered::new(socket, bill.clone());
             match &self.tls {
-                Some(tls) => self.talk(tls.accept(socket).await?, &visit).await,
+                Some(tls) => self.talk(Metered::new(tls.accept(socket).await?, bill), &visit).await,
                 None => self.talk(socket, &visit).await,
             }
             io::Result::Ok(())
@@ -104,6 +109,7 @@ impl Host {
             () = sleep(STRANGER_LIMIT) => false,
         };
         if stays {
+            drop(seat);
             let _ = talk.await;
         }
     }

@@ -16,6 +16,7 @@ mod history;
 mod incidents;
 mod levers;
 mod lines;
+mod meter;
 mod nodes;
 mod offline;
 mod openapi;

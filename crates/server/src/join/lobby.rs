@@ -12,7 +12,7 @@ use std::time::Duration;
 use crank_control::{Charter, Map, Profile};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -21,17 +21,21 @@ use super::knock::{self, Knock, Reception};
 use crate::listen::{accept, open_files_max};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, Socket, within};
+use crate::porch::{Porch, Seat};
 use crate::trust::Trust;
 
 /// A guest whose machine has died is counted for no longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(10);
-/// Connections at once. One more is hung up on.
-const GUESTS_MAX: usize = 8192;
+/// Connections whose callers have yet to show that they may knock.
+const STRANGERS_MAX: usize = 4096;
+/// Those that have shown it, and wait. One more is hung up on.
+const GUESTS_MAX: usize = 4096;
 
 pub struct Lobby {
     ours: Knock,
     trust: Option<Arc<Trust>>,
     guests: watch::Sender<Guests>,
+    places: Semaphore,
 }
 
 #[derive(Default)]
@@ -50,19 +54,23 @@ pub enum News {
 
 impl Lobby {
     pub fn new(ours: Knock, trust: Option<Arc<Trust>>) -> Self {
-        Self { ours, trust, guests: watch::Sender::default() }
+        // No client is served yet, so the guests may have the clients' share of the files.
+        let places = Semaphore::new(GUESTS_MAX.min(open_files_max() / 2));
+        Self { ours, trust, guests: watch::Sender::default(), places }
     }
 
     /// Takes connections until it is dropped. Those that wait are then hung up on, and knock again.
     pub async fn host(self: Arc<Self>, listener: &TcpListener) -> Infallible {
-        // No client is served yet, so the guests may have the clients' share of the files.
-        let (mut visits, room) = (JoinSet::new(), GUESTS_MAX.min(open_files_max() / 2));
+        let (mut visits, seats) = (JoinSet::new(), STRANGERS_MAX.min(open_files_max() / 8));
+        // A stranger that has lost its seat has its socket until its task next runs.
+        let (porch, room) = (Porch::new(seats), 2 * seats + self.places.available_permits());
         for number in 0.. {
-            let (stream, _) = accept(listener).await;
             while visits.try_join_next().is_some() {}
-            if visits.len() < room {
-                visits.spawn(Arc::clone(&self).visit(stream, number));
+            if visits.len() >= room {
+                visits.join_next().await;
             }
+            let (stream, _) = accept(listener).await;
+            visits.spawn(Arc::clone(&self).visit(stream, porch.enter(), number));
         }
         unreachable!("the numbers do not run out")
     }
@@ -93,9 +101,15 @@ impl Lobby {
         format!("{here} nodes are ready to found {shape}; it takes {needed}, every seed among them")
     }
 
-    async fn visit(self: Arc<Self>, tcp: TcpStream, number: u64) {
+    async fn visit(self: Arc<Self>, tcp: TcpStream, mut seat: Seat, number: u64) {
         let opening = within(HANDSHAKE_LIMIT, handshake::open(self.trust.as_deref(), tcp));
-        let Ok(Some((mut stream, greeting))) = opening.await else { return };
+        let opened = tokio::select! {
+            opened = opening => opened,
+            () = seat.lost() => return,
+        };
+        drop(seat);
+        let Ok(Some((mut stream, greeting))) = opened else { return };
+        let Ok(_place) = self.places.try_acquire() else { return };
         match greeting {
             Greeting::Peer(hello) if hello.charter.name == self.ours.shape.name => {
                 self.note_caller(hello.address);

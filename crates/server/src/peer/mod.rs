@@ -145,11 +145,11 @@ pub struct Peers {
 struct Asked<'a>(&'a Peers, u64);
 
 impl Peers {
-    /// Starts taking calls on `listener`. Dials no one yet.
+    /// Starts taking calls on `listener`, and greets the callers on `greetings`. Dials no one yet.
     pub fn start(
         settings: &Settings,
         (address, boot): (String, u64),
-        (listener, trust): (TcpListener, Option<Arc<Trust>>),
+        (listener, greetings, trust): (TcpListener, Handle, Option<Arc<Trust>>),
         desk: Desk,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
@@ -171,7 +171,7 @@ impl Peers {
             answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
             last_complaint: Mutex::default(),
         });
-        tokio::spawn(Arc::clone(&peers).listen(listener));
+        tokio::spawn(Arc::clone(&peers).listen(listener, greetings));
         peers
     }
 
@@ -286,23 +286,25 @@ impl Peers {
         }
     }
 
-    async fn listen(self: Arc<Self>, listener: TcpListener) {
+    async fn listen(self: Arc<Self>, listener: TcpListener, greetings: Handle) {
         let seats = HANDSHAKES_MAX.min(open_files_max() / 8);
         // A caller that has lost its seat has its socket until its task next runs.
         let (porch, sockets) = (Porch::new(seats), Arc::new(Semaphore::new(2 * seats)));
         while let Ok(socket) = Arc::clone(&sockets).acquire_owned().await {
             let (tcp, caller) = accept(&listener).await;
-            let (peers, seat) = (Arc::clone(&self), porch.enter());
-            tokio::spawn(async move {
+            let (peers, mut seat) = (Arc::clone(&self), porch.enter());
+            greetings.spawn(async move {
                 let greeted = tokio::select! {
                     greeted = peers.greet(tcp) => greeted,
                     () = seat.lost() => Err(PeerError::Silent),
                 };
-                drop(socket);
+                drop((seat, socket));
                 match greeted {
                     Ok(Some((stream, Hello { node, boot, channel, .. }))) => {
                         let origin = Origin { boot, dialled_by_lower_id: node < peers.hello.node };
-                        peers.serve(stream, node, channel, origin).await;
+                        let runtime = peers.runtime.clone();
+                        runtime
+                            .spawn(async move { peers.serve(stream, node, channel, origin).await });
                     }
                     Ok(None) => {}
                     Err(error) => peers.complain(caller, &error),

@@ -116,7 +116,13 @@ impl Member {
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
             let desk = Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics };
-            Peers::start(&settings, (String::new(), boot), (listener, None), desk, Arc::default())
+            Peers::start(
+                &settings,
+                (String::new(), boot),
+                (listener, Handle::current(), None),
+                desk,
+                Arc::default(),
+            )
         });
         Self { peers, lost, runtime }
     }

@@ -8,6 +8,7 @@ mod limits;
 mod peers;
 mod routes;
 mod schema;
+mod strangers;
 mod tokens;
 
 use std::io::{BufRead, BufReader, Write};
