@@ -3,16 +3,13 @@
 //!
 //! All else is ordinary messages between ordinary actors, which the SDK's escrow library sends.
 //!
-//! A combined read takes three steps, which the node that took the read drives:
+//! A combined read takes three steps, which a node drives:
 //!
 //! 1. The actor's view asks for its branches. Its answer is [`Answer::NeedsBranches`].
-//! 2. Each of those kernels answers a [`Query::Branch`](crate::Query::Branch).
+//! 2. Each of those kernels but the home's answers a [`Query::Branch`](crate::Query::Branch).
 //! 3. The view runs anew with their results, in a [`Query::Combine`](crate::Query::Combine). It may ask again.
 //!
-//! The first two must be linearizable reads. The third must see the home no earlier than any branch has seen it,
-//! or the view would take a branch that has closed for one that has yet to open. A branch opens and closes only on
-//! a message from the home. So it is enough that the home's kernel has sent all that the others had [`Received`],
-//! and has reached the batch at which its own branch was read. A linearizable read after the second step does too.
+//! The node sees to it that all the parts are read as they were at one moment.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -26,7 +23,7 @@ use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::{Halt, check_size};
 use crate::state::State;
 use crate::work::Work;
-use crate::{Answer, Attempt, Code, Era, Fault, KernelId, NAME_BYTES_MAX, Problem, Source};
+use crate::{Answer, Attempt, Code, Fault, NAME_BYTES_MAX, Problem, Source};
 
 /// The largest argument for the view of a branch. It is sent to every kernel.
 const ARGUMENT_BYTES_MAX: usize = 4 << 10;
@@ -54,17 +51,17 @@ pub struct BranchRead {
 pub struct BranchResults {
     /// What they were asked.
     pub read: BranchRead,
-    /// Each one's result as CBOR, in the order of the kernels.
+    /// Each one's result as CBOR, in the order of the kernels. The home's kernel fills in its own if that is empty.
     pub results: Vec<Bytes>,
 }
 
-/// How much of the stream from the home's kernel a branch's kernel had taken in when it was read.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Received {
-    /// The last era of the home's kernel that it knew. Numbers of different eras cannot be compared.
-    pub era: Era,
-    /// The number of the last message. It is 0 on the home's own kernel.
-    pub number: u64,
+impl BranchRead {
+    /// Whether its results serve for another read too.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.view == other.view
+            && (self.argument == other.argument || self.argument == EVERYTHING)
+            && self.branches >= other.branches
+    }
 }
 
 /// The branches, as one run of a client's view sees them.
@@ -193,7 +190,7 @@ impl State {
         match self.apps.resolve(Some(caller), to, home.method) {
             Ok(target) if target.kind == MethodKind::View => {
                 Ok(match self.run_view(&target, caller, Envelope { to, ..home }, None)? {
-                    Answer::View(Ok(result)) => Answer::Branch(result, self.received_from(home.to)),
+                    Answer::View(Ok(result)) => Answer::Branch(result),
                     failed => failed,
                 })
             }
@@ -202,21 +199,22 @@ impl State {
         }
     }
 
-    /// Whether this kernel has sent, in its present era, all that each kernel has received from it.
-    pub fn has_sent(&self, received: &[Received]) -> bool {
-        (0..).map(KernelId).zip(received).all(|(peer, Received { era, number })| {
-            *era == self.eras.own && self.mail.streams.sent(peer).is_some_and(|it| it >= *number)
-        })
-    }
-
-    fn received_from(&self, home: Address<'_>) -> Received {
-        let rule = self.apps.vat_rule(home.actor_type).expect("its branch's view has just run");
-        let kernel = self.mail.slots.owner(rule.vat_of(home.id));
-        let era = match kernel == self.id {
-            true => self.eras.own,
-            false => self.eras.peers.get(&kernel).copied().unwrap_or_default(),
-        };
-        Received { era, number: self.mail.streams.received(kernel).unwrap_or(0) }
+    /// Runs a view for a client with the results of the branches, after it has read the one on this kernel.
+    pub fn combine(
+        &self,
+        principal: &str,
+        envelope: Envelope<'_>,
+        given: &BranchResults,
+    ) -> Result<Answer, Fault> {
+        let mut given = given.clone();
+        if let Some(own) = given.results.get_mut(self.id.0 as usize).filter(|it| it.is_empty()) {
+            let BranchRead { view, argument, .. } = &given.read;
+            match self.view_branch(Envelope { method: view, argument, ..envelope })? {
+                Answer::Branch(result) => *own = result,
+                failed => return Ok(failed),
+            }
+        }
+        self.view(principal, envelope, Some(&given))
     }
 }
 

@@ -10,8 +10,8 @@ use crate::checkpoint::{Listing, Part, Saved};
 use crate::obey::Objection;
 use crate::state::State;
 use crate::{
-    Answer, Batch, BatchIndex, Code, Delta, Hash, KernelId, Observer, Outputs, Pressure, Problem,
-    Query, RULES, Settings,
+    Answer, Batch, BatchIndex, Delta, Hash, KernelId, Observer, Outputs, Pressure, Query, RULES,
+    Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.
@@ -74,14 +74,11 @@ impl Kernel {
             Query::Branch { actor, view, argument } => {
                 state.view_branch(Envelope { to: actor.address(), method: view, argument })?
             }
-            Query::Combine { received, .. } if !state.has_sent(received) => {
-                let detail = "this replica is behind the branches that were read";
-                Answer::Refused(Problem::new(Code::Unavailable, detail))
-            }
-            Query::Combine { principal, actor, view, argument, branches, .. } => {
+            Query::Combine { principal, actor, view, argument, branches } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.view(principal, envelope, Some(branches))?
+                state.combine(principal, envelope, branches)?
             }
+            Query::Ping => Answer::Pong,
             Query::Request(request, principal) => {
                 Answer::Request(state.request_state(*request, principal)?)
             }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, BranchRead, BranchResults, Era, FeedPage, Fetch, Finished, Framing, Hash, Incident,
-    KernelId, LogbookEntry, Packet, Portrait, Problem, Received, Recovery, RequestId, Revision,
-    Since, Standing, StreamPosition, Traffic, Version,
+    KernelId, LogbookEntry, Packet, Portrait, Problem, Recovery, RequestId, Revision, Since,
+    Standing, StreamPosition, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -94,10 +94,9 @@ pub enum Query {
         argument: Bytes,
         /// What the branches answered.
         branches: Box<BranchResults>,
-        /// What their kernels had received from this one, in the order of the kernels. The query is refused if
-        /// this kernel has not sent all that. A linearizable read may leave it empty.
-        received: Box<[Received]>,
     },
+    /// Nothing. A linearizable read of it proves that the leader still leads.
+    Ping,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -148,8 +147,10 @@ pub enum Answer {
     Refused(Problem),
     /// The view is of a split actor, and has a result only once the branches have been read.
     NeedsBranches(BranchRead),
-    /// The result of a branch's view as CBOR, and what its kernel has received from the home's.
-    Branch(Bytes, Received),
+    /// The result of a branch's view as CBOR.
+    Branch(Bytes),
+    /// The answer to [`Query::Ping`].
+    Pong,
 }
 
 /// What has become of a request.

@@ -165,11 +165,6 @@ impl Streams {
         Some(self.streams.get(peer.0 as usize)?.position.received)
     }
 
-    /// The number of the last frame sent to a peer, if there is such a kernel.
-    pub fn sent(&self, peer: KernelId) -> Option<u64> {
-        Some(self.streams.get(peer.0 as usize)?.position.sent)
-    }
-
     pub fn tally(&self, peer: KernelId) -> Tally {
         let Position { sent, acked, received, last_received, .. } = *self.position(peer);
         Tally { sent, acked, received, last_received }

@@ -1,6 +1,7 @@
 //! What clients ask of a node, and what they get back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crank_abi::Failure;
@@ -85,6 +86,22 @@ pub enum Freshness {
     AtLeast(BatchIndex),
     /// The same, from the leader, which first waits a while for a later batch to emit an event.
     News(BatchIndex),
+    /// Between nodes: a linearizable view that needs branches. The leader's door makes it, within this time.
+    Combined(Duration),
+    /// Between nodes: the leader answers for a branch, and lets nothing later leave until the fence is lifted.
+    Fenced {
+        /// The number of the pass that asks, at its door.
+        pass: u64,
+        /// How long the fence may hold anything back.
+        lease: Duration,
+    },
+    /// Between nodes: lifts a fence. It is refused if the fence has fallen, and linearizable otherwise.
+    Lift {
+        /// The pass that raised the fence.
+        pass: u64,
+        /// The batch that the branch's answer named.
+        batch: BatchIndex,
+    },
 }
 
 /// The end of an operation.

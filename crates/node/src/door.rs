@@ -8,15 +8,16 @@
 //! logs none that is half a key window old, wherever it was held up. The door tells that time by its own
 //! wall clock until a leader corrects it, so a wrong clock costs only one more try.
 //!
-//! A view that needs the branches of a split actor goes on as one of the door's [`CombinedReads`].
+//! A view that needs the branches of a split actor goes on as one of the [`CombinedReads`] of the door
+//! beside its kernel's leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Answer, Code, KernelId, Problem, Time};
+use crank_kernel::{Answer, Code, KernelId, Problem, Query, Time};
 
-use crate::combined::{CombinedReads, Reader, StepRead, ViewRead};
+use crate::combined::{CombinedReads, Reader, StepRead, ViewRead, overloaded};
 use crate::context::Context;
 use crate::message::{Body, Forward, Response, Slip};
 use crate::step::StepId;
@@ -77,7 +78,7 @@ impl Door {
     ) {
         let refusal = if cx.config.placement.wanted(kernel).is_none() {
             Some(Problem::new(Code::WrongKernel, format!("there is no kernel {kernel}")))
-        } else if self.count + self.combined.readers() >= cx.config.limits.operations {
+        } else if self.count >= cx.config.limits.operations {
             cx.remark(kernel, Remark::DoorFull);
             Some(Problem::new(Code::Overloaded, "this node is full; retry after a pause"))
         } else {
@@ -88,13 +89,36 @@ impl Door {
         }
 
         let deadline = cx.now.steady + patience;
-        if let Operation::Read(query, Freshness::Linearizable) = &operation
-            && let Some(read) = ViewRead::new(kernel, query)
-            && self.combined.try_join(&read, Reader { ticket, deadline })
-        {
-            return;
-        }
+        let operation = match operation {
+            Operation::Read(query, Freshness::Linearizable)
+                if self.combined.needs_branches(kernel, &query, cx.now.steady) =>
+            {
+                Operation::Read(query, Freshness::Combined(patience))
+            }
+            other => other,
+        };
         self.begin(cx, (Waiter::Client(ticket), deadline), kernel, operation, here);
+    }
+
+    /// Takes a try from some door if it is for a combined read, and otherwise gives it back.
+    pub fn combine(
+        &mut self,
+        cx: &mut Context,
+        (node, kernel): (NodeId, KernelId),
+        forward: Forward,
+    ) -> Option<Forward> {
+        let Operation::Read(query, Freshness::Combined(patience)) = &*forward.operation else {
+            return Some(forward);
+        };
+        let Some(read) = ViewRead::new(kernel, query) else { return Some(forward) };
+        let deadline = Instant(cx.now.steady.0.saturating_add(*patience));
+        let reader = Reader { node, slip: forward.slip, deadline };
+        if self.combined.readers() < cx.config.limits.operations {
+            self.combined.join(cx, read, reader);
+        } else {
+            reader.answer(cx, kernel, overloaded());
+        }
+        None
     }
 
     /// Moves combined reads on.
@@ -186,11 +210,11 @@ impl Door {
                 let detail = "the view asks for more branches than there are kernels";
                 pending.give_up(cx, kernel, Problem::new(Code::WrongKernel, detail))
             }
-            Response::Reply(Reply::Read(Answer::NeedsBranches(wanted), _))
-                if let Some((read, reader)) = pending.client_view(kernel) =>
+            Response::Reply(Reply::Read(Answer::NeedsBranches(_), _))
+                if let Some(combined) = pending.combined(cx) =>
             {
-                self.combined.join(read, wanted, reader);
-                false
+                (pending.operation, pending.sent) = (Arc::new(combined), None);
+                pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
             Response::Reply(reply) => pending.end(cx, reply),
             Response::NotTaken | Response::LostTrack => {
@@ -229,7 +253,7 @@ impl Door {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.combined.tick(cx);
+        self.combined.tick(cx.now.steady);
         self.pending.retain(|_, queue| !queue.is_empty());
         for kernel in self.pending.keys().copied().collect::<Vec<_>>() {
             self.review(cx, kernel);
@@ -243,7 +267,12 @@ impl Pending {
         let now = cx.now.steady;
         if now >= self.deadline {
             self.abandon_try();
-            let detail = format!("kernel {kernel} did not answer in time; retry with the same key");
+            let detail = match *self.operation {
+                Operation::Read(_, Freshness::Combined(_)) => {
+                    "the actor is split, and its branches were not read in time; retry later".into()
+                }
+                _ => format!("kernel {kernel} did not answer in time; retry with the same key"),
+            };
             return self.give_up(cx, kernel, Problem::new(Code::Timeout, detail));
         }
         cx.routes.want(kernel, now);
@@ -291,13 +320,14 @@ impl Pending {
         cx.send(to, kernel, Body::Forward(Forward { slip, term, first_sent, operation }));
     }
 
-    fn client_view(&self, kernel: KernelId) -> Option<(ViewRead, Reader)> {
-        let (Waiter::Client(ticket), Operation::Read(query, _)) = (self.waiter, &*self.operation)
+    /// A client's view, as a combined read.
+    fn combined(&self, cx: &Context) -> Option<Operation> {
+        let (Waiter::Client(_), Operation::Read(query @ Query::View { .. }, _)) =
+            (self.waiter, &*self.operation)
         else {
             return None;
         };
-        let read = ViewRead::new(kernel, query)?;
-        Some((read, Reader { ticket, deadline: self.deadline }))
+        Some(Operation::Read(query.clone(), Freshness::Combined(self.deadline - cx.now.steady)))
     }
 
     fn may_take_effect(&self) -> bool {

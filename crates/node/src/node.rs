@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crank_kernel::{BatchIndex, Hash, KernelId};
+use crank_kernel::{BatchIndex, Hash, KernelId, Query};
 
 use crate::archive::{Order, Recorded};
 use crate::context::Context;
@@ -67,6 +67,8 @@ impl Node {
         match event {
             Event::Client { ticket, kernel, operation, patience } => {
                 let here = match (&operation, self.replicas.get(&kernel)) {
+                    // An event can tell of a change, so it must heed the leader's fences.
+                    (Operation::Read(Query::Events(_), _), _) => false,
                     (Operation::Read(_, Freshness::AtLeast(batch)), Some(replica)) => {
                         replica.can_read(*batch)
                     }
@@ -262,7 +264,9 @@ impl Node {
                 self.with(kernel, |replica, cx| replica.order(cx, Order::Peer(from, bytes)))
             }
             Body::Forward(forward) => {
-                self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
+                if let Some(forward) = self.door.combine(&mut self.cx, (from, kernel), forward) {
+                    self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
+                }
             }
             Body::Return { slip, response, leading } => {
                 self.heard_leader(kernel, from, leading);

@@ -3,7 +3,7 @@
 //! One thread can carry only so many packets. But replicas share nothing that matters, so a process may
 //! run several [`Node`](crate::Node)s under one id, each with some of the kernels: their replicas, and
 //! the door for them. To each other they are like any other nodes, which talk through the driver. For a
-//! combined read, the door of the home's kernel reads every other kernel too.
+//! combined read, the door of the home's kernel, at its leader, reads every other kernel too.
 
 use std::sync::Arc;
 

@@ -7,6 +7,10 @@ pub enum Step {
     Check,
     Branch(u32),
     Combine,
+    /// Lifts a fence, and proves that it was still standing.
+    Lift,
+    /// Lifts a fence that is not needed. Nothing waits for this.
+    Tidy,
 }
 
 /// Names a step in its reply.

@@ -171,11 +171,11 @@ pub(crate) fn combination(
         panic!("{view:?} has no branches");
     };
     let result = |answer| match answer {
-        Answer::Branch(result, _) => result,
+        Answer::Branch(result) => result,
         other => panic!("a branch of {actor} answers {other:?}"),
     };
     let branches = Box::new(BranchResults { read, results: answers.map(result).collect() });
-    Query::Combine { principal, actor, view, argument, branches, received: [].into() }
+    Query::Combine { principal, actor, view, argument, branches }
 }
 
 /// A value as CBOR.

@@ -11,18 +11,21 @@ use crate::record::{Attempt, Moment, Reply};
 pub fn check_contents(story: &Story, verdict: &mut Verdict) {
     for (&actor, reads) in &story.reads {
         let mut reads: Vec<&Read> = reads.iter().collect();
-        reads.sort_by_key(|read| read.batch);
+        reads.sort_by_key(|read| (read.batch, batches_of(read)));
         let pairs =
             (0..reads.len()).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
         for (earlier, later) in pairs.map(|(earlier, later)| (reads[earlier], reads[later])) {
-            let (mut before, after) = (earlier.sight, later.sight);
-            if earlier.is_combined() && later.is_combined() {
-                // The home's batch orders only what the home keeps.
-                (before.trades, before.holds) = (after.trades, after.holds);
-            }
+            let (before, after) = (earlier.sight, later.sight);
             let grew = before.trades.iter().zip(after.trades).all(|(was, is)| was & !is == 0)
                 && before.notices <= after.notices;
-            let fits = if earlier.batch == later.batch { before == after } else { grew };
+            let has_other_branches = earlier.is_combined()
+                && later.is_combined()
+                && batches_of(earlier) != batches_of(later);
+            let fits = match (earlier.batch == later.batch, has_other_branches) {
+                (true, false) => before == after,
+                (true, true) => grew && before.notices == after.notices,
+                (false, _) => grew,
+            };
             verdict.demand(Check::Batches, fits, || {
                 format!("not one history: {:?} and {:?}", earlier.attempt, later.attempt)
             });
@@ -43,6 +46,11 @@ pub fn check_contents(story: &Story, verdict: &mut Verdict) {
             });
         }
     }
+}
+
+/// The batches that a combined read names, in the order of the kernels.
+fn batches_of(read: &Read) -> Vec<u64> {
+    read.attempt.reply.batches().iter().map(|it| it.batch).collect()
 }
 
 /// Once any client has heard of a batch, a linearizable read of *any* actor on that kernel is at

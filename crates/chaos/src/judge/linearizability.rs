@@ -2,7 +2,7 @@
 //!
 //! A settlement is not atomic across its three parties, and is not promised to be. At each of them
 //! it takes effect at one instant: after its first attempt that was not refused, and before its first
-//! final answer. A combined read is not of one instant, and `splits.rs` judges it.
+//! final answer. That goes for a firm that is split too.
 
 use std::time::Duration;
 
@@ -47,8 +47,7 @@ impl Model for TradeSet {
 
 pub fn check(story: &Story, verdict: &mut Verdict) {
     for (actor, reads) in &story.reads {
-        let reads: Vec<_> =
-            reads.iter().filter(|read| read.is_fresh() && !read.is_combined()).collect();
+        let reads: Vec<_> = reads.iter().filter(|read| read.is_fresh()).collect();
         let mut history = Vec::new();
         for read in &reads {
             let (sent, ended) = (read.attempt.sent, read.attempt.ended);

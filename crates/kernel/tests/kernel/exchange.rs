@@ -64,8 +64,10 @@ impl Cluster {
     pub fn combined<T: DeserializeOwned>(&self, name: &str, view: &str) -> T {
         let answer = match self.view_bytes(name, view, encode(&())) {
             Answer::NeedsBranches(read) => {
-                let results =
-                    (0..read.branches as usize).map(|it| self.read_branch(name, &read, it));
+                let results = (0..read.branches as usize).map(|kernel| match kernel {
+                    _ if kernel == self.home(&actor(name)) => bytes::Bytes::new(),
+                    _ => self.read_branch(name, &read, kernel),
+                });
                 self.combine(name, view, BranchResults { results: results.collect(), read })
             }
             whole => whole,
@@ -77,7 +79,7 @@ impl Cluster {
     pub fn read_branch(&self, name: &str, read: &BranchRead, kernel: usize) -> bytes::Bytes {
         let (actor, BranchRead { view, argument, .. }) = (actor(name), read.clone());
         match self.query(kernel, &Query::Branch { actor, view, argument }) {
-            Answer::Branch(result, _) => result,
+            Answer::Branch(result) => result,
             other => panic!("branch {kernel} of {name}: {other:?}"),
         }
     }
@@ -85,10 +87,7 @@ impl Cluster {
     pub fn combine(&self, name: &str, view: &str, branches: BranchResults) -> Answer {
         let (principal, actor, branches) = ("exchange".into(), actor(name), Box::new(branches));
         let (home, view, argument) = (self.home(&actor), view.into(), encode(&()));
-        self.query(
-            home,
-            &Query::Combine { principal, actor, view, argument, branches, received: [].into() },
-        )
+        self.query(home, &Query::Combine { principal, actor, view, argument, branches })
     }
 
     pub fn assert_no_incidents(&self) {

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{
-    Answer, BranchRead, BranchResults, Code, Command, LOST_REPLY_PATIENCE_MS, Query, Remedy,
-};
+use crank_kernel::{Command, LOST_REPLY_PATIENCE_MS, Remedy};
 use rand::RngExt;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, actor, encode};
+use crate::cluster::Cluster;
 use crate::exchange::verdict;
 use crate::network::Weather::{self, Calm, Stormy};
 
@@ -47,70 +45,6 @@ fn assert_works(cluster: &mut Cluster, Market { firm, name, buys, sells }: &Mark
         cluster.call(name, method, &()).bytes();
         cluster.drain();
     }
-}
-
-/// Reads the three branches of a firm, and gives the last step of that read of its cash.
-fn read_branches(cluster: &Cluster, name: &str, read: &BranchRead) -> Query {
-    let branch = |kernel| {
-        let BranchRead { view, argument, .. } = read.clone();
-        match cluster.query(kernel, &Query::Branch { actor: actor(name), view, argument }) {
-            Answer::Branch(result, received) => (result, received),
-            other => panic!("{other:?}"),
-        }
-    };
-    let (results, received): (_, Vec<_>) = (0..3).map(branch).unzip();
-    Query::Combine {
-        principal: "exchange".into(),
-        actor: actor(name),
-        view: "cash".into(),
-        argument: encode(&()),
-        branches: Box::new(BranchResults { read: read.clone(), results }),
-        received: received.into(),
-    }
-}
-
-/// Splits the firm, and has the branch on kernel 1 spend 5 of its 60.
-fn split_and_spend(cluster: &mut Cluster, market: &Market) -> BranchRead {
-    cluster.call(&market.name, "split", &()).bytes();
-    cluster.drain();
-    assert_eq!(cluster.trade(&market.buys[1], 1, 5), "settled");
-    cluster.drain();
-    match cluster.view_bytes(&market.name, "cash", encode(&())) {
-        Answer::NeedsBranches(read) => read,
-        other => panic!("{other:?}"),
-    }
-}
-
-#[track_caller]
-fn assert_is_behind(answer: &Answer) {
-    assert!(matches!(answer, Answer::Refused(it) if it.code == Code::Unavailable), "{answer:?}");
-}
-
-#[test]
-fn a_stale_home_does_not_add_up_branches_that_it_has_yet_to_close() {
-    let (mut cluster, market) = open(Calm, 0);
-    let read = split_and_spend(&mut cluster, &market);
-    let (stale, open) = (cluster.batch(0), read_branches(&cluster, &market.name, &read));
-    cluster.call(&market.name, "merge", &()).bytes();
-    cluster.drain();
-    let closed = read_branches(&cluster, &market.name, &read);
-    assert_eq!(cluster.query(0, &closed), Answer::View(Ok(encode(&55))));
-
-    cluster.forget_after(0, stale);
-    assert_eq!(cluster.query(0, &open), Answer::View(Ok(encode(&55))));
-    assert_is_behind(&cluster.query(0, &closed));
-}
-
-#[test]
-fn a_home_compares_no_message_numbers_from_before_its_loss() {
-    let (mut cluster, market) = open(Calm, 0);
-    let read = split_and_spend(&mut cluster, &market);
-    let before = read_branches(&cluster, &market.name, &read);
-    cluster.lose(0, cluster.batch(0));
-    cluster.drain();
-    assert_is_behind(&cluster.query(0, &before));
-    let after = read_branches(&cluster, &market.name, &read);
-    assert_eq!(cluster.query(0, &after), Answer::View(Ok(encode(&55))));
 }
 
 #[test]

@@ -34,17 +34,19 @@ fn read(cluster: &Cluster, view: &str, argument: &Value) -> Value {
         let result = |kernel| {
             let (actor, view, argument) = (actor.clone(), read.view.clone(), read.argument.clone());
             match cluster.query(kernel, &Query::Branch { actor, view, argument }) {
-                Answer::Branch(result, _) => result,
+                // The home's kernel reads its own branch anew.
+                Answer::Branch(_) if kernel == cluster.home(&ActorId::new("shop", "a")) => {
+                    Default::default()
+                }
+                Answer::Branch(result) => result,
                 other => panic!("a branch answered {other:?}"),
             }
         };
         let results = (0..read.branches as usize).map(result).collect();
         let (home, principal, view) = (cluster.home(&actor), "exchange".into(), view.into());
         let branches = Box::new(BranchResults { read, results });
-        answer = cluster.query(
-            home,
-            &Query::Combine { principal, actor, view, argument, branches, received: [].into() },
-        );
+        answer =
+            cluster.query(home, &Query::Combine { principal, actor, view, argument, branches });
     }
     match answer {
         Answer::View(Ok(result)) => decode(&result),

@@ -1,17 +1,26 @@
-//! Reads of split actors, which need an answer from every kernel.
+//! Linearizable reads of split actors, which need an answer from every kernel.
 //!
-//! A view that answers [`Answer::NeedsBranches`](crank_kernel::Answer::NeedsBranches) is finished here, in a
-//! *pass*: every branch is read, and when all have answered the home's view runs with their results. Each
-//! step is a read that goes through the door. All but the last are linearizable. The last only has to see the home
-//! no earlier than the branches did, so it needs no round of consensus of its own.
+//! A view that answers [`Answer::NeedsBranches`](crank_kernel::Answer::NeedsBranches) is sent to the node that leads
+//! the home's kernel, and finished by that node's door in a *pass*. Each step is a read that goes through the door:
 //!
-//! Identical reads share a pass, but only one that begins after they have arrived. So each is as fresh as
-//! if it were alone. Passes overlap, so that a reader does not wait for the slowest kernel twice.
+//! 1. The leader of each other kernel answers for its branch, and raises a fence behind the batch that it read. Until
+//!    that is lifted, nothing that follows from a later batch leaves the kernel: see `replica/fences.rs`.
+//! 2. When all have answered, the home's view runs with their results, as a linearizable read.
+//! 3. Each fence is lifted, by a linearizable read that says whether it was still standing. If one was not, the pass is
+//!    made again.
+//!
+//! So at the moment at which the second step took effect, every branch was, to all the world, just as it was read. The
+//! whole read takes effect at that moment. No two readers disagree on the order of changes either, since a leader shows
+//! no reader a later state of a branch than one that is fenced for another.
+//!
+//! That holds whichever doors make passes. But one door for each actor can have them [take turns](rounds), so that they
+//! do not spoil each other. Identical reads share a pass, though only one that begins after they have arrived.
 //!
 //! A read that has lately needed branches goes straight into a pass. The actor may have merged since, so a
 //! pass also runs the plain view, beside the branches. If that has an answer, nobody waits for the branches.
 
 mod pass;
+mod rounds;
 #[cfg(test)]
 mod tests;
 
@@ -20,24 +29,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{ActorId, BranchRead, Code, KernelId, Problem, Query};
+use crank_kernel::{
+    ActorId, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem, Query,
+};
 
-use self::pass::{Combine, Pass, Progress};
+use self::pass::{Pass, Progress, fence_of};
+use self::rounds::Rounds;
 use crate::context::Context;
-use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
+use crate::message::{Body, Response, Slip};
 use crate::step::{Step, StepId};
-use crate::{Effect, Freshness, Instant, Remark, Reply, Ticket};
+use crate::{Freshness, Instant, NodeId, Remark, Reply};
 
-/// The time between the starts of two passes for one read, for each branch. However many clients send that
-/// read, it then costs 8,000 reads of branches a second. With 64 kernels, a reader waits up to 8 ms.
-const SPACING_PER_BRANCH: Duration = Duration::from_micros(125);
-/// The same for each pass that is running, if that is longer. So slow passes start further apart.
-const SPACING_PER_PASS: Duration = Duration::from_millis(1);
-/// The same for each byte of the last pass's results, if that is longer. The home's kernel runs nothing else
-/// while it adds them up, so one read gives it about 60 MB a second at most.
-const SPACING_PER_BYTE: Duration = Duration::from_nanos(16);
-/// For one read. Passes that take up to about 130 ms never reach it.
-const PASSES_MAX: u32 = 16;
 /// Results that all passes together may hold.
 const HELD_BYTES_MAX: usize = 128 << 20;
 /// Reads that nobody waits for are remembered for this long, up to this many, if their argument is small.
@@ -55,10 +57,11 @@ pub struct ViewRead {
     pub argument: Bytes,
 }
 
-/// A client that waits.
+/// A door that waits for a client.
 #[derive(Debug, Clone, Copy)]
 pub struct Reader {
-    pub ticket: Ticket,
+    pub node: NodeId,
+    pub slip: Slip,
     pub deadline: Instant,
 }
 
@@ -73,11 +76,11 @@ pub struct StepRead {
 
 /// The combined reads of one door.
 ///
-/// Invariant: a queue with readers is in `due`, unless it has [`PASSES_MAX`] passes running.
+/// Invariant: an actor with waiting readers is in `due`, unless a round of its passes is under way.
 #[derive(Default)]
 pub struct CombinedReads {
-    queues: BTreeMap<Arc<ViewRead>, Queue>,
-    due: BTreeSet<(Instant, Arc<ViewRead>)>,
+    actors: BTreeMap<ActorId, Split>,
+    due: BTreeSet<(Instant, ActorId)>,
     running: BTreeMap<u64, Running>,
     last_pass: u64,
     unsent: Vec<StepRead>,
@@ -87,15 +90,20 @@ pub struct CombinedReads {
     held_bytes: usize,
 }
 
+/// The reads of one actor.
+#[derive(Default)]
+struct Split {
+    queues: BTreeMap<Arc<ViewRead>, Queue>,
+    rounds: Rounds,
+}
+
 /// Those who wait for the next pass of one read.
+#[derive(Default)]
 struct Queue {
-    /// What the view last asked for. Nothing if it last answered without branches.
+    /// What the view last asked for. Nothing if it last answered without branches, or has yet to run.
     wanted: Option<BranchRead>,
     readers: Vec<Reader>,
-    passes: u32,
-    /// The size of the results of the last pass that read all branches, or of a later one that had more.
-    bytes: usize,
-    next_start: Instant,
+    last_joined: Instant,
 }
 
 struct Running {
@@ -103,6 +111,8 @@ struct Running {
     readers: Vec<Reader>,
     /// The last of the readers' deadlines.
     deadline: Instant,
+    /// Whether its round waits for it.
+    is_fencing: bool,
     pass: Pass,
 }
 
@@ -112,155 +122,204 @@ impl CombinedReads {
         self.readers
     }
 
-    /// Takes a read that has just arrived, if the same read has lately needed branches.
+    /// Whether the same read has lately needed branches, so that a new one may as well go straight into a pass.
     ///
-    /// It takes none while the read's passes are stuck, since the plain view may have an answer.
-    pub fn try_join(&mut self, read: &ViewRead, reader: Reader) -> bool {
-        match self.queues.get_key_value(read) {
-            Some((read, queue)) if queue.wanted.is_some() && queue.passes < PASSES_MAX => {
-                self.readers += 1;
-                self.enqueue(Arc::clone(read), None, [reader]);
-                true
-            }
-            _ => false,
-        }
+    /// It says no while the actor's passes are stuck, since the plain view may have an answer.
+    pub fn needs_branches(&self, home: KernelId, query: &Query, now: Instant) -> bool {
+        let Query::View { actor, .. } = query else { return false };
+        let split = self.actors.get(actor).filter(|split| !split.rounds.is_stuck(now));
+        let queue = split.and_then(|split| split.queues.get(&ViewRead::new(home, query)?));
+        queue.is_some_and(|queue| queue.wanted.is_some())
     }
 
     /// Takes a read whose view has asked for branches.
-    pub fn join(&mut self, read: ViewRead, wanted: BranchRead, reader: Reader) {
+    pub fn join(&mut self, cx: &Context, read: ViewRead, reader: Reader) {
         self.readers += 1;
-        self.enqueue(Arc::new(read), Some(wanted), [reader]);
+        self.enqueue(cx, Arc::new(read), [reader]);
     }
 
     /// A step has ended.
     pub fn hear(&mut self, cx: &mut Context, id: StepId, reply: Reply) {
         self.steps -= 1;
-        let Some(running) = self.running.get_mut(&id.pass) else { return };
-        let before = running.pass.bytes();
-        let mut progress = running.pass.hear(running.read.home, id.step, reply);
+        let Some(running) = self.running.get_mut(&id.pass) else {
+            return self.lift(cx, (id.pass, Step::Tidy), fence_of(id.step, &reply));
+        };
+        if id.step == Step::Tidy {
+            return;
+        }
+        let (before, mut spare) = (running.pass.bytes(), Vec::new());
+        let mut progress = running.pass.hear(id.step, reply, &mut spare);
         self.held_bytes += running.pass.bytes() - before;
         if self.held_bytes > HELD_BYTES_MAX && running.pass.bytes() > before {
             progress = Progress::End(overloaded());
         }
+        let (read, deadline) = (Arc::clone(&running.read), running.deadline);
+        self.lift(cx, (id.pass, Step::Tidy), spare);
         match progress {
             Progress::Wait => {}
-            Progress::Combine(combine) => {
-                let queue = self.queues.get_mut(&running.read).expect("a pass keeps its queue");
-                queue.bytes = running.pass.bytes();
-                let freshness = combine.freshness;
-                let (kernel, deadline) = (running.read.home, running.deadline);
-                let (id, query) =
-                    (StepId { step: Step::Combine, ..id }, running.read.with(combine));
-                self.send(StepRead { id, kernel, query, freshness, deadline });
+            Progress::Combine(results) => {
+                let (id, query) = (StepId { step: Step::Combine, ..id }, read.with(results));
+                let freshness = Freshness::Linearizable;
+                self.send(StepRead { id, kernel: read.home, query, freshness, deadline });
             }
+            Progress::Lift => self.stop_fencing(cx, id.pass, Step::Lift),
             Progress::Again(wanted) => {
-                if id.step == Step::Combine {
-                    cx.remark(running.read.home, Remark::BranchesReadAgain);
+                if id.step != Step::Check {
+                    cx.remark(read.home, Remark::BranchesReadAgain);
                 }
-                let Running { read, readers, .. } = self.end(id.pass);
-                self.enqueue(read, Some(wanted), readers);
+                let readers = self.end(cx, id.pass);
+                self.enqueue(cx, read, readers).wanted = Some(wanted);
             }
             Progress::Plain(reply) => {
-                let Running { read, readers, .. } = self.end(id.pass);
-                self.queues.get_mut(&read).expect("a pass keeps its queue").wanted = None;
-                self.answer(cx, readers, &reply);
+                let readers = self.end(cx, id.pass);
+                self.enqueue(cx, Arc::clone(&read), []).wanted = None;
+                self.answer(cx, read.home, readers, &reply);
             }
             Progress::End(reply) => {
-                let Running { readers, .. } = self.end(id.pass);
-                self.answer(cx, readers, &reply);
+                let readers = self.end(cx, id.pass);
+                self.answer(cx, read.home, readers, &reply);
             }
         }
     }
 
-    /// Starts the passes that are due, and gives the reads that are to be made.
+    /// Starts the rounds that are due, and gives the reads that are to be made.
     pub fn poll(&mut self, cx: &mut Context) -> Vec<StepRead> {
         while self.deadline().is_some_and(|due| due <= cx.now.steady) {
-            let (_, read) = self.due.pop_first().expect("one is due");
-            self.start(cx, read);
+            let (_, actor) = self.due.pop_first().expect("one is due");
+            self.start_round(cx, &actor);
         }
         std::mem::take(&mut self.unsent)
     }
 
-    /// When the next pass is due.
+    /// When the next round is due.
     pub fn deadline(&self) -> Option<Instant> {
         self.due.first().map(|(due, _)| *due)
     }
 
-    /// Answers the readers whose time is up, and forgets old reads.
-    pub fn tick(&mut self, cx: &mut Context) {
-        let now = cx.now.steady;
-        let queued = self.queues.values_mut().map(|queue| &mut queue.readers);
-        let all = queued.chain(self.running.values_mut().map(|running| &mut running.readers));
-        let late = all.flat_map(|readers| readers.extract_if(.., move |it| it.deadline <= now));
-        let late: Vec<_> = late.collect();
-        if !late.is_empty() {
-            let detail = "the actor is split, and its branches were not read in time; retry later";
-            self.answer(cx, late, &Reply::Refused(Problem::new(Code::Timeout, detail)));
+    /// Forgets old reads, and the readers whose time is up. Their own doors tell them so.
+    pub fn tick(&mut self, now: Instant) {
+        let queues = self.actors.values_mut().flat_map(|split| split.queues.values_mut());
+        let running = self.running.values_mut().map(|running| &mut running.readers);
+        for readers in queues.map(|queue| &mut queue.readers).chain(running) {
+            self.readers -= readers.extract_if(.., |reader| reader.deadline <= now).count();
         }
-        let is_crowded = self.queues.len() > REMEMBERED_MAX;
-        self.queues.retain(|read, queue| {
-            let is_small = read.argument.len() <= REMEMBERED_ARGUMENT_BYTES_MAX;
-            let is_recent = now < queue.next_start + REMEMBERED_FOR;
-            queue.passes > 0 || !queue.readers.is_empty() || (is_small && is_recent && !is_crowded)
+        let remembered: usize = self.actors.values().map(|split| split.queues.len()).sum();
+        self.actors.retain(|_, Split { queues, rounds }| {
+            queues.retain(|read, queue| {
+                let is_small = read.argument.len() <= REMEMBERED_ARGUMENT_BYTES_MAX;
+                let is_recent = now < queue.last_joined + REMEMBERED_FOR;
+                !queue.readers.is_empty() || (is_small && is_recent && remembered <= REMEMBERED_MAX)
+            });
+            !queues.is_empty() || rounds.next_start().is_none_or(|it| now < it + REMEMBERED_FOR)
         });
     }
 
     fn enqueue(
         &mut self,
+        cx: &Context,
         read: Arc<ViewRead>,
-        wanted: Option<BranchRead>,
         readers: impl IntoIterator<Item = Reader>,
-    ) {
-        let queue = self.queues.entry(Arc::clone(&read)).or_insert_with(|| Queue {
-            wanted: None,
-            readers: Vec::new(),
-            passes: 0,
-            bytes: 0,
-            next_start: Instant::default(),
-        });
-        queue.wanted = wanted.or(queue.wanted.take());
-        if queue.readers.is_empty() && queue.passes < PASSES_MAX {
-            self.due.insert((queue.next_start, read));
-        }
+    ) -> &mut Queue {
+        let split = self.actors.entry(read.actor.clone()).or_default();
+        self.due.extend(split.rounds.next_start().map(|start| (start, read.actor.clone())));
+        let queue = split.queues.entry(read).or_default();
         queue.readers.extend(readers);
+        queue.last_joined = cx.now.steady;
+        queue
     }
 
-    fn start(&mut self, cx: &mut Context, read: Arc<ViewRead>) {
-        let Some(queue) = self.queues.get_mut(&read) else { return };
-        let Some(deadline) = queue.readers.iter().map(|reader| reader.deadline).max() else {
+    fn start_round(&mut self, cx: &mut Context, actor: &ActorId) {
+        let now = cx.now.steady;
+        let Some(Split { queues, rounds }) = self.actors.get_mut(actor) else { return };
+        if rounds.next_start().is_none_or(|start| now < start) {
             return;
-        };
-        let readers = std::mem::take(&mut queue.readers);
+        }
+        let waiting = queues.iter_mut().filter(|(_, queue)| !queue.readers.is_empty());
+        let passes: Vec<_> = waiting
+            .map(|(read, it)| {
+                (Arc::clone(read), it.wanted.clone(), std::mem::take(&mut it.readers))
+            })
+            .collect();
+        let lease = rounds.start(now, cx.config.timing);
+        for (read, wanted, readers) in passes {
+            // Until the view has said what it wants, the check is all that there is to do.
+            let none = || BranchRead { branches: 0, view: String::new(), argument: Bytes::new() };
+            self.start_pass(cx, read, wanted.unwrap_or_else(none), readers, lease);
+        }
+    }
+
+    fn start_pass(
+        &mut self,
+        cx: &mut Context,
+        read: Arc<ViewRead>,
+        wanted: BranchRead,
+        readers: Vec<Reader>,
+        lease: Duration,
+    ) {
         // Steps take room at the door, and must leave most of it for calls.
         if self.steps > 0 && self.steps >= cx.config.limits.operations / 4 {
-            return self.answer(cx, readers, &overloaded());
+            return self.answer(cx, read.home, readers, &overloaded());
         }
-        // If the actor has merged, the check is all that there is to do.
-        let none = || BranchRead { branches: 0, view: String::new(), argument: Bytes::new() };
-        let wanted = queue.wanted.clone().unwrap_or_else(none);
-        queue.passes += 1;
-        let spacing = (SPACING_PER_BRANCH * wanted.branches)
-            .max(SPACING_PER_PASS * queue.passes)
-            .max(SPACING_PER_BYTE * queue.bytes.min(BRANCH_RESULTS_BYTES_MAX) as u32);
-        queue.next_start = cx.now.steady + spacing;
+        let deadline = readers.iter().map(|reader| reader.deadline).max().expect("one waits");
         cx.tally.passes += 1;
         self.last_pass += 1;
 
-        let (pass, freshness) = (self.last_pass, Freshness::Linearizable);
-        let step_read = |step, kernel, query| StepRead {
+        let pass = self.last_pass;
+        let step_read = |step, kernel, query, freshness| StepRead {
             id: StepId { pass, step },
             kernel,
             query,
             freshness,
             deadline,
         };
-        self.send(step_read(Step::Check, read.home, ViewRead::clone(&read).into()));
-        for number in 0..wanted.branches {
+        let check = ViewRead::clone(&read).into();
+        self.send(step_read(Step::Check, read.home, check, Freshness::Linearizable));
+        for number in (0..wanted.branches).filter(|number| *number != read.home.0) {
             let (view, argument) = (wanted.view.clone(), wanted.argument.clone());
             let query = Query::Branch { actor: read.actor.clone(), view, argument };
-            self.send(step_read(Step::Branch(number), KernelId(number), query));
+            let fenced = Freshness::Fenced { pass, lease };
+            self.send(step_read(Step::Branch(number), KernelId(number), query, fenced));
         }
-        self.running.insert(pass, Running { read, readers, deadline, pass: Pass::new(wanted) });
+        let is_fencing = wanted.branches > 0;
+        if is_fencing {
+            self.split(&read.actor).rounds.add_pass(wanted.branches);
+        }
+        let running =
+            Running { pass: Pass::new(read.home, wanted), read, readers, deadline, is_fencing };
+        self.running.insert(pass, running);
+    }
+
+    /// Lifts a pass's fences, with steps of the given kind, and lets its round go on without it.
+    fn stop_fencing(&mut self, cx: &Context, pass: u64, step: Step) {
+        let running = self.running.get_mut(&pass).expect("only a running pass has fences");
+        if !std::mem::take(&mut running.is_fencing) {
+            return;
+        }
+        let (actor, bytes) = (running.read.actor.clone(), running.pass.bytes());
+        let fences = running.pass.take_fences();
+        self.lift(cx, (pass, step), fences);
+        let rounds = &mut self.split(&actor).rounds;
+        rounds.end_pass(cx.now.steady, bytes, step == Step::Lift);
+        let next_start = rounds.next_start();
+        self.due.extend(next_start.map(|start| (start, actor)));
+    }
+
+    fn lift(
+        &mut self,
+        cx: &Context,
+        (pass, step): (u64, Step),
+        fences: impl IntoIterator<Item = (KernelId, BatchIndex)>,
+    ) {
+        let soon = cx.now.steady + cx.config.timing.election;
+        let deadline = self.running.get(&pass).map_or(soon, |running| running.deadline);
+        for (kernel, batch) in fences {
+            let (id, freshness) = (StepId { pass, step }, Freshness::Lift { pass, batch });
+            self.send(StepRead { id, kernel, query: Query::Ping, freshness, deadline });
+        }
+    }
+
+    fn split(&mut self, actor: &ActorId) -> &mut Split {
+        self.actors.get_mut(actor).expect("an actor is kept while its round is under way")
     }
 
     fn send(&mut self, step: StepRead) {
@@ -268,24 +327,27 @@ impl CombinedReads {
         self.unsent.push(step);
     }
 
-    fn end(&mut self, pass: u64) -> Running {
+    /// Ends a pass, and gives its readers.
+    fn end(&mut self, cx: &Context, pass: u64) -> Vec<Reader> {
+        self.stop_fencing(cx, pass, Step::Tidy);
         let running = self.running.remove(&pass).expect("only a running pass ends");
         self.held_bytes -= running.pass.bytes();
-        let queue = self.queues.get_mut(&running.read).expect("a pass keeps its queue");
-        queue.passes -= 1;
-        queue.bytes = queue.bytes.max(running.pass.bytes());
-        if !queue.readers.is_empty() {
-            self.due.insert((queue.next_start, Arc::clone(&running.read)));
-        }
-        running
+        running.readers
     }
 
-    fn answer(&mut self, cx: &mut Context, readers: Vec<Reader>, reply: &Reply) {
+    fn answer(&mut self, cx: &mut Context, home: KernelId, readers: Vec<Reader>, reply: &Reply) {
         self.readers -= readers.len();
         if matches!(reply, Reply::Combined(_)) {
             cx.tally.combined_reads += readers.len() as u64;
         }
-        cx.effects.extend(readers.iter().map(|it| Effect::Reply(it.ticket, reply.clone())));
+        readers.into_iter().for_each(|reader| reader.answer(cx, home, reply.clone()));
+    }
+}
+
+impl Reader {
+    pub fn answer(self, cx: &mut Context, home: KernelId, reply: Reply) {
+        let (slip, response) = (self.slip, Response::Reply(reply));
+        cx.send(self.node, home, Body::Return { slip, response, leading: None });
     }
 }
 
@@ -297,9 +359,9 @@ impl ViewRead {
         Some(Self { home, actor, view, principal, argument: argument.clone() })
     }
 
-    fn with(&self, Combine { results, received, .. }: Combine) -> Query {
+    fn with(&self, results: BranchResults) -> Query {
         let Self { actor, view, principal, argument, .. } = self.clone();
-        Query::Combine { principal, actor, view, argument, branches: Box::new(results), received }
+        Query::Combine { principal, actor, view, argument, branches: Box::new(results) }
     }
 }
 
@@ -309,7 +371,7 @@ impl From<ViewRead> for Query {
     }
 }
 
-fn overloaded() -> Reply {
+pub fn overloaded() -> Reply {
     let detail = "this node has too many reads of split actors in progress; retry after a pause";
     Reply::Refused(Problem::new(Code::Overloaded, detail))
 }

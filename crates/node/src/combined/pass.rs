@@ -1,17 +1,19 @@
-//! One attempt at a combined read: the branches, and then the home.
+//! One attempt at a combined read: the branches, then the home, and then the proof that the branches stood still.
 
-use crank_kernel::{
-    Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem, Received,
-};
+use bytes::Bytes;
+use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem};
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::step::Step;
-use crate::{Combined, Freshness, Reply};
+use crate::{Combined, Reply};
 
 /// What a pass wants after a step has ended.
 pub enum Progress {
     Wait,
-    Combine(Combine),
+    /// The home is to be read, with these.
+    Combine(BranchResults),
+    /// The home has answered, so the fences are to be lifted.
+    Lift,
     /// The readers need another pass, which reads this.
     Again(BranchRead),
     /// The view has answered without branches.
@@ -19,44 +21,38 @@ pub enum Progress {
     End(Reply),
 }
 
-/// How the home is to be read.
-pub struct Combine {
-    pub results: BranchResults,
-    pub received: Box<[Received]>,
-    pub freshness: Freshness,
-}
-
-impl Combine {
-    fn linearizable(results: BranchResults) -> Self {
-        Self { results, received: [].into(), freshness: Freshness::Linearizable }
-    }
-}
-
 pub struct Pass {
+    home: KernelId,
     read: BranchRead,
     /// The home's batch, once the check has answered.
     checked: Option<BatchIndex>,
     /// By kernel. Empty once the home is being read.
     replies: Vec<Option<Reply>>,
     batches: Vec<BatchIndex>,
-    /// The branches' results, while the home is being read in a way that it may refuse.
-    kept: Option<BranchResults>,
+    /// The fences that it has raised and has yet to lift.
+    fences: Vec<(KernelId, BatchIndex)>,
+    /// The home's answer, which counts only if every fence was still standing after it.
+    unproven: Option<Combined>,
+    /// The branches, and later the lifts, that have yet to answer.
     missing: usize,
     has_failed: bool,
     bytes: usize,
 }
 
 impl Pass {
-    pub fn new(read: BranchRead) -> Self {
-        let missing = read.branches as usize;
-        let (replies, batches) = (vec![None; missing], Vec::new());
+    pub fn new(home: KernelId, read: BranchRead) -> Self {
+        // The home's kernel reads its own branch together with the home.
+        let own = || Reply::Read(Answer::Branch(Bytes::new()), BatchIndex::default());
+        let replies: Vec<_> = (0..read.branches).map(|it| (it == home.0).then(own)).collect();
         Self {
+            home,
             read,
             checked: None,
+            missing: replies.iter().filter(|reply| reply.is_none()).count(),
             replies,
-            batches,
-            kept: None,
-            missing,
+            batches: Vec::new(),
+            fences: Vec::new(),
+            unproven: None,
             has_failed: false,
             bytes: 0,
         }
@@ -67,48 +63,69 @@ impl Pass {
         self.bytes
     }
 
-    pub fn hear(&mut self, home: KernelId, step: Step, reply: Reply) -> Progress {
+    /// Takes a reply. Any fence that it raised and that this pass does not need is added to `spare`.
+    pub fn hear(
+        &mut self,
+        step: Step,
+        reply: Reply,
+        spare: &mut Vec<(KernelId, BatchIndex)>,
+    ) -> Progress {
         match (step, reply) {
             (Step::Check, Reply::Read(Answer::NeedsBranches(read), batch)) => {
-                let is_same = read.view == self.read.view && read.argument == self.read.argument;
-                if !is_same || read.branches > self.read.branches {
+                if !self.read.covers(&read) {
                     return Progress::Again(read);
                 }
                 // A branch that has been merged is no longer waited for.
                 self.replies.truncate(read.branches as usize);
+                spare.extend(self.fences.extract_if(.., |(kernel, _)| kernel.0 >= read.branches));
                 self.missing = self.replies.iter().filter(|reply| reply.is_none()).count();
                 self.has_failed = self.replies.iter().flatten().any(|it| size_of(it).is_none());
-                (self.read, self.checked) = (read, Some(batch));
-                self.advance(home)
+                (self.read.branches, self.checked) = (read.branches, Some(batch));
+                self.advance()
             }
             (Step::Check, reply @ Reply::Read(..)) => Progress::Plain(reply),
             (Step::Branch(number), reply) => {
                 let Some(place) = self.replies.get_mut(number as usize) else {
+                    spare.extend(fence_of(step, &reply));
                     return Progress::Wait;
                 };
+                self.fences.extend(fence_of(step, &reply));
                 self.has_failed |= size_of(&reply).is_none();
                 self.bytes += size_of(&reply).unwrap_or(0);
                 self.missing -= 1;
                 *place = Some(reply);
-                self.advance(home)
+                self.advance()
             }
             (Step::Combine, Reply::Read(Answer::NeedsBranches(read), _)) => Progress::Again(read),
             (Step::Combine, Reply::Read(Answer::View(result), batch)) => {
-                let branches = self.batches.as_slice().into();
-                Progress::End(Reply::Combined(Combined { result, batch, branches }))
+                if let Some(own) = self.batches.get_mut(self.home.0 as usize) {
+                    *own = batch;
+                }
+                let combined = Combined { result, batch, branches: self.batches.as_slice().into() };
+                if self.fences.is_empty() {
+                    return Progress::End(Reply::Combined(combined));
+                }
+                (self.unproven, self.missing) = (Some(combined), self.fences.len());
+                Progress::Lift
             }
-            // The replica is behind the branches, or a forced recovery has set its numbers back.
-            (Step::Combine, Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _))
-                if problem.code == Code::Unavailable
-                    && let Some(results) = self.kept.take() =>
-            {
-                Progress::Combine(Combine::linearizable(results))
+            (Step::Lift, Reply::Read(Answer::Pong, _)) => {
+                self.missing -= 1;
+                match self.unproven.take_if(|_| self.missing == 0) {
+                    Some(combined) => Progress::End(Reply::Combined(combined)),
+                    None => Progress::Wait,
+                }
             }
-            (_, reply) => Progress::End(refusal(home, reply)),
+            (Step::Lift, _) => Progress::Again(self.read.clone()),
+            (_, reply) => Progress::End(self.refusal(reply)),
         }
     }
 
-    fn advance(&mut self, home: KernelId) -> Progress {
+    /// Gives up its fences, for them to be lifted.
+    pub fn take_fences(&mut self) -> Vec<(KernelId, BatchIndex)> {
+        std::mem::take(&mut self.fences)
+    }
+
+    fn advance(&mut self) -> Progress {
         if self.bytes > BRANCH_RESULTS_BYTES_MAX {
             let detail = format!(
                 "the results of an actor's branches may have at most {BRANCH_RESULTS_BYTES_MAX} bytes together"
@@ -120,46 +137,53 @@ impl Pass {
             return Progress::Wait;
         };
         let mut results = Vec::with_capacity(self.replies.len());
-        let mut received = Vec::with_capacity(self.replies.len());
         for reply in std::mem::take(&mut self.replies).into_iter().flatten() {
             match reply {
-                Reply::Read(Answer::Branch(result, from_home), batch) => {
+                Reply::Read(Answer::Branch(result), batch) => {
                     results.push(result);
-                    received.push(from_home);
                     self.batches.push(batch);
                 }
                 Reply::Read(Answer::View(result @ Err(_)), _) => {
                     let failed = Combined { result, batch, branches: [].into() };
                     return Progress::End(Reply::Combined(failed));
                 }
-                reply => return Progress::End(refusal(home, reply)),
+                // A fence that an earlier pass has left behind is in the way.
+                Reply::Refused(problem) if problem.code == Code::Conflict => {
+                    return Progress::Again(self.read.clone());
+                }
+                reply => return Progress::End(self.refusal(reply)),
             }
         }
-        let results = BranchResults { read: self.read.clone(), results };
-        // Only the branch on the home's kernel says which era a batch of that kernel belongs to.
-        let Some(&own) = self.batches.get(home.0 as usize) else {
-            return Progress::Combine(Combine::linearizable(results));
-        };
-        self.kept = Some(results.clone());
-        let freshness = Freshness::AtLeast(batch.max(own));
-        Progress::Combine(Combine { results, received: received.into(), freshness })
+        Progress::Combine(BranchResults { read: self.read.clone(), results })
+    }
+
+    fn refusal(&self, reply: Reply) -> Reply {
+        Reply::Refused(match reply {
+            Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _) => problem,
+            _ => {
+                let home = self.home;
+                let detail =
+                    format!("a combined read on kernel {home} got an answer of another kind");
+                Problem::new(Code::Unavailable, detail)
+            }
+        })
+    }
+}
+
+/// The fence that was raised for a step, if one was.
+pub fn fence_of(step: Step, reply: &Reply) -> Option<(KernelId, BatchIndex)> {
+    match (step, reply) {
+        (Step::Branch(number), Reply::Read(Answer::Branch(_), batch)) => {
+            Some((KernelId(number), *batch))
+        }
+        _ => None,
     }
 }
 
 /// The size of a branch's result, if it has one.
 fn size_of(reply: &Reply) -> Option<usize> {
     match reply {
-        Reply::Read(Answer::Branch(result, _), _) => Some(result.len()),
+        Reply::Read(Answer::Branch(result), _) => Some(result.len()),
         _ => None,
     }
-}
-
-fn refusal(home: KernelId, reply: Reply) -> Reply {
-    Reply::Refused(match reply {
-        Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _) => problem,
-        _ => {
-            let detail = format!("a combined read on kernel {home} got an answer of another kind");
-            Problem::new(Code::Unavailable, detail)
-        }
-    })
 }

@@ -1,8 +1,9 @@
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{Answer, BatchIndex, Era, Received, Time};
+use crank_kernel::{Answer, Time};
 
 use super::*;
-use crate::{Combined, Config, Limits, NodeId, Now, Placement, Shard, Timing};
+use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
+use crate::{Combined, Config, Limits, Now, Placement, Shard, Timing};
 
 const HOME: KernelId = KernelId(1);
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -27,21 +28,36 @@ impl Rig {
         Self { cx: Context::new(config, now), reads: CombinedReads::default() }
     }
 
-    fn reader(&self, ticket: u64) -> Reader {
-        Reader { ticket: Ticket(ticket), deadline: self.cx.now.steady + PATIENCE }
+    /// A rig that remembers what the view wants.
+    fn warm() -> Self {
+        let mut rig = Self::new();
+        rig.join(0);
+        let check = rig.poll_after(0).pop().unwrap();
+        rig.hear(&check, needs(3));
+        let steps = rig.poll_after(0);
+        rig.finish(&steps);
+        assert_eq!(rig.replies().len(), 1);
+        assert!(rig.poll_after(10).is_empty());
+        rig
     }
 
-    fn join(&mut self, ticket: u64) {
-        self.reads.join(read("ada"), wanted(3), self.reader(ticket));
+    fn join_as(&mut self, principal: &str, operation: u64) {
+        let slip = Slip { boot: 1, shard: 0, operation, number: operation };
+        let reader = Reader { node: NodeId(1), slip, deadline: self.cx.now.steady + PATIENCE };
+        self.reads.join(&self.cx, read(principal), reader);
     }
 
-    fn try_join(&mut self, principal: &str, ticket: u64) -> bool {
-        self.reads.try_join(&read(principal), self.reader(ticket))
+    fn join(&mut self, operation: u64) {
+        self.join_as("ada", operation);
+    }
+
+    fn needs_branches(&self, principal: &str) -> bool {
+        self.reads.needs_branches(HOME, &read(principal).into(), self.cx.now.steady)
     }
 
     fn poll_after(&mut self, ms: u64) -> Vec<StepRead> {
         self.cx.now.steady = self.cx.now.steady + Duration::from_millis(ms);
-        self.reads.tick(&mut self.cx);
+        self.reads.tick(self.cx.now.steady);
         self.reads.poll(&mut self.cx)
     }
 
@@ -49,7 +65,7 @@ impl Rig {
         self.reads.hear(&mut self.cx, step.id, reply);
     }
 
-    /// Answers the check and every branch, and returns the last step.
+    /// Answers the check and every branch, and returns the read of the home.
     fn answer_branches(&mut self, steps: &[StepRead]) -> StepRead {
         self.hear(&steps[0], needs(3));
         for step in &steps[1..] {
@@ -59,13 +75,23 @@ impl Rig {
         self.poll_after(0).pop().unwrap()
     }
 
+    /// Answers them and the home, and returns the lifts.
+    fn answer_home(&mut self, steps: &[StepRead]) -> Vec<StepRead> {
+        let home = self.answer_branches(steps);
+        self.hear(&home, result(b"sum", 20));
+        self.poll_after(0)
+    }
+
+    fn finish(&mut self, steps: &[StepRead]) {
+        self.answer_home(steps).iter().for_each(|lift| self.hear(lift, pong()));
+    }
+
     fn replies(&mut self) -> Vec<(u64, Reply)> {
-        let reply = |effect| match effect {
-            Effect::Reply(Ticket(ticket), reply) => Some((ticket, reply)),
-            Effect::Remark(_, crate::Remark::BranchesReadAgain) => None,
+        let reply = |message: crate::Message| match message.body {
+            Body::Return { slip, response: Response::Reply(reply), .. } => (slip.operation, reply),
             other => panic!("{other:?}"),
         };
-        self.cx.effects.drain(..).filter_map(reply).collect()
+        self.cx.loopback.drain(..).map(reply).collect()
     }
 
     fn refusals(&mut self) -> Vec<(u64, Code)> {
@@ -94,10 +120,30 @@ fn result(bytes: &[u8], batch: u64) -> Reply {
     Reply::Read(Answer::View(Ok(Bytes::copy_from_slice(bytes))), BatchIndex(batch))
 }
 
-/// A branch's answer, from a kernel that has received as many messages as it has run batches.
 fn part(bytes: &[u8], batch: u64) -> Reply {
-    let received = Received { era: Era(0), number: batch };
-    Reply::Read(Answer::Branch(Bytes::copy_from_slice(bytes), received), BatchIndex(batch))
+    Reply::Read(Answer::Branch(Bytes::copy_from_slice(bytes)), BatchIndex(batch))
+}
+
+fn pong() -> Reply {
+    Reply::Read(Answer::Pong, BatchIndex(30))
+}
+
+fn conflict() -> Reply {
+    Reply::Refused(Problem::new(Code::Conflict, "a fence"))
+}
+
+/// The kernel and batch of each fence that these steps lift.
+fn lifted(steps: &[StepRead]) -> Vec<(u32, u64)> {
+    let fence = |step: &StepRead| match step.freshness {
+        Freshness::Lift { batch, .. } => Some((step.kernel.0, batch.0)),
+        _ => None,
+    };
+    steps.iter().filter_map(fence).collect()
+}
+
+fn lease_ms(steps: &[StepRead]) -> u128 {
+    let Freshness::Fenced { lease, .. } = steps[1].freshness else { panic!("it raises no fence") };
+    lease.as_millis()
 }
 
 fn unavailable() -> Reply {
@@ -105,152 +151,181 @@ fn unavailable() -> Reply {
 }
 
 #[test]
-fn a_pass_answers_those_who_waited_when_it_began_and_nobody_else() {
-    let mut rig = Rig::new();
-    rig.join(1);
-    assert!(rig.try_join("ada", 2));
-    assert!(!rig.try_join("bob", 9));
+fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_have_stood() {
+    let mut rig = Rig::warm();
+    assert!(rig.needs_branches("ada") && !rig.needs_branches("bob"));
+    (1..=2).for_each(|reader| rig.join(reader));
     let steps = rig.poll_after(0);
-    assert!(rig.try_join("ada", 3));
+    rig.join(3);
 
-    let last = rig.answer_branches(&steps);
-    let Query::Combine { branches, .. } = &last.query else { panic!("{:?}", last.query) };
-    assert_eq!((last.kernel, branches.results.concat()), (HOME, vec![0, 1, 2]));
-    // The next pass does not wait for this one to end.
-    assert_eq!(rig.poll_after(1).len(), 4);
-    rig.hear(&last, result(b"sum", 20));
-    let branches = [10, 11, 12].map(BatchIndex).into();
+    let home = rig.answer_branches(&steps);
+    let Query::Combine { branches, .. } = &home.query else { panic!("{:?}", home.query) };
+    assert_eq!((home.kernel, branches.results.concat()), (HOME, vec![0, 2]));
+    assert_eq!(home.freshness, Freshness::Linearizable);
+    rig.hear(&home, result(b"sum", 20));
+    let lifts = rig.poll_after(0);
+    assert_eq!(lifted(&lifts), [(0, 10), (2, 12)]);
+    rig.hear(&lifts[0], pong());
+    assert_eq!(rig.replies(), []);
+    rig.hear(&lifts[1], pong());
+    let branches = [10, 20, 12].map(BatchIndex).into();
     let combined = Combined { result: Ok("sum".into()), batch: BatchIndex(20), branches };
-    let batches = combined.batches(HOME).map(|(kernel, batch)| (kernel.0, batch.0));
-    assert_eq!(Vec::from_iter(batches), [(0, 10), (1, 20), (2, 12)]);
-    assert_eq!(rig.replies(), [1, 2].map(|ticket| (ticket, Reply::Combined(combined.clone()))));
+    assert_eq!(rig.replies(), [1, 2].map(|reader| (reader, Reply::Combined(combined.clone()))));
+}
+
+#[test]
+fn a_fence_that_fell_costs_another_pass_with_a_longer_lease() {
+    let mut rig = Rig::warm();
+    rig.join(1);
+    let steps = rig.poll_after(0);
+    assert_eq!(lease_ms(&steps), 50);
+    rig.poll_after(70);
+    let lifts = rig.answer_home(&steps);
+    rig.hear(&lifts[0], conflict());
+    rig.hear(&lifts[1], pong());
+    assert_eq!(rig.replies(), []);
+
+    let steps = rig.poll_after(100);
+    assert_eq!(lease_ms(&steps), 210);
+    rig.finish(&steps);
+    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
+}
+
+#[test]
+fn the_passes_of_an_actor_start_together_and_leave_the_kernels_a_rest() {
+    let mut rig = Rig::warm();
+    rig.join(1);
+    let steps = rig.poll_after(0);
+    rig.join(2);
+    rig.join_as("bob", 3);
+    assert!(rig.poll_after(10).is_empty());
+    rig.finish(&steps);
+    assert!(rig.poll_after(19).is_empty());
+    // The view has yet to say what it wants for the second principal.
+    assert_eq!(rig.poll_after(1).len(), 3 + 1);
+}
+
+#[test]
+fn a_view_that_asks_for_one_asset_and_then_for_all_is_answered() {
+    let of = |argument| BranchRead { argument: Bytes::from_static(argument), ..wanted(3) };
+    let asks = |argument| Reply::Read(Answer::NeedsBranches(of(argument)), BatchIndex(5));
+    let mut rig = Rig::warm();
+    rig.join(1);
+    let steps = rig.poll_after(0);
+    let home = rig.answer_branches(&steps);
+    rig.hear(&home, asks(b"\xf6"));
+    assert_eq!(lifted(&rig.poll_after(0)).len(), 2);
+
+    // The check knows nothing of that, and asks for the first asset again.
+    let steps = rig.poll_after(10);
+    let home = rig.answer_branches(&steps);
+    let Query::Combine { branches, .. } = &home.query else { panic!("{:?}", home.query) };
+    assert_eq!(branches.read, of(b"\xf6"));
 }
 
 #[test]
 fn a_view_that_keeps_asking_again_is_read_until_the_deadline() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::warm();
     rig.join(1);
     for _ in 0..49 {
         let steps = rig.poll_after(100);
-        let last = rig.answer_branches(&steps);
-        rig.hear(&last, needs(3));
-        assert_eq!(rig.replies(), []);
+        let home = rig.answer_branches(&steps);
+        rig.hear(&home, needs(3));
+        assert_eq!(lifted(&rig.poll_after(0)).len(), 2);
     }
     assert!(rig.poll_after(100).is_empty());
-    assert_eq!(rig.refusals(), [(1, Code::Timeout)]);
     rig.poll_after(1_000);
-    assert!(rig.reads.queues.is_empty() && rig.reads.readers + rig.reads.held_bytes == 0);
+    assert!(rig.reads.actors.is_empty() && rig.reads.readers + rig.reads.held_bytes == 0);
+    assert_eq!(rig.replies(), []);
 }
 
 #[test]
 fn a_merged_actor_is_answered_although_a_kernel_is_down() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::warm();
     rig.join(1);
     let steps = rig.poll_after(0);
-    rig.hear(&steps[3], unavailable());
+    rig.hear(&steps[2], unavailable());
     rig.hear(&steps[0], result(b"whole", 7));
     assert_eq!(rig.replies(), [(1, result(b"whole", 7))]);
-    assert!(!rig.try_join("ada", 2));
+    assert!(!rig.needs_branches("ada"));
+    // A fence that comes too late for its pass is lifted all the same.
+    rig.hear(&steps[1], part(b"0", 9));
+    assert_eq!(lifted(&rig.poll_after(0)), [(0, 9)]);
 }
 
 #[test]
 fn a_branch_that_has_merged_is_not_waited_for() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::warm();
     rig.join(1);
     let steps = rig.poll_after(0);
-    rig.hear(&steps[3], unavailable());
+    rig.hear(&steps[2], unavailable());
     rig.hear(&steps[1], part(b"0", 1));
     rig.hear(&steps[0], needs(1));
-    let steps = rig.poll_after(0);
-    assert!(matches!(steps[..], [StepRead { query: Query::Combine { .. }, .. }]));
-    // The home's kernel has no branch left that could name its era.
-    assert_eq!(steps[0].freshness, Freshness::Linearizable);
+    assert!(matches!(rig.poll_after(0)[..], [StepRead { query: Query::Combine { .. }, .. }]));
 }
 
 #[test]
-fn the_home_is_read_no_earlier_than_the_branches_saw_it_or_else_linearizably() {
-    let bound = |step: &StepRead| {
-        let Query::Combine { received, branches, .. } = &step.query else { panic!() };
-        assert_eq!(branches.results.concat(), [0, 1, 2]);
-        (step.freshness, Vec::from_iter(received.iter().map(|it| it.number)))
-    };
-    let behind = Answer::Refused(Problem::new(Code::Unavailable, "behind"));
-    for refusal in [unavailable(), Reply::Read(behind, BatchIndex(11))] {
-        let mut rig = Rig::new();
-        rig.join(1);
-        let steps = rig.poll_after(0);
-        assert!(steps.iter().all(|step| step.freshness == Freshness::Linearizable));
-        let last = rig.answer_branches(&steps);
-        assert_eq!(bound(&last), (Freshness::AtLeast(BatchIndex(11)), vec![10, 11, 12]));
-
-        rig.hear(&last, refusal);
-        let last = rig.poll_after(0).pop().unwrap();
-        assert_eq!(bound(&last), (Freshness::Linearizable, vec![]));
-        rig.hear(&last, unavailable());
-        assert_eq!(rig.refusals(), [(1, Code::Unavailable)]);
-    }
-}
-
-#[test]
-fn the_failure_of_one_branch_ends_the_read() {
+fn the_failure_of_one_branch_ends_the_read_and_lifts_the_other_fences_at_once() {
     let failure = Failure::new(FailureKind::Trap, "oh");
     let failed = Reply::Read(Answer::View(Err(failure.clone())), BatchIndex(9));
     let combined = Combined { result: Err(failure), batch: BatchIndex(5), branches: [].into() };
-    for (reply, expected) in [(failed, Reply::Combined(combined)), (unavailable(), unavailable())] {
-        let mut rig = Rig::new();
+    for (reply, expected) in [
+        (failed, Some(Reply::Combined(combined))),
+        (unavailable(), Some(unavailable())),
+        (conflict(), None),
+    ] {
+        let mut rig = Rig::warm();
         rig.join(1);
         let steps = rig.poll_after(0);
         rig.hear(&steps[0], needs(3));
+        rig.hear(&steps[1], part(b"0", 8));
         rig.hear(&steps[2], reply);
-        assert_eq!(rig.replies(), [(1, expected)]);
+        assert_eq!(rig.replies().pop(), expected.map(|reply| (1, reply)));
+        assert_eq!(lifted(&rig.poll_after(0)), [(0, 8)]);
     }
 }
 
 #[test]
-fn passes_that_are_stuck_take_no_new_reader_and_are_not_added_to() {
-    let mut rig = Rig::new();
-    let start = |ticket| {
-        rig.join(ticket);
-        rig.poll_after(50).remove(0)
-    };
-    let checks: Vec<_> = (0..u64::from(PASSES_MAX)).map(start).collect();
-    assert!(!rig.try_join("ada", 100));
-    rig.join(100);
-    assert!(rig.poll_after(50).is_empty());
-    rig.hear(&checks[0], unavailable());
-    assert_eq!(rig.poll_after(0).len(), 4);
+fn a_pass_that_is_stuck_is_not_added_to_and_lengthens_no_lease() {
+    let mut rig = Rig::warm();
+    rig.join(1);
+    let steps = rig.poll_after(0);
+    rig.join(2);
+    assert!(rig.poll_after(900).is_empty() && !rig.needs_branches("ada"));
+    rig.hear(&steps[0], unavailable());
+    assert_eq!(lease_ms(&rig.poll_after(100)), 50);
 }
 
 #[test]
 fn passes_start_further_apart_while_their_results_are_large() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::warm();
     let mut wait_ms = |bytes| {
         rig.join(1);
         let (waited_ms, steps) =
             (1..).map(|ms| (ms, rig.poll_after(1))).find(|(_, steps)| !steps.is_empty()).unwrap();
         rig.hear(&steps[0], needs(3));
         steps[1..].iter().for_each(|step| rig.hear(step, part(&vec![0; bytes], 1)));
-        let last = rig.poll_after(0).pop().unwrap();
-        rig.hear(&last, result(b"sum", 2));
+        let home = rig.poll_after(0).pop().unwrap();
+        rig.hear(&home, result(b"sum", 2));
+        rig.poll_after(0).iter().for_each(|lift| rig.hear(lift, pong()));
         waited_ms
     };
-    // A pass's size is known only after the next one's start has been set.
-    let waits_ms = [1_000_000, 1_000_000, 10, 10, 10].map(&mut wait_ms);
-    assert_eq!(waits_ms, [1, 1, 48, 48, 1]);
+    assert_eq!([1_500_000, 1_500_000, 10, 10].map(&mut wait_ms), [1, 48, 48, 1]);
 }
 
 #[test]
 fn results_and_steps_have_limits() {
-    let mut rig = Rig::new();
+    let mut rig = Rig::warm();
     rig.join(1);
     let (steps, half) = (rig.poll_after(0), vec![0; BRANCH_RESULTS_BYTES_MAX / 2 + 1]);
     rig.hear(&steps[1], part(&half, 1));
     rig.hear(&steps[2], part(&half, 1));
     assert_eq!((rig.refusals(), rig.reads.held_bytes), (vec![(1, Code::TooLarge)], 0));
 
-    // Two steps of that pass still take room at the door.
+    // That pass's check and lifts still take room at the door.
+    assert_eq!(lifted(&rig.poll_after(0)).len(), 2);
     rig.cx.config.limits.operations = 8;
     rig.join(2);
-    assert!(rig.poll_after(50).is_empty());
+    assert!(rig.poll_after(500).is_empty());
     assert_eq!(rig.refusals(), [(2, Code::Overloaded)]);
 }

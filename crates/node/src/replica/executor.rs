@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use crank_kernel::{Answer, BatchIndex, Kernel, KernelId, Pressure, Query};
 
+use super::fences::Wish;
 use super::intake::Origin;
 use crate::run::{Produce, RanBatch};
 use crate::{Ran, Run};
@@ -16,6 +17,10 @@ const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 /// Who wants a query's answer.
 pub enum Asker {
     Client(Origin),
+    /// A combined read, for a step that raises no fence.
+    Step(Origin),
+    /// A combined read, for a branch's view.
+    Fence(Origin, Box<Wish>),
     /// The leadership in this term, for its streams and its calls to the outside.
     Streams {
         term: u64,
@@ -105,6 +110,13 @@ impl Executor {
     /// Queues a query, to be asked once the kernel has run the given batch.
     pub fn ask(&mut self, at_least: BatchIndex, query: Query, asker: Asker) {
         self.queries.push((at_least, query, asker));
+    }
+
+    /// The same for a door's linearizable read.
+    pub fn ask_for(&mut self, at_least: BatchIndex, query: Query, origin: Origin) {
+        let is_step = matches!(query, Query::Combine { .. } | Query::Ping);
+        let asker = if is_step { Asker::Step(origin) } else { Asker::Client(origin) };
+        self.ask(at_least, query, asker);
     }
 
     pub fn queries(&self) -> usize {

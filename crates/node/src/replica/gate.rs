@@ -20,6 +20,16 @@ pub enum Held {
     Checkpoint(Delta),
 }
 
+impl Held {
+    /// Who waits for it, if it is an answer.
+    pub fn into_asker(self) -> Option<Asker> {
+        match self {
+            Self::Answer(asker, _) => Some(asker),
+            Self::Outputs(_) | Self::Checkpoint(_) => None,
+        }
+    }
+}
+
 /// Holds what each batch produced until that batch is released.
 ///
 /// Invariants: `chain[0]` is the hash of batch `first`, and `first <= released <= ran()`. `held` is
@@ -126,10 +136,7 @@ impl Gate {
     /// Drops all that is held, and returns whoever waited for an answer. The hashes stay.
     pub fn abandon(&mut self) -> impl Iterator<Item = Asker> {
         self.answers_held = 0;
-        self.held.drain(..).filter_map(|(_, held)| match held {
-            Held::Answer(asker, _) => Some(asker),
-            Held::Outputs(_) | Held::Checkpoint(_) => None,
-        })
+        self.held.drain(..).filter_map(|(_, held)| held.into_asker())
     }
 
     /// Forgets old hashes, but none from this batch on.

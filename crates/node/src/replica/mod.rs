@@ -6,13 +6,14 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
-//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `progress`, `succession`, `upkeep`
+//! `fences`, `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
+//! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
 //! (towards its archive), `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
 mod executor;
+mod fences;
 mod follow;
 mod gate;
 mod group;
@@ -28,6 +29,7 @@ mod office;
 mod outbound;
 mod progress;
 mod reads;
+mod release;
 mod retirement;
 mod serve;
 mod stopwatch;
@@ -38,12 +40,12 @@ mod vouch;
 
 use std::sync::Arc;
 
-use crank_kernel::{Answer, BatchIndex, Hash, KernelId};
+use crank_kernel::{BatchIndex, Hash, KernelId};
 use rand_core::Rng;
 
 use self::clock::Clock;
-use self::executor::{Asker, Executor};
-use self::gate::{Gate, Held};
+use self::executor::Executor;
+use self::gate::Gate;
 use self::group::Mark;
 use self::keeper::Keeper;
 use self::label::Label;
@@ -341,37 +343,10 @@ impl Replica {
         (batch, self.gate.hash(batch).expect("the released batch's hash is kept"))
     }
 
-    /// Sends everything that the gate has released on its way. This is the only place where anything
-    /// that a kernel computed leaves the replica.
-    fn pass_gate(&mut self, cx: &mut Context) {
-        while let Some((batch, held)) = self.gate.pass() {
-            match held {
-                Held::Outputs(outputs) => self.publish(cx, outputs),
-                Held::Checkpoint(delta) => self.seal(cx, delta),
-                Held::Answer(Asker::Client(origin), answer) => {
-                    self.send_answer(cx, origin, answer, batch);
-                }
-                Held::Answer(Asker::Streams { term }, answer) => {
-                    let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) else {
-                        continue;
-                    };
-                    match answer {
-                        Answer::Streams(positions) => lead.streams.take_over(cx, positions, batch),
-                        Answer::Fetches(open) => self.inherit_calls(cx, open),
-                        Answer::Resend(packets) => {
-                            packets.into_iter().for_each(|packet| lead.streams.send(cx, packet))
-                        }
-                        _ => {}
-                    }
-                }
-            }
-        }
-    }
-
     fn lend_kernel(&mut self, cx: &mut Context) {
         for (round, batch) in self.consensus.take_confirmed() {
             for (query, origin) in self.lead.iter_mut().flat_map(|lead| lead.reads.confirm(round)) {
-                self.executor.ask(batch, query, Asker::Client(origin));
+                self.executor.ask_for(batch, query, origin);
             }
         }
         if !self.executor.is_idle() {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, RULES, Time};
+use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RULES, Time};
 
 use super::Replica;
 use super::executor::Asker;
+use super::fences::{Reader, Wish};
 use super::hog::Sender;
 use super::intake::{Origin, Waiter};
 use crate::context::Context;
@@ -103,7 +104,7 @@ impl Replica {
     /// Tells clients that their queries will not be answered here.
     pub(super) fn disappoint(&self, cx: &mut Context, askers: Vec<Asker>) {
         for asker in askers {
-            if let Asker::Client(origin) = asker {
+            if let Asker::Client(origin) | Asker::Step(origin) | Asker::Fence(origin, _) = asker {
                 self.respond(cx, origin, Response::LostTrack);
             }
         }
@@ -148,6 +149,24 @@ impl Replica {
                 lead.intake.push(Input::Directive(directive), waiter(Until::Saved))
             }
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),
+            Operation::Read(
+                ref query @ Query::Branch { ref actor, .. },
+                Freshness::Fenced { pass, lease },
+            ) => {
+                let lease = lease.min(cx.config.timing.longest_lease());
+                let wish = Wish { reader: Reader::new(origin, pass), actor: actor.clone(), lease };
+                // The lift will prove that it still leads.
+                self.executor.ask(lead.first, query.clone(), Asker::Fence(origin, Box::new(wish)));
+            }
+            Operation::Read(query, Freshness::Lift { pass, batch }) => {
+                if !lead.fences.lift(Reader::new(origin, pass), batch) {
+                    return Err(Problem::new(Code::Conflict, "the fence has fallen"));
+                }
+                lead.reads.push(query, origin);
+            }
+            Operation::Read(_, Freshness::Fenced { .. } | Freshness::Combined(_)) => {
+                return Err(Problem::new(Code::BadArgument, "that query cannot be read so"));
+            }
             Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {
                 self.executor.ask(batch, query, Asker::Client(origin));
             }
@@ -195,8 +214,10 @@ impl Replica {
     }
 
     fn has_too_many_reads(&self, cx: &Context) -> bool {
-        let confirming =
-            self.lead.as_ref().map_or(0, |lead| lead.reads.len() + lead.listeners.len());
+        let confirming = self
+            .lead
+            .as_ref()
+            .map_or(0, |lead| lead.reads.len() + lead.listeners.len() + lead.fences.waiting());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         waiting >= cx.config.limits.queued_requests
     }

@@ -1,12 +1,10 @@
 //! Adding up what the parts of an actor own, for a combined read.
 //!
-//! The branches are read first, each at its own moment, and the home last. Every part shows whole changes,
-//! and no change is at two parts. Two things can still go wrong, and either has all parts read again:
+//! The node reads all parts as they were at one moment. Every part shows whole changes, and no change is at two
+//! parts. Two things have all parts read again:
 //!
-//! - A branch was closing, so its accounts may be counted twice or not at all.
-//! - A sum is negative, because a spend was seen without the credit that paid for it. That credit reached a
-//!   branch after it was read, and its rights then came by way of the home. A sum that has passed 2^63 - 1
-//!   in the same way wraps round, and is negative too.
+//! - A branch was closing, so its accounts may be on their way to the home.
+//! - A sum is negative. No state of the actor has one, so the node will find that its parts did not stand still.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -21,6 +21,8 @@ pub(crate) struct Attempts {
     open: BTreeMap<NodeId, BTreeSet<Ticket>>,
     /// Each batch that was the latest of its kernel that any client had been shown, and since when.
     shown: BTreeMap<KernelId, BTreeMap<BatchIndex, Duration>>,
+    /// The same for the answers to calls alone.
+    confirmed: BTreeMap<KernelId, BTreeMap<BatchIndex, Duration>>,
 }
 
 /// One operation, sent to one node once.
@@ -79,6 +81,11 @@ impl Attempts {
     /// When a client was first shown a batch, or a later one.
     pub fn first_shown(&self, kernel: KernelId, batch: BatchIndex) -> Option<Duration> {
         self.shown.get(&kernel)?.range(batch..).next().map(|(_, at)| *at)
+    }
+
+    /// When a call was first answered from a later batch than this.
+    pub fn first_confirmed_after(&self, kernel: KernelId, batch: BatchIndex) -> Option<Duration> {
+        self.confirmed.get(&kernel)?.range(batch.next()..).next().map(|(_, at)| *at)
     }
 
     /// When an operation was sent.
@@ -151,6 +158,10 @@ impl Attempts {
                 ticket.0,
             );
             probes.reach_if(batch < shown, Probe::ReadBehindLatest);
+        }
+        let confirmed = self.confirmed.entry(kernel).or_default();
+        if matches!(operation, Operation::Call(..)) && confirmed.range(batch..).next().is_none() {
+            confirmed.insert(batch, now);
         }
         if batch > self.shown(kernel) {
             self.shown.entry(kernel).or_default().insert(batch, now);

@@ -1,4 +1,4 @@
-//! Checks that each combined read is what the true logs give at the batches that it names.
+//! Checks that each combined read is what the true logs give at the batches that it names, and that it is linearizable.
 //!
 //! Its steps depend on each other across kernels, so each step takes one more replay of the logs.
 
@@ -27,6 +27,7 @@ type Question = (KernelId, BatchIndex, Query);
 
 impl Judge {
     pub(super) fn audit_combined_reads(&self, app: &App, shape: &Shape) {
+        self.audit_moments();
         let ask = |questions: Vec<Question>| self.replay_for(app, shape, &questions).into_iter();
         let at_home = |read: &CombinedRead, query| (read.home, read.answer.batch, query);
         let reads = &self.combined_reads;
@@ -54,6 +55,35 @@ impl Judge {
         });
         let answers = ask(last_steps.collect());
         unanswered.iter().zip(answers).for_each(|((read, _), answer)| read.check(&answer));
+    }
+
+    /// Checks that all the batches of a read were the latest at one moment, as far as any caller could tell: none was
+    /// cut after a call had been answered from beyond another. Two reads of an actor must also be in one order.
+    fn audit_moments(&self) {
+        let cuts = |&kernel| (kernel, Vec::from_iter(self.true_log(kernel).map(|(at, _)| at)));
+        let cuts: BTreeMap<KernelId, Vec<Duration>> = self.dockets.keys().map(cuts).collect();
+        let mut by_actor = BTreeMap::<_, Vec<_>>::new();
+        for read in &self.combined_reads {
+            let cut = read.batches().map(|(kernel, batch)| cuts[&kernel][batch.0 as usize - 1]);
+            let passed = |(kernel, batch)| self.clients.first_confirmed_after(kernel, batch);
+            let (cut, passed) = (cut.max(), read.batches().filter_map(passed).min());
+            assert!(
+                passed.is_none() || cut <= passed,
+                "promise 4: one batch was cut at {cut:?}, and another was past at {passed:?}: {read:?}"
+            );
+            if let Query::View { actor, .. } = &read.view {
+                by_actor.entry(actor).or_default().push(read);
+            }
+        }
+        for reads in by_actor.values_mut() {
+            reads.retain(|read| !read.answer.branches.is_empty());
+            reads.sort_by_key(|read| (read.answer.batch, &read.answer.branches));
+            for two in reads.windows(2) {
+                let mut pairs = two[0].answer.branches.iter().zip(&*two[1].answer.branches);
+                let agree = pairs.all(|(earlier, later)| earlier <= later);
+                assert!(agree, "promise 4: two reads disagree on the order of batches: {two:?}");
+            }
+        }
     }
 
     /// Runs each true log as far as it takes to answer the questions, and gives the answers in their order.

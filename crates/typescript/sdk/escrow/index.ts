@@ -55,7 +55,6 @@ const escrow: Escrow = {
   totals() {
     const { owned, holds } = combine(null);
     const assets = [...owned.keys()].filter((asset) => owned.get(asset) !== 0n).sort();
-    // A hold may be seen to end at the home, but not to begin at its branch.
     return { amounts: Object.fromEntries(assets.map((asset) => [asset, owned.get(asset)!])), holds: BigInt(Math.max(holds, 0)) };
   },
 

@@ -1,7 +1,7 @@
 // Adding up what the parts of an actor own, for a combined read.
 //
-// The branches are read first, each at its own moment, and the home last. All are read again if a branch was closing,
-// or if a sum is negative because a spend was seen without the credit that paid for it.
+// The node reads all parts as they were at one moment. All are read again if a branch was closing, or if a sum is
+// negative, which means that the parts did not stand still.
 
 import { writeValue } from "../runtime/codec.ts";
 import { Ask, ask, begin, seek, tell, writeByte, writeString, writeVarint } from "../runtime/wire.ts";

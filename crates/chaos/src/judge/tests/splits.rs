@@ -127,7 +127,9 @@ fn a_rejection_where_funds_are_exact_or_plenty() {
 
 #[test]
 fn a_combined_read_that_misses_a_confirmed_trade() {
-    breaks(&[Combined], |it| it.attempt(40_030).reply = shown(BUYER, 12, Some(5), 0, 0));
+    breaks(&[Linearizability, Combined], |it| {
+        it.attempt(40_030).reply = shown(BUYER, 12, Some(5), 0, 0)
+    });
     // It may miss one that is still under way, even if its home's batch is no earlier than another's.
     breaks(&[], |it| {
         it.combined(40_061, shown(BUYER, 18, Some(7), 0b101, 0b10));
@@ -136,9 +138,20 @@ fn a_combined_read_that_misses_a_confirmed_trade() {
 }
 
 #[test]
+fn a_combined_read_with_a_later_trade_and_without_an_earlier_one() {
+    // A purchase is confirmed before the sale is sent, and both happen while the read runs.
+    breaks(&[Linearizability, Batches], |it| {
+        it.combined(40_019, shown(BUYER, 16, Some(6), 0, 0b10));
+        it.attempt(40_019).ended = at(40_058);
+    });
+}
+
+#[test]
 fn a_combined_read_with_a_trade_that_was_unsent_or_rejected() {
-    breaks(&[Refused], |it| it.combined(40_042, shown(BUYER, 14, Some(5), 0b1, 0b10)));
-    breaks(&[Refused, Batches, Combined], |it| {
+    breaks(&[Refused, Linearizability], |it| {
+        it.combined(40_042, shown(BUYER, 14, Some(5), 0b1, 0b10))
+    });
+    breaks(&[Refused, Linearizability, Batches, Combined], |it| {
         it.combined(40_069, shown(BUYER, 18, Some(7), 0b11, 0b10))
     });
 }

@@ -1,0 +1,139 @@
+//! Reads of a split firm, while one client sells a share and buys it back by way of other kernels.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::{KernelId, Key, Request};
+use crank_node::{Freshness, NodeId, Operation, Ticket, Until};
+use serde_json::{Value, json};
+
+use super::{Node, PATIENCE, Stage, call, spell, world};
+use crate::shape::ms;
+use crate::workload::encode;
+use crate::{App, Call, Death, Optimize, Shape};
+
+const HOME: KernelId = KernelId(0);
+/// All that the firm's cash ever is.
+const CASH: [&str; 2] = ["1000000", "1000100"];
+
+/// A split firm on kernel 0, which sells on kernel 1 and buys on kernel 2.
+struct Floor {
+    stage: Stage,
+    firm: String,
+    trades: [Call; 2],
+}
+
+impl Floor {
+    fn open(shape: Shape) -> Self {
+        let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
+        let world = world(&app, Shape::new(1, 1, 1));
+        let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(shape);
+        let [firm, buyer, seller] = [0, 1, 2].map(|kernel| {
+            let is_there = |id: &String| {
+                stage.home(&call(&format!("firm/{id}"), "", Value::Null)) == KernelId(kernel)
+            };
+            (0..).map(|number| format!("f{number}")).find(is_there).unwrap()
+        });
+        let mut must = |actor: &str, method, argument| {
+            let answer = stage.call(Node(NodeId(1)), call(actor, method, argument), None);
+            assert!(answer.ends_with("done"), "{answer}");
+        };
+        for id in [&firm, &buyer, &seller] {
+            let opening = json!({"cash": 1_000_000, "holdings": {"ACME": 1_000_000}});
+            must(&format!("firm/{id}"), "open", opening);
+        }
+        let sides = [(&buyer, &buyer, &firm), (&seller, &firm, &seller)];
+        let trades = sides.map(|(partner, buyer, seller)| {
+            let contract = format!("contract/{partner}:c");
+            must(&contract, "open", json!({"buyer": buyer, "seller": seller, "symbol": "ACME"}));
+            call(&contract, "settle", json!({"qty": 1, "price": 100}))
+        });
+        must(&format!("firm/{firm}"), "split", Value::Null);
+        stage.wait(ms(500));
+        Self { stage, firm: format!("firm/{firm}"), trades }
+    }
+
+    fn leader(&self, kernel: u32) -> NodeId {
+        self.stage.world.leader(KernelId(kernel)).unwrap()
+    }
+
+    fn read(&mut self, node: NodeId) -> Ticket {
+        let view = call(&self.firm, "cash", Value::Null).view();
+        self.stage
+            .world
+            .ask(node, HOME, Operation::Read(view, Freshness::Linearizable), PATIENCE)
+            .unwrap()
+    }
+
+    /// Sends a sale if the turn is even, and otherwise a purchase.
+    fn trade(&mut self, turn: usize) -> Ticket {
+        let Call { actor, method, argument } = self.trades[turn % 2].clone();
+        let (key, argument) = (Key::Text(format!("trade {turn}")), encode(&argument));
+        let request = Request { principal: String::new(), key, actor, method, argument };
+        let kernel = 1 + turn as u32 % 2;
+        let (node, call) = (self.leader(kernel), Operation::Call(request, Until::Finished));
+        self.stage.world.ask(node, KernelId(kernel), call, PATIENCE).unwrap()
+    }
+
+    fn next_answer(&mut self) -> (Ticket, String) {
+        let world = &mut self.stage.world;
+        let (ticket, reply) = world.advance(world.now() + PATIENCE * 2).expect("one is open");
+        (ticket, spell(reply.expect("its node is up"), None))
+    }
+
+    fn settle(&mut self, turn: usize) {
+        let ticket = self.trade(turn);
+        assert_eq!(self.next_answer(), (ticket, r#"{"status":"settled"}"#.into()));
+    }
+
+    /// Has a read see kernel 1 before the sale and kernel 2 after the purchase, with `meanwhile` before both.
+    fn read_across_two_trades(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let (door, link) = (self.leader(0), [(self.leader(0), self.leader(2))].into());
+        self.read(door);
+        assert_eq!(self.next_answer().1, CASH[0]);
+        self.stage.world.cut(&link);
+        let read = self.read(door);
+        assert!(self.stage.world.advance(self.stage.world.now() + ms(40)).is_none());
+        meanwhile(self);
+        (0..2).for_each(|turn| self.settle(turn));
+        self.stage.world.mend(&link);
+        assert_eq!(self.next_answer(), (read, CASH[0].into()));
+        self.stage.world.audit();
+    }
+}
+
+#[test]
+fn a_read_does_not_show_a_purchase_without_the_sale_that_was_confirmed_before_it() {
+    Floor::open(Shape::new(3, 3, 1)).read_across_two_trades(|_| {});
+}
+
+#[test]
+fn a_read_does_not_rely_on_the_fence_of_a_leader_that_has_gone() {
+    Floor::open(Shape::new(9, 3, 3)).read_across_two_trades(|floor| {
+        let (old, world) = (floor.leader(1), &mut floor.stage.world);
+        world.stop(old, Death::Killed);
+        while world.leader(KernelId(1)).is_none_or(|leader| leader == old) {
+            assert!(world.advance(world.now() + ms(1)).is_none());
+        }
+    });
+}
+
+#[test]
+fn readers_at_every_node_and_a_trader_that_never_pause_are_all_answered() {
+    let mut floor = Floor::open(Shape::new(5, 4, 3));
+    let mut readers: BTreeMap<_, _> = (1..=5).map(|it| (floor.read(NodeId(it)), it)).collect();
+    let (mut reads, mut turn) = (BTreeMap::from_iter(CASH.map(|cash| (cash, 0))), 0);
+    floor.trade(turn);
+    while turn < 200 || reads.values().any(|count| *count < 100) {
+        let (ticket, answer) = floor.next_answer();
+        if let Some(node) = readers.remove(&ticket) {
+            *reads.get_mut(&*answer).unwrap_or_else(|| panic!("the cash is {answer}")) += 1;
+            readers.insert(floor.read(NodeId(node)), node);
+        } else {
+            assert_eq!(answer, r#"{"status":"settled"}"#);
+            turn += 1;
+            floor.trade(turn);
+        }
+    }
+    floor.stage.world.audit();
+}
