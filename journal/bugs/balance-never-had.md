@@ -34,8 +34,6 @@ Its judge now checks that the batches of each combined read are of one moment, a
 
 ## Cost
 
-COST
-
 - A combined read takes three steps instead of two, and may wait for the actor's next round.
 - While an actor is read, every other kernel's answers and packets wait for its fence: a third of the time at most for one actor, and each time for no longer than the
   lease. That is 50 ms with the default timeouts, and up to 1.6 s after passes that were that slow.

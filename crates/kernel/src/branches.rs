@@ -31,8 +31,8 @@ const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 const EVERYTHING: &[u8] = &[0xf6];
 /// The escrow library's method and view, the map and key of a part's status, and the message `"lost"` as CBOR.
 const ESCROW: &str = "escrow";
-const ESCROW_VIEW: &str = "escrow_part";
-const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
+pub(crate) const ESCROW_VIEW: &str = "escrow_part";
+pub(crate) const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
 const LOST: &[u8] = b"\x64lost";
 
 /// What a view wants to read from its actor's branches.
@@ -157,6 +157,7 @@ impl State {
     ///
     /// That includes a branch that has nothing stored, but has a message or a task waiting: it may be about to open.
     pub fn tell_parts_of_loss(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
+        self.repeat_pauses()?;
         // The recovery replaces these messages. One that came after it could open a branch that the home does not know.
         let apps = &self.apps;
         self.incidents.drop_arguments(|call| {

@@ -62,9 +62,15 @@ impl State {
             Command::Activate { module } => self.activate(*module)?,
             Command::Pause(vat) => {
                 let (principal, note) = (Some(principal.to_owned()), note.to_owned());
-                self.mail.pause(Pause { vat: self.own(vat)?.clone(), time, principal, note });
+                self.pause(Pause {
+                    vat: self.own(vat)?.clone(),
+                    time,
+                    principal,
+                    note,
+                    branches: 0,
+                })?;
             }
-            Command::Resume(vat) => self.mail.resume(self.own(vat)?.id),
+            Command::Resume(vat) => self.resume(self.own(vat)?)?,
             Command::SetQuotas(quotas) => self.mail.set_quotas(workable(*quotas)?),
             Command::LimitVat(vat, limit) => {
                 require(*limit != Some(0), Code::BadArgument, "to admit nothing, pause the vat")?;

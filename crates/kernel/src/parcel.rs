@@ -7,7 +7,7 @@ use crate::congestion::Load;
 use crate::encoding::append;
 use crate::message::Message;
 use crate::stored::Stored;
-use crate::{Fault, KernelId, PACKET_BYTES_MAX, Release};
+use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,20 +19,24 @@ pub(crate) enum Frame {
     Loss,
     /// Whatever follows may come from this release of the named app.
     Release(String, Release),
+    /// An operator has paused the home of this branch, which lives on the receiver.
+    Pause(Box<Pause>),
+    /// An operator has resumed it.
+    Resume(VatId),
 }
 
 impl Frame {
     pub fn len(&self) -> u64 {
         match self {
             Self::Message(message) => message.letter.len() as u64,
-            Self::Load(..) | Self::Loss | Self::Release(..) => 0,
+            _ => 0,
         }
     }
 
     pub fn checksum(&self) -> Option<u64> {
         match self {
             Self::Message(message) => Some(message.letter.checksum()),
-            Self::Load(..) | Self::Loss | Self::Release(..) => None,
+            _ => None,
         }
     }
 }

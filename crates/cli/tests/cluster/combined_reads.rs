@@ -13,7 +13,7 @@ use crate::stage::{CALM, body, crank, fresh_id, hosts, post, problem, setup};
 
 const CASH: u64 = 1_000_000;
 
-fn open_split_firm(cluster: &Cluster, kernel: u32, holdings: &BTreeMap<String, u64>) -> String {
+pub fn open_split_firm(cluster: &Cluster, kernel: u32, holdings: &BTreeMap<String, u64>) -> String {
     let firm = fresh_id(cluster, kernel, "firm");
     cluster.send(&actors::open_firm(&firm, CASH, holdings)).unwrap();
     body(&post(cluster, 1, &format!("firm/{firm}/split"), &[], ""), 200);

@@ -1,12 +1,13 @@
 //! An operator looks into kernels under load, and sets them. All of it outlasts a crash, and replays.
 
 use crank_client::Method;
-use crank_client::api::Outcome::Refused;
+use crank_client::api::Outcome::{Refused, Unknown};
 use crank_harness::Cluster;
 use crank_kernel::RULES;
 use serde_json::{Value, json};
 
-use crate::stage::{CALM, Trading, body, crank, problem, setup, try_to_open};
+use crate::combined_reads::open_split_firm;
+use crate::stage::{CALM, Trading, body, crank, fresh_id, hosts, problem, setup, try_to_open};
 
 fn column(rows: &Value, name: &str) -> Vec<Value> {
     rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
@@ -24,8 +25,10 @@ fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
         column(&crank(cluster, &["top"])["lanes"], "to").contains(&json!(hottest)).then_some(())
     };
     cluster.wait_for("a lane to the paused vat", waits).unwrap();
-    let paused = &crank(&cluster, &["vat", "list"])["paused"][0];
-    assert_eq!((&paused["vat"], &paused["note"]), (&json!(hottest), &json!("margin call")));
+    // If the firm has split, its branches are listed too.
+    let paused = &crank(&cluster, &["vat", "list"])["paused"];
+    assert!(column(paused, "vat").contains(&json!(hottest)), "{paused}");
+    assert!(column(paused, "note").iter().all(|note| note == "margin call"), "{paused}");
     crank(&cluster, &["vat", "resume", &hottest]);
 
     crank(&cluster, &["quotas", "--window-messages", "64"]);
@@ -34,6 +37,36 @@ fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
     trading.goes_on(&mut cluster);
     trading.finish();
     cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn the_pause_of_a_split_firm_is_confirmed_only_once_every_branch_has_stopped() {
+    let mut cluster = setup(3, 3).shape(3, 3, 1).start().unwrap();
+    let victim = hosts(&cluster.wait_until_serving().unwrap().kernels[2]);
+    assert_ne!(victim, [1]);
+    let (split, whole) = (open_split_firm(&cluster, 0, &[].into()), fresh_id(&cluster, 0, "firm"));
+    body(&try_to_open(&cluster, 1, &whole).unwrap(), 200);
+    let pull = |cluster: &Cluster, lever: &str, firm: &str| {
+        let vat = json!({"vat": format!("firm/{firm}")}).to_string();
+        cluster.http(1, (Method::POST, &format!("/v1/vats/{lever}")), &[], vat).unwrap()
+    };
+    let paused = |cluster: &Cluster, kernel: u32| {
+        let standing = cluster.get(1, &format!("/v1/kernels/{kernel}/standing")).unwrap();
+        column(&body(&standing, 200)["paused"], "vat")
+    };
+
+    cluster.kill(&victim).unwrap();
+    body(&pull(&cluster, "pause", &whole), 200);
+    assert!(problem(&pull(&cluster, "pause", &split), 504, Unknown).detail.contains("[2]"));
+    assert_eq!(paused(&cluster, 1), [format!("firm/{split}@branch-1")]);
+
+    cluster.restart(&victim).unwrap();
+    cluster.wait_until_serving().unwrap();
+    let is_confirmed = |it: &Cluster| (pull(it, "pause", &split).status == 200).then_some(());
+    cluster.wait_for("the pause", is_confirmed).unwrap();
+    assert_eq!(paused(&cluster, 2), [format!("firm/{split}@branch-2")]);
+    body(&pull(&cluster, "resume", &split), 200);
+    assert_eq!([0, 1, 2].map(|kernel| paused(&cluster, kernel).len()), [1, 0, 0]);
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub struct Pause {
     pub principal: Option<String>,
     /// Why.
     pub note: String,
+    /// The branches of its actors are on the kernels below this number, which have been told to pause them.
+    pub branches: u32,
 }
 
 /// Invariant: a paused vat is suspended in the run queue.

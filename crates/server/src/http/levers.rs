@@ -89,7 +89,7 @@ pub fn routes() -> Vec<Route> {
             .takes(noted(quotas, &[]))
             .answers(done, at_batch(json!({}))),
         Route::post("/v1/vats/pause", Need::Operate, pause)
-            .named("pauseVat", "Give a vat no more cranks")
+            .named("pauseVat", "Give a vat and its actors' branches no more cranks")
             .takes(of_vat())
             .answers(done, at_batch(json!({}))),
         Route::post("/v1/vats/resume", Need::Operate, resume)
@@ -111,7 +111,7 @@ async fn show_standing(State(door): Shared, kernel: InKernel) -> Answered {
     let kernel = door.kernel_numbered(kernel?.0)?;
     let (Standing { rules, quotas, limits, paused }, batch) = standing(&door, kernel).await?;
     let limit = |(vat, backlog): &(Vat, u64)| json!({"vat": vat.name, "backlog": backlog});
-    let pause = |(Pause { vat, time, principal, note }, waiting): &(Pause, u64)| {
+    let pause = |(Pause { vat, time, principal, note, .. }, waiting): &(Pause, u64)| {
         json!({
             "vat": vat.name, "time_ms": time, "principal": principal, "note": note, "waiting": waiting,
         })
@@ -151,13 +151,18 @@ async fn set_quotas(State(door): Shared, pass: Pass, kernel: InKernel, body: Bod
 async fn pause(State(door): Shared, pass: Pass, body: Body) -> Answered {
     let OfVat { vat, note } = door.read_json(body).await?;
     let (kernel, vat) = find_vat(&door, &vat).await?;
-    door.carry_out(kernel, (&pass, &note), Command::Pause(vat)).await
+    let done = door.carry_out(kernel, (&pass, &note), Command::Pause(vat.clone())).await?;
+    door.confirm_pause(kernel, vat.id).await.map(|()| done)
 }
 
 async fn resume(State(door): Shared, pass: Pass, body: Body) -> Answered {
     let OfVat { vat, note } = door.read_json(body).await?;
     let (kernel, vat) = find_vat(&door, &vat).await?;
-    door.carry_out(kernel, (&pass, &note), Command::Resume(vat)).await
+    let branches = door.paused_branches(kernel, vat.id).await?;
+    let done = door.carry_out(kernel, (&pass, &note), Command::Resume(vat)).await?;
+    // A branch whose kernel is down has nothing to run, and is freed when that is back.
+    door.unreached_branches(kernel, branches).await;
+    Ok(done)
 }
 
 async fn limit(State(door): Shared, pass: Pass, body: Body) -> Answered {

@@ -21,6 +21,7 @@ mod nodes;
 mod offline;
 mod openapi;
 mod overview;
+mod pauses;
 mod portraits;
 mod probes;
 mod receipt;

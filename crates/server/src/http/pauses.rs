@@ -1,0 +1,79 @@
+//! Waiting until a pause or a resume has reached the branches of a vat's actors.
+
+use std::time::Duration;
+
+use crank_abi::VatId;
+use crank_kernel::{Answer, Code, KernelId, Problem, Query, StreamPosition};
+use futures_util::stream::{self, StreamExt};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Door;
+use super::error::ApiError;
+
+const KERNELS_AT_ONCE: usize = 256;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+
+impl Door {
+    /// How many kernels have a branch that the pause of this vat covers.
+    pub(super) async fn paused_branches(
+        &self,
+        home: KernelId,
+        vat: VatId,
+    ) -> Result<u32, ApiError> {
+        let (Answer::Standing(standing), _) = self.ask(home, Query::Standing).await? else {
+            unreachable!("the answer to another question")
+        };
+        let pause = standing.paused.iter().find(|(pause, _)| pause.vat.id == vat);
+        Ok(pause.map_or(0, |(pause, _)| pause.branches))
+    }
+
+    /// Waits until no branch of a vat that has just been paused can run.
+    pub(super) async fn confirm_pause(&self, home: KernelId, vat: VatId) -> Result<(), ApiError> {
+        let late = match self.paused_branches(home, vat).await {
+            Ok(branches) => self.unreached_branches(home, branches).await,
+            Err(_) => vec![home.0],
+        };
+        if late.is_empty() {
+            return Ok(());
+        }
+        let detail = format!(
+            "the vat is paused, but the kernels {late:?} did not confirm that its branches are, so those \
+             may still spend; each stops as soon as its kernel hears of the pause, so ask again to confirm it"
+        );
+        Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)))
+    }
+
+    /// Waits until the first so many kernels have received all that the home's has sent them. Gives those that have not.
+    pub(super) async fn unreached_branches(&self, home: KernelId, branches: u32) -> Vec<u32> {
+        if branches == 0 {
+            return Vec::new();
+        }
+        let deadline = Instant::now() + self.settings.request_timeout;
+        let Some(streams) = self.streams(home).await else { return vec![home.0] };
+        let wait = |StreamPosition { peer, sent, .. }| async move {
+            let is_reached = timeout_at(deadline, self.has_received(peer, home, sent)).await;
+            (is_reached != Ok(true)).then_some(peer.0)
+        };
+        let streams = streams.into_iter().filter(|stream| stream.peer.0 < branches);
+        let waits = stream::iter(streams).map(wait).buffered(KERNELS_AT_ONCE);
+        waits.filter_map(std::future::ready).collect().await
+    }
+
+    /// Waits until a kernel has received so many frames from another. It gives up if the kernel does not answer.
+    async fn has_received(&self, kernel: KernelId, from: KernelId, frames: u64) -> bool {
+        while let Some(streams) = self.streams(kernel).await {
+            if streams.iter().any(|stream| stream.peer == from && stream.received >= frames) {
+                return true;
+            }
+            sleep(BETWEEN_LOOKS).await;
+        }
+        false
+    }
+
+    async fn streams(&self, kernel: KernelId) -> Option<Vec<StreamPosition>> {
+        match self.ask(kernel, Query::Streams).await.ok()? {
+            (Answer::Streams(streams), _) => Some(streams),
+            other => unreachable!("the answer to another question: {other:?}"),
+        }
+    }
+}
