@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crank_client::api::{Outcome, Problem};
-use crank_client::{Client, Config, CredentialFlags, Endpoint, Error, Method, TransportError};
+use crank_client::{
+    Client, Config, CredentialFlags, Endpoint, Error, Method, TransportError, fresh_key,
+};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -45,12 +47,12 @@ impl Remote {
     /// Sends an operator's request once, to the first node that takes a connection. Unlike the
     /// client, this needs no kernel to be serving.
     pub async fn ask<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T> {
-        self.exchange(method, path, "").await
+        self.exchange(method, path, (&fresh_key(), "")).await
     }
 
     /// The same, with a body.
     pub async fn post(&self, path: &str, body: &Value) -> Result<Value> {
-        self.exchange(Method::POST, path, &body.to_string()).await
+        self.exchange(Method::POST, path, (&fresh_key(), &body.to_string())).await
     }
 
     /// For a request that may be repeated: sends it until it has an answer that will not change, or
@@ -61,9 +63,9 @@ impl Remote {
         path: &str,
         body: &str,
     ) -> Result<T> {
-        let began = Instant::now();
+        let (began, key) = (Instant::now(), fresh_key());
         loop {
-            let answer = self.exchange(method.clone(), path, body).await;
+            let answer = self.exchange(method.clone(), path, (&key, body)).await;
             let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
             if problem.is_none_or(|it| !it.problem.is_transient())
                 || began.elapsed() > self.timeout()
@@ -78,10 +80,11 @@ impl Remote {
         &self,
         method: Method,
         path: &str,
-        body: &str,
+        (key, body): (&str, &str),
     ) -> Result<T> {
+        let headers = [("idempotency-key", key)];
         let exchange = async |node: &Endpoint| {
-            let response = node.exchange(method.clone(), path, &[], body.to_owned());
+            let response = node.exchange(method.clone(), path, &headers, body.to_owned());
             tokio::time::timeout(self.timeout(), response).await
         };
         let mut unreachable = None;

@@ -166,9 +166,9 @@ impl Client {
         path: &str,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
-        let (method, body) = (&method, &body.into());
+        let (method, body, key) = (&method, &body.into(), &fresh_key());
         let attempt = |_, deadline| async move {
-            match self.exchange(method, path, body, deadline).await {
+            match self.exchange(method, path, (key, body), deadline).await {
                 Err(problem) if problem.outcome == crate::api::Outcome::Refused => Err(problem),
                 sent => Ok(sent),
             }
@@ -187,9 +187,10 @@ impl Client {
         body: Bytes,
         limit: Duration,
     ) -> Result<T, Error> {
-        let (method, body) = (&method, &body);
-        let attempt =
-            |_, deadline| async move { self.exchange(method, path, body, deadline).await?.json() };
+        let (method, body, key) = (&method, &body, &fresh_key());
+        let attempt = |_, deadline| async move {
+            self.exchange(method, path, (key, body), deadline).await?.json()
+        };
         Ok(self.retry(limit, attempt).await?.0)
     }
 
@@ -197,12 +198,15 @@ impl Client {
         &self,
         method: &Method,
         path: &str,
-        body: &Bytes,
+        (key, body): (&str, &Bytes),
         deadline: Instant,
     ) -> Result<Response, Problem> {
         let link = self.routes.any();
         let node = link.endpoint();
-        match timeout_at(deadline, node.exchange(method.clone(), path, &[], body.clone())).await {
+        let headers = [("idempotency-key", key)];
+        match timeout_at(deadline, node.exchange(method.clone(), path, &headers, body.clone()))
+            .await
+        {
             Ok(response) => Ok(response?),
             Err(_) => Err(Problem::unanswered(format!("{node} did not answer in time"))),
         }
@@ -241,6 +245,11 @@ impl Client {
 
 /// The longest pause after that many attempts in vain.
 ///
+/// An `Idempotency-Key` for all tries of one command. It has no age, so a wrong clock cannot spoil it.
+pub fn fresh_key() -> String {
+    uuid::Uuid::now_v7().simple().to_string()
+}
+
 /// An election takes a few hundred milliseconds, and `Retry-After` cannot say less than a second.
 /// So pauses start short and grow by half: a request is late by at most about half of what it had
 /// to wait anyway. Overload starts and ends higher, since retries are what would keep it going.

@@ -34,7 +34,7 @@ mod pipeline;
 mod request;
 mod routes;
 
-pub use client::{Client, Config, PACKETS_PER_S};
+pub use client::{Client, Config, PACKETS_PER_S, fresh_key};
 pub use crank_abi::Address;
 #[cfg(feature = "clap")]
 pub use credentials::CredentialFlags;

@@ -128,7 +128,10 @@ impl World {
     fn ask(&mut self, node: NodeId, kernel: KernelId, operation: Operation) {
         self.serial += 1;
         let (ticket, patience) = (Ticket(self.serial), Duration::from_secs(2));
-        self.handle(node, Event::Client { ticket, kernel, operation, patience });
+        self.handle(
+            node,
+            Event::Client { ticket, kernel, operation, age: Duration::ZERO, patience },
+        );
     }
 
     fn run_calmly(&mut self, heartbeats: usize) {

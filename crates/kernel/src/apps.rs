@@ -180,12 +180,18 @@ impl Apps {
         self.find(module).ok().map(Kept::app).filter(|app| self.of_app(app).count() > 1)
     }
 
+    /// Whether two modules are both kept, and belong to different apps.
+    pub fn are_of_different_apps(&self, one: Hash, other: Hash) -> bool {
+        matches!((self.find(one), self.find(other)), (Ok(one), Ok(other)) if one.app() != other.app())
+    }
+
     /// Drops the modules that nothing needs any more.
     pub fn drop_spare(&mut self, tasks: &Tasks, now: Time) {
         let is_spare = |apps: &Self, kept: &Kept| {
             let has_lapsed = kept.career.offered.is_none_or(|offered| {
-                let deployed = apps.of_app(kept.app()).map(|it| it.career);
-                let mut times = deployed.flat_map(|it| it.offered.into_iter().chain([it.time]));
+                // Only a release shows that the app has moved on. An install may be a late copy.
+                let released = apps.of_app(kept.app()).filter(|it| it.career.release > 0);
+                let mut times = released.map(|it| it.career.time);
                 times.any(|later| later > offered && now.0 - later.0 >= OFFER_MS)
             });
             matches!(kept.role, Role::Installed | Role::Draining)

@@ -70,18 +70,22 @@ pub enum Key {
     Text(String),
 }
 
-/// A command, with who gave it and why.
+/// A command, with who gave it, when and why.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directive {
     /// Who. Empty where the cluster has no tokens.
     pub principal: String,
+    /// Its copies and repeats have the same key, and only the first takes effect.
+    pub key: Key,
+    /// When it reached the cluster. The leader fills this in, from what the door says.
+    pub given: Time,
     /// Why, in their own words.
     pub note: String,
     /// What.
     pub command: Command,
 }
 
-/// A change to the kernel itself. Doing one twice is the same as doing it once.
+/// A change to the kernel itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// The first step of a deploy: check this module and keep it.
@@ -100,8 +104,8 @@ pub enum Command {
     Pause(Vat),
     /// Let a paused vat run again; or a parked one, until it next sends beyond its limit.
     Resume(Vat),
-    /// Replace the kernel's quotas.
-    SetQuotas(Quotas),
+    /// Change some of the kernel's quotas.
+    SetQuotas(QuotaChanges),
     /// Give one vat a backlog limit of its own, or take that away.
     LimitVat(Vat, Option<u64>),
     /// Do something about a dead letter or a stalled task.
@@ -132,7 +136,7 @@ pub enum Command {
 pub struct Settings {
     /// How many kernels the cluster has.
     pub kernels: u32,
-    /// How long a key is kept, in batch time.
+    /// For how long a repeat of a key is safe, in batch time. The key is kept half as long again.
     pub key_window_ms: u64,
     /// How much may wait, until an operator says otherwise.
     pub quotas: Quotas,
@@ -151,6 +155,47 @@ pub struct Quotas {
     pub window_messages: u64,
     /// How many bytes of them. At least 1.
     pub window_bytes: u64,
+}
+
+/// New values for some [`Quotas`]. The others stay as they are.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is described in `Quotas`")]
+pub struct QuotaChanges {
+    pub vat_backlog: Option<u64>,
+    pub kernel_backlog: Option<u64>,
+    pub runaway_backlog: Option<u64>,
+    pub window_messages: Option<u64>,
+    pub window_bytes: Option<u64>,
+}
+
+impl QuotaChanges {
+    pub(crate) fn apply(self, old: Quotas) -> Quotas {
+        Quotas {
+            vat_backlog: self.vat_backlog.unwrap_or(old.vat_backlog),
+            kernel_backlog: self.kernel_backlog.unwrap_or(old.kernel_backlog),
+            runaway_backlog: self.runaway_backlog.unwrap_or(old.runaway_backlog),
+            window_messages: self.window_messages.unwrap_or(old.window_messages),
+            window_bytes: self.window_bytes.unwrap_or(old.window_bytes),
+        }
+    }
+
+    /// Whether the two give different values to one quota.
+    pub(crate) fn contradicts(self, other: Self) -> bool {
+        let any = Quotas::default();
+        self.apply(other.apply(any)) != other.apply(self.apply(any))
+    }
+}
+
+impl From<Quotas> for QuotaChanges {
+    fn from(all: Quotas) -> Self {
+        Self {
+            vat_backlog: Some(all.vat_backlog),
+            kernel_backlog: Some(all.kernel_backlog),
+            runaway_backlog: Some(all.runaway_backlog),
+            window_messages: Some(all.window_messages),
+            window_bytes: Some(all.window_bytes),
+        }
+    }
 }
 
 impl Default for Quotas {
@@ -176,6 +221,13 @@ impl Input {
             Self::Directive(directive) => Some(&directive.command),
             Self::Request(_) | Self::Packet(_) | Self::Fetched(_) => None,
         }
+    }
+}
+
+impl Directive {
+    /// One with no principal and no note, which no earlier command overtakes until a leader dates it.
+    pub fn new(key: Key, command: Command) -> Self {
+        Self { principal: String::new(), key, given: Time(u64::MAX), note: String::new(), command }
     }
 }
 

@@ -78,13 +78,24 @@ impl State {
         claim: Claim,
         notices: &mut Vec<Notice>,
     ) -> Result<bool, Fault> {
-        let now = self.head.time;
-        let (code, detail) = match (self.keys.find(claim.digest, now)?, claim.made) {
-            (Some(known), _) if known.fingerprint == claim.fingerprint => {
+        match self.look_up_key(claim)? {
+            Ok(None) => return Ok(true),
+            Ok(Some(known)) => {
                 let request = self.request_id(claim.digest, known.admitted);
                 notices.push(Notice::Saved(attempt, request));
                 notices.extend(finished(request, known).map(Notice::Finished));
-                return Ok(false);
+            }
+            Err(problem) => notices.push(Notice::Refused(attempt, problem)),
+        }
+        Ok(false)
+    }
+
+    /// The earlier use of a key that this one repeats, if there was one, or why the key cannot be used.
+    pub fn look_up_key(&self, claim: Claim) -> Result<Result<Option<Known>, Problem>, Fault> {
+        let now = self.head.time;
+        let (code, detail) = match (self.keys.find(claim.digest, now)?, claim.made) {
+            (Some(known), _) if known.fingerprint == claim.fingerprint => {
+                return Ok(Ok(Some(known)));
             }
             (Some(_), _) => (
                 Code::KeyConflict,
@@ -106,10 +117,9 @@ impl State {
                 Code::KeyExpired,
                 "this UUIDv7 key is dated more than the window ahead; check the client's clock",
             ),
-            (None, _) => return Ok(true),
+            (None, _) => return Ok(Ok(None)),
         };
-        notices.push(Notice::Refused(attempt, Problem::new(code, detail)));
-        Ok(false)
+        Ok(Err(Problem::new(code, detail)))
     }
 
     /// Finds a method or view of this kernel that a client may use.

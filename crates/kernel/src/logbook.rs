@@ -64,6 +64,15 @@ impl Logbook {
         }
     }
 
+    /// The commands that took effect after a time, unless some of those are no longer kept.
+    pub fn since(&self, time: Time) -> Option<impl Iterator<Item = &Command>> {
+        let entries = || self.entries.range(..).map(|(_, kept)| &kept.0);
+        let has_lost_some = self.entries.len() == LOGBOOK_ENTRIES_MAX
+            && entries().next().is_some_and(|oldest| oldest.time > time);
+        let later = entries().filter(move |entry| entry.time > time);
+        (!has_lost_some).then(|| later.map(|entry| &entry.command))
+    }
+
     pub fn has(&self, command: &Command) -> bool {
         self.entries.range(..).any(|(_, kept)| kept.0.command == *command)
     }

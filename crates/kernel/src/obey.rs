@@ -1,14 +1,18 @@
 //! Commands: what the cluster and its operators do to a kernel.
 //!
 //! Each is an input like any other, so it happens at one place in the log, on every replica and in
-//! every replay. A door may send one twice, so each must bear that.
+//! every replay. An operator's has a key, as a call has, so its copies and repeats do nothing. It also
+//! has a date, so one that was held up cannot undo a command that was given after it.
 
-use crate::rules::Rules;
+use bytes::Bytes;
+
+use crate::keys::Claim;
+use crate::rules::{OVERTAKING_MS, Rules};
 use crate::state::State;
 use crate::work::Work;
 use crate::{
     Attempt, Code, Command, Directive, Fault, LogbookEntry, NAME_BYTES_MAX, NOTE_BYTES_MAX, Notice,
-    Pause, Problem, Quotas, Vat,
+    Outcome, Pause, Problem, Quotas, Revision, Time, Vat, Versioned,
 };
 
 /// A whole window must fit in the queues between two nodes.
@@ -31,14 +35,63 @@ impl State {
         given: Option<&Directive>,
         work: &mut Work,
     ) -> Result<(), Fault> {
-        let (principal, note) = given.map_or(("", ""), |given| (&given.principal, &given.note));
-        let notice = match self.carry_out(attempt, command, (principal, note), work) {
+        let obeyed = match given {
+            Some(directive) => self.carry_out_once(attempt, directive, work),
+            None => self.carry_out(attempt, command, ("", ""), work),
+        };
+        let notice = match obeyed {
             Ok(()) => Notice::Done(attempt),
             Err(Objection::Problem(problem)) => Notice::Refused(attempt, problem),
             Err(Objection::Fault(fault)) => return Err(fault),
         };
         work.notices.push(notice);
         Ok(())
+    }
+
+    fn carry_out_once(
+        &mut self,
+        attempt: Attempt,
+        directive: &Directive,
+        work: &mut Work,
+    ) -> Result<(), Objection> {
+        let Directive { principal, given, note, command, .. } = directive;
+        let claim = Claim::of_directive(directive);
+        if self.look_up_key(claim)??.is_some() {
+            return Ok(());
+        }
+        let overtaken = "this command was held up, and a later one about the same thing has taken \
+                         effect; look at how things stand before giving it again";
+        require(!self.is_overtaken(command, *given), Code::Overtaken, overtaken)?;
+        self.carry_out(attempt, command, (principal, note), work)?;
+        self.keys.admit(claim, attempt.batch);
+        self.keys.end(claim.digest, attempt.batch, Outcome::Returned(Bytes::new()));
+        Ok(())
+    }
+
+    /// Whether a command would undo one that took effect after it was given.
+    fn is_overtaken(&self, command: &Command, given: Time) -> bool {
+        let Some(mut later) = self.logbook.since(Time(given.0.saturating_add(OVERTAKING_MS)))
+        else {
+            return true;
+        };
+        later.any(|later| self.would_undo(command, later))
+    }
+
+    fn would_undo(&self, command: &Command, other: &Command) -> bool {
+        use Command::{Activate, LimitVat, Pause, Resume, Revise, SetQuotas};
+        match (command, other) {
+            (Pause(vat), Resume(other)) | (Resume(vat), Pause(other)) => vat.id == other.id,
+            (LimitVat(vat, limit), LimitVat(other, its)) => vat.id == other.id && limit != its,
+            (SetQuotas(changes), SetQuotas(others)) => changes.contradicts(*others),
+            (Activate { module }, Activate { module: other }) => {
+                module != other && !self.apps.are_of_different_apps(*module, *other)
+            }
+            (Revise(revision), Revise(other)) => revision
+                .values
+                .iter()
+                .any(|value| other.values.iter().any(|it| it.key == value.key)),
+            _ => false,
+        }
     }
 
     fn carry_out(
@@ -55,10 +108,14 @@ impl State {
         match command {
             // These are the cluster's own business, or too large for the logbook.
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
-            Command::Revise(revision) => return Ok(self.registry.revise(revision)?),
+            Command::Revise(revision) if note.is_empty() => {
+                return Ok(self.registry.revise(revision)?);
+            }
             Command::Install { module } => return self.apps.install(module, time),
             Command::Follow(release) => return Ok(self.follow(*release).map(drop)?),
 
+            // An operator's order, which its note names.
+            Command::Revise(revision) => self.registry.revise(revision)?,
             Command::Activate { module } => self.activate(*module)?,
             Command::Pause(vat) => {
                 let (principal, note) = (Some(principal.to_owned()), note.to_owned());
@@ -71,7 +128,9 @@ impl State {
                 })?;
             }
             Command::Resume(vat) => self.resume(self.own(vat)?)?,
-            Command::SetQuotas(quotas) => self.mail.set_quotas(workable(*quotas)?),
+            Command::SetQuotas(changes) => {
+                self.mail.set_quotas(workable(changes.apply(self.mail.quotas()))?)
+            }
             Command::LimitVat(vat, limit) => {
                 require(*limit != Some(0), Code::BadArgument, "to admit nothing, pause the vat")?;
                 self.mail.limit_vat(self.own(vat)?, *limit);
@@ -87,7 +146,7 @@ impl State {
                 self.head.adopted = *rules;
             }
         }
-        let (principal, note, command) = (principal.into(), note.into(), command.clone());
+        let (principal, note, command) = (principal.into(), note.into(), abridged(command));
         self.logbook.add(LogbookEntry { attempt, time, principal, note, command }, decided);
         Ok(())
     }
@@ -100,6 +159,13 @@ impl State {
         let elsewhere = format!("{} lives on kernel {owner}", vat.name);
         require(owner == self.id, Code::WrongKernel, elsewhere).map(|()| vat)
     }
+}
+
+/// A command as the logbook keeps it. Of a revision, that is only which values it wrote.
+fn abridged(command: &Command) -> Command {
+    let Command::Revise(Revision { after, values }) = command else { return command.clone() };
+    let values = values.iter().map(|it| Versioned { value: Bytes::new(), ..it.clone() });
+    Command::Revise(Revision { after: *after, values: values.collect() })
 }
 
 fn workable(quotas: Quotas) -> Result<Quotas, Problem> {

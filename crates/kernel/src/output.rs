@@ -52,7 +52,7 @@ pub struct Pressure {
     pub era: Era,
     /// It was reopened, and runs nothing until every peer has answered.
     pub reconciling: bool,
-    /// For how long it keeps a key.
+    /// For how long a repeat of a key is safe.
     pub key_window_ms: u64,
 }
 

@@ -55,6 +55,8 @@ pub enum Code {
     BadCursor,
     /// The events after that cursor are no longer all kept.
     CursorExpired,
+    /// A command was held up, and a later one about the same thing has taken effect.
+    Overtaken,
 }
 
 impl Problem {

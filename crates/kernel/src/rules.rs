@@ -87,10 +87,13 @@ pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
 /// How much a kernel may have open in calls to the outside, and what each weighs besides its bytes.
 pub(crate) const OPEN_FETCH_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FETCH_ENTRY_BYTES: u64 = 16 << 10;
-/// How long a module that was installed waits for its release, once its app has been deployed again: far longer than any deploy takes.
+/// How long a module that was installed waits for its release, once another of its app has been released: far longer than any deploy takes.
 pub const OFFER_MS: u64 = 3_600_000;
 /// How many directives its logbook keeps, likewise.
 pub(crate) const LOGBOOK_ENTRIES_MAX: usize = 1000;
+/// Commands that are given within this time of each other may take effect in either order. Nodes' clocks
+/// cannot tell which came first.
+pub(crate) const OVERTAKING_MS: u64 = 100;
 /// The longest note on a directive.
 pub const NOTE_BYTES_MAX: usize = 1024;
 /// The largest argument or result that an operator can give, and that a dead letter keeps.

@@ -7,6 +7,7 @@ use crank_kernel::KernelId;
 use rand_pcg::Pcg64Mcg;
 
 use crate::beat::Beat;
+use crate::date::KernelTimes;
 use crate::lag::LagMeter;
 use crate::message::Body;
 use crate::routes::Routes;
@@ -18,6 +19,7 @@ pub struct Context {
     pub now: Now,
     pub random: Pcg64Mcg,
     pub routes: Routes,
+    pub kernel_times: KernelTimes,
     pub disk_full: bool,
     pub draining: bool,
     pub effects: Vec<Effect>,
@@ -38,6 +40,7 @@ impl Context {
         Self {
             random: rand_core::SeedableRng::seed_from_u64(config.boot ^ config.shard.index as u64),
             routes: Routes::new(&config),
+            kernel_times: KernelTimes::default(),
             config,
             now,
             disk_full: false,

@@ -1,12 +1,12 @@
 //! Where clients' operations come in, and wait for their answer.
 //!
 //! The door sends each operation to its kernel's leader, here or on another node, and sends it again
-//! when the leader changes or stays silent. That is safe because every call has a key. What the door
+//! when the leader changes or stays silent. That is safe because calls and directives have keys. What the door
 //! must get right is the word `refused`: it says so only if *every* try is known to have come to nothing.
 //!
-//! A key protects only while it is kept. So every try of a call says when the first was sent, and a leader
-//! logs none that is half a key window old, wherever it was held up. The door tells that time by its own
-//! wall clock until a leader corrects it, so a wrong clock costs only one more try.
+//! A key protects only while it is kept. So every try of a call or command has the same [date](crate::date),
+//! and a leader logs none that is too old, wherever it was held up. A door that does not know the kernel's
+//! time first sends a try without a date, which the leader answers with the time.
 //!
 //! A view that needs the branches of a split actor goes on as one of the [`CombinedReads`] of the door
 //! beside its kernel's leader.
@@ -15,10 +15,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Answer, Code, KernelId, Problem, Query, Time};
+use crank_kernel::{Answer, Code, KernelId, Problem, Query};
 
 use crate::combined::{CombinedReads, Reader, StepRead, ViewRead, overloaded};
 use crate::context::Context;
+use crate::date::{Arrival, Date};
 use crate::message::{Body, Forward, Response, Slip};
 use crate::step::StepId;
 use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket};
@@ -32,8 +33,6 @@ pub struct Door {
     pending: BTreeMap<KernelId, BTreeMap<u64, Pending>>,
     count: usize,
     last_number: u64,
-    /// The time that a kernel's leader last told it, and when.
-    corrections: BTreeMap<KernelId, (Time, Instant)>,
     combined: CombinedReads,
 }
 
@@ -48,10 +47,9 @@ struct Pending {
     waiter: Waiter,
     operation: Arc<Operation>,
     deadline: Instant,
-    /// For a call: the kernel's time when it arrived here. It may repeat one that ran at about that time.
-    first_sent: Option<Time>,
-    /// When it arrived, until a leader has corrected `first_sent`.
-    uncorrected_since: Option<Instant>,
+    arrival: Arrival,
+    /// Until it has one, no try can take effect. A read never has.
+    date: Option<Date>,
     /// The latest try, while it is unanswered.
     sent: Option<Sent>,
     /// An earlier try went unanswered, so it may yet take effect.
@@ -71,7 +69,7 @@ impl Door {
     pub fn admit(
         &mut self,
         cx: &mut Context,
-        (ticket, patience): (Ticket, Duration),
+        (ticket, arrival): (Ticket, Arrival),
         kernel: KernelId,
         operation: Operation,
         here: bool,
@@ -88,16 +86,15 @@ impl Door {
             return cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
         }
 
-        let deadline = cx.now.steady + patience;
         let operation = match operation {
             Operation::Read(query, Freshness::Linearizable)
                 if self.combined.needs_branches(kernel, &query, cx.now.steady) =>
             {
-                Operation::Read(query, Freshness::Combined(patience))
+                Operation::Read(query, Freshness::Combined(arrival.patience))
             }
             other => other,
         };
-        self.begin(cx, (Waiter::Client(ticket), deadline), kernel, operation, here);
+        self.begin(cx, (Waiter::Client(ticket), arrival), kernel, operation, here);
     }
 
     /// Takes a try from some door if it is for a combined read, and otherwise gives it back.
@@ -128,7 +125,9 @@ impl Door {
         }
         for StepRead { id, kernel, query, freshness, deadline } in self.combined.poll(cx) {
             let read = Operation::Read(query, freshness);
-            self.begin(cx, (Waiter::Step(id), deadline), kernel, read, false);
+            let patience = deadline - cx.now.steady;
+            let arrival = Arrival { at: cx.now, age: Duration::ZERO, patience };
+            self.begin(cx, (Waiter::Step(id), arrival), kernel, read, false);
         }
     }
 
@@ -140,20 +139,18 @@ impl Door {
     fn begin(
         &mut self,
         cx: &mut Context,
-        (waiter, deadline): (Waiter, Instant),
+        (waiter, arrival): (Waiter, Arrival),
         kernel: KernelId,
         operation: Operation,
         here: bool,
     ) {
         self.last_number += 1;
         let id = self.last_number;
-        let time = self.corrections.get(&kernel).map_or(cx.now.wall, |&(time, at)| {
-            Time(time.0.saturating_add(cx.since(at).as_millis() as u64))
-        });
+        let deadline = arrival.at.steady + arrival.patience;
         let mut pending = Pending {
             waiter,
-            first_sent: matches!(operation, Operation::Call(..)).then_some(time),
-            uncorrected_since: Some(cx.now.steady),
+            arrival,
+            date: None,
             operation: Arc::new(operation),
             deadline,
             sent: None,
@@ -182,20 +179,16 @@ impl Door {
             {
                 true
             }
-            Response::TooOld(time) => {
-                self.corrections.insert(kernel, (time, cx.now.steady));
-                // If an earlier try may have taken effect, only its answer can end the wait.
-                if !latest || pending.maybe_saved {
-                    true
-                } else if let Some(arrived) = pending.uncorrected_since.take() {
-                    let waited_ms = cx.since(arrived).as_millis() as u64;
-                    pending.first_sent = Some(Time(time.0.saturating_sub(waited_ms)));
-                    pending.sent = None;
-                    pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
-                } else {
-                    let detail = "this call has waited for half the time that keys are kept";
-                    pending.give_up(cx, kernel, Problem::new(Code::Timeout, detail))
-                }
+            Response::TooOld(time) if pending.date.is_none() => {
+                pending.date = Some(pending.arrival.date(&pending.operation, time, cx.now));
+                pending.sent = None;
+                pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
+            }
+            // If an earlier try may have taken effect, only its answer can end the wait.
+            Response::TooOld(_) if !latest || pending.maybe_saved => true,
+            Response::TooOld(_) => {
+                let detail = "this request was held up for too long to run; send it again";
+                pending.give_up(cx, kernel, Problem::new(Code::Timeout, detail))
             }
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {
@@ -316,8 +309,11 @@ impl Pending {
             operation: id,
             number: *numbers,
         };
-        let (first_sent, operation) = (self.first_sent, Arc::clone(&self.operation));
-        cx.send(to, kernel, Body::Forward(Forward { slip, term, first_sent, operation }));
+        if self.date.is_none() && matches!(*self.operation, Operation::Call(..)) {
+            self.date = cx.kernel_times.date(cx, kernel, self.arrival);
+        }
+        let (date, operation) = (self.date, Arc::clone(&self.operation));
+        cx.send(to, kernel, Body::Forward(Forward { slip, term, date, operation }));
     }
 
     /// A client's view, as a combined read.
@@ -331,8 +327,7 @@ impl Pending {
     }
 
     fn may_take_effect(&self) -> bool {
-        let reads = matches!(*self.operation, Operation::Read(..));
-        self.maybe_saved || (self.sent.is_some() && !reads)
+        self.maybe_saved || (self.sent.is_some() && self.date.is_some())
     }
 
     fn abandon_try(&mut self) {

@@ -18,6 +18,8 @@ pub enum Event {
         kernel: KernelId,
         /// What to do.
         operation: Operation,
+        /// How long it may have waited on this machine already, in a socket or a queue.
+        age: Duration,
         /// After this long, it is answered `Refused` or `Unknown`.
         patience: Duration,
     },

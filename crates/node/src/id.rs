@@ -26,7 +26,7 @@ pub struct Instant(pub Duration);
 pub struct Now {
     /// Never goes back. Timeouts use it, and no promise depends on its rate.
     pub steady: Instant,
-    /// May jump either way. It only ever votes on the batch time.
+    /// May jump either way. It votes on the batch time, and shows that a machine was suspended.
     pub wall: Time,
 }
 

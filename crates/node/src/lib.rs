@@ -11,6 +11,7 @@ mod combined;
 mod config;
 mod consensus;
 mod context;
+mod date;
 mod door;
 mod effect;
 mod event;

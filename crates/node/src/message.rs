@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
+use crate::date::Date;
 use crate::lag::Lag;
 use crate::routes::Leader;
 use crate::{Members, Operation, Position, Reply, rejoin};
@@ -52,8 +53,8 @@ pub(crate) enum Body {
 
     /// From a door to a replica.
     Forward(Forward),
-    /// And back. `leading` is the term in which the replica leads, if it does.
-    Return { slip: Slip, response: Response, leading: Option<u64> },
+    /// And back. `leading` is the term in which the replica leads, if it does, and `time` is that leader's.
+    Return { slip: Slip, response: Response, leading: Option<u64>, time: Option<Time> },
 
     /// From the leader of another kernel to the supposed leader of this one. Any other node passes it on.
     Stream { sender: Leader, receiver: Leader, packet: Packet },
@@ -168,8 +169,8 @@ pub(crate) struct Forward {
     /// The term in which the door believes that the receiver leads. Nothing for a read that any
     /// replica may answer.
     pub term: Option<u64>,
-    /// For a call: the kernel's time when the door first sent it, as well as the door can tell.
-    pub first_sent: Option<Time>,
+    /// A call or command without a date is not taken, and only asks the leader for the time.
+    pub date: Option<Date>,
     pub operation: Arc<Operation>,
 }
 
@@ -194,7 +195,7 @@ pub(crate) enum Response {
     NotTaken,
     /// The receiver's term is over, and it cannot say what became of this try.
     LostTrack,
-    /// This try was not taken, since its `first_sent` is too far from the kernel's time, which is this.
+    /// This try was not taken, since it has no date, or one too far from the kernel's time, which is this.
     TooOld(Time),
 }
 

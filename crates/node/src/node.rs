@@ -7,6 +7,7 @@ use crank_kernel::{BatchIndex, Hash, KernelId, Query};
 
 use crate::archive::{Order, Recorded};
 use crate::context::Context;
+use crate::date::Arrival;
 use crate::door::Door;
 use crate::message::Body;
 use crate::replica::Replica;
@@ -65,7 +66,7 @@ impl Node {
     pub fn handle(&mut self, now: Now, event: Event) {
         self.cx.now = now;
         match event {
-            Event::Client { ticket, kernel, operation, patience } => {
+            Event::Client { ticket, kernel, operation, age, patience } => {
                 let here = match (&operation, self.replicas.get(&kernel)) {
                     // An event can tell of a change, so it must heed the leader's fences.
                     (Operation::Read(Query::Events(_), _), _) => false,
@@ -74,7 +75,8 @@ impl Node {
                     }
                     _ => false,
                 };
-                self.door.admit(&mut self.cx, (ticket, patience), kernel, operation, here);
+                let arrival = Arrival { at: now, age, patience };
+                self.door.admit(&mut self.cx, (ticket, arrival), kernel, operation, here);
             }
             Event::Message(from, message) => self.receive(from, message),
             Event::PeerLost(peer) => {
@@ -268,7 +270,10 @@ impl Node {
                     self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
                 }
             }
-            Body::Return { slip, response, leading } => {
+            Body::Return { slip, response, leading, time } => {
+                if let Some(time) = time {
+                    self.cx.kernel_times.hear(kernel, time, self.cx.now);
+                }
                 self.heard_leader(kernel, from, leading);
                 self.door.returned(&mut self.cx, kernel, slip, response);
             }

@@ -10,6 +10,7 @@ use crank_node::{Event, Intervention, NodeId, ReplicaState};
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
+use crate::absence::Deadline;
 use crate::compiler::Compiler;
 use crate::control::Control;
 use crate::inbox::Inbox;
@@ -30,8 +31,10 @@ pub enum Question {
     Compile(Bytes),
     /// Say when you have.
     FinishCompiling,
-    /// Do this to one of your replicas.
-    Intervene(KernelId, Intervention),
+    /// Name the moment that is so far from now, by your clocks.
+    Deadline(Duration),
+    /// Do this to one of your replicas, unless the deadline has passed.
+    Intervene(KernelId, Intervention, Option<Deadline>),
 }
 
 /// What that node says.
@@ -40,6 +43,9 @@ pub enum Response {
     Status(NodeStatus),
     Squad(Survey),
     News(Delta),
+    Deadline(Deadline),
+    /// The order was held up until its deadline had passed.
+    TooLate,
     /// The node has taken the order in. Its effects may still be to come.
     Done,
     /// The node does not run with `--allow-faults`.
@@ -88,8 +94,9 @@ impl Desk {
                     self.compiler.finish().await;
                     Response::Done
                 }
-                Question::Intervene(kernel, intervention) => {
-                    self.intervene(kernel, intervention).await
+                Question::Deadline(span) => Response::Deadline(Deadline::after(span)),
+                Question::Intervene(kernel, intervention, deadline) => {
+                    self.intervene(kernel, intervention, deadline).await
                 }
             }
         })
@@ -108,10 +115,16 @@ impl Desk {
         NodeStatus { version, replicas, reading: self.metrics.pulse.latest() }
     }
 
-    async fn intervene(&self, kernel: KernelId, intervention: Intervention) -> Response {
+    async fn intervene(
+        &self,
+        kernel: KernelId,
+        intervention: Intervention,
+        deadline: Option<Deadline>,
+    ) -> Response {
         let replicas = self.inbox.status().await;
         let replica = replicas.iter().find(|replica| replica.kernel == kernel);
         match intervention {
+            _ if deadline.is_some_and(Deadline::has_passed) => Response::TooLate,
             Intervention::Diverge | Intervention::Panic if !self.allow_faults => {
                 Response::FaultsNotAllowed
             }

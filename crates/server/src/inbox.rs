@@ -14,6 +14,7 @@ use crank_node::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
+use crate::absence::Arrival;
 use crate::mailbox::Mailbox;
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
@@ -46,6 +47,7 @@ pub type Allowance = Option<Arc<OwnedSemaphorePermit>>;
 pub struct Errand {
     pub kernel: KernelId,
     pub operation: Operation,
+    pub arrival: Arrival,
     pub patience: Duration,
     pub reply_to: ReplyTo,
 }
@@ -126,16 +128,27 @@ impl Inbox {
         self.deal(errands, sort, |pile| Mail::Errands(pile, came, allowance.clone()));
     }
 
-    /// Starts one operation and waits for its reply.
+    /// Starts one operation of this node's own, and waits for its reply.
     pub async fn perform(
         &self,
         kernel: KernelId,
         operation: Operation,
         patience: Duration,
     ) -> Reply {
+        self.perform_for(Arrival::now(), kernel, operation, patience).await
+    }
+
+    /// The same for a request that came earlier.
+    pub async fn perform_for(
+        &self,
+        arrival: Arrival,
+        kernel: KernelId,
+        operation: Operation,
+        patience: Duration,
+    ) -> Reply {
         let (caller, reply) = oneshot::channel();
         let reply_to = ReplyTo::Caller(caller);
-        self.submit(vec![Errand { kernel, operation, patience, reply_to }]).await;
+        self.submit(vec![Errand { kernel, operation, arrival, patience, reply_to }]).await;
         reply.await.expect("the node answers every operation")
     }
 

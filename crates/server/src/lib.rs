@@ -20,6 +20,7 @@
 //! node that has lost a thread would otherwise go on voting for work that it no longer does. A clean
 //! stop only saves the cluster time.
 
+mod absence;
 mod archives;
 mod catalog;
 mod checkpoint_queue;

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use crate::absence::Mark;
 
 /// Connections that may wait to be accepted: a whole cluster's clients can come back at once.
 const BACKLOG: u32 = 4096;
@@ -49,5 +52,44 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
             }
         }
+    }
+}
+
+/// A listener that knows which absences of this process a connection may have waited through.
+pub struct Backlog {
+    listener: TcpListener,
+    /// No connection waited at this mark.
+    emptied: Mark,
+}
+
+impl Backlog {
+    /// Begins to take connections.
+    pub fn open(socket: TcpSocket) -> io::Result<Self> {
+        Ok(Self { emptied: Mark::now(), listener: open(socket)? })
+    }
+
+    /// The next connection, and a mark from before it was opened.
+    pub async fn accept(&mut self) -> (TcpStream, Mark) {
+        loop {
+            let now = Mark::now();
+            if now != self.emptied {
+                match self.accept_waiting() {
+                    Ok(socket) => return (socket, self.emptied),
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.emptied = now,
+                    Err(_) => {}
+                }
+            }
+            tokio::select! {
+                (socket, _) = accept(&self.listener) => return (socket, self.emptied),
+                () = now.absent_for(Duration::ZERO) => {}
+            }
+        }
+    }
+
+    /// Asks the system, since what the runtime knows of the listener may be from before an absence.
+    fn accept_waiting(&self) -> io::Result<TcpStream> {
+        let (socket, _) = SockRef::from(&self.listener).accept()?;
+        socket.set_nonblocking(true)?;
+        TcpStream::from_std(socket.into())
     }
 }

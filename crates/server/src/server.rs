@@ -27,6 +27,7 @@ use crate::driver::{Driver, Hands};
 use crate::http::{self, Door, Guard, Phase};
 use crate::inbox::Inbox;
 use crate::join::{Membership, profile};
+use crate::listen::Backlog;
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
@@ -133,13 +134,14 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
         enrolled = enrol => enrolled?,
         () = &mut stop => return Ok(()),
     };
-    let http_listener = {
-        let _among_clients = runtimes.clients.enter();
-        listen::open(http_socket).map_err(cannot_listen("clients", &http_at))?
-    };
 
     let peer_port = (peer_listener, runtimes.greetings.handle().clone());
     let (door, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
+    // Not before: reading the disk can take long, and a request must not wait unseen meanwhile.
+    let http_listener = {
+        let _among_clients = runtimes.clients.enter();
+        Backlog::open(http_socket).map_err(cannot_listen("clients", &http_at))?
+    };
     let charter = door.control.map().charter().clone();
     tracing::info!("node {} of {charter} serves clients at {}", door.me, rounds.profile.url);
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&door)));

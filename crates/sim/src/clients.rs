@@ -124,7 +124,10 @@ impl Clients {
     fn direct(&mut self, world: &World) {
         let Some((wait, commands)) = self.rollout.advance() else { return };
         for (kernel, command) in commands {
-            let job = Job { purpose: Purpose::Rollout, ..Job::new(kernel, directive(command)) };
+            let job = Job {
+                purpose: Purpose::Rollout,
+                ..Job::new(kernel, directive(&mut self.chance, command))
+            };
             self.agenda.add(world.now() + wait, Errand::Send(job));
         }
     }
@@ -268,6 +271,7 @@ impl Clients {
                 Code::Overloaded | Code::Unavailable | Code::Timeout | Code::Paused => {
                     self.retry(world, job);
                 }
+                Code::Overtaken if job.purpose == Purpose::Rollout => self.retry(world, job),
                 Code::KeyConflict | Code::KeyExpired => {}
                 _ => panic!("#{} is refused without cause: {problem:?}", ticket.0),
             },

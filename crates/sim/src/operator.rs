@@ -1,12 +1,12 @@
 //! An operator who pauses vats, lowers quotas and resolves incidents while the storm goes on.
 //!
-//! A command that goes unanswered is not sent again, and may take effect long afterwards.
+//! Some commands are sent again under the same key, answered or not, and the rest are left to their fate.
 //! So after the storm the operator keeps reading how each kernel is set, and puts back whatever differs.
 
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, Answer, Command, Directive, Incident, KernelId, Outcome, Query, Quotas, Remedy,
+    ActorId, Answer, Command, Directive, Incident, KernelId, Key, Outcome, Query, Quotas, Remedy,
     Standing, Vat,
 };
 use crank_node::{Freshness, Operation};
@@ -35,6 +35,7 @@ pub(crate) struct Operator {
 
 enum Plan {
     Send(KernelId, Operation),
+    Repeat(KernelId, Operation),
     Review,
 }
 
@@ -54,7 +55,7 @@ impl Operator {
         for kernel in world.shape.placement.kernels() {
             for _ in 0..self.times(Fault::LowQuota, 3) {
                 let (wait, quotas) = (self.chance.time(ms(10), span), self.low_quotas(world));
-                self.command(world.now() + wait, kernel, Command::SetQuotas(quotas));
+                self.command(world.now() + wait, kernel, Command::SetQuotas(quotas.into()));
             }
             for _ in 0..self.times(Fault::Remedy, 8) {
                 let time = world.now() + self.chance.within(span);
@@ -104,7 +105,17 @@ impl Operator {
     pub fn take(&mut self, world: &World) -> Option<(KernelId, Operation)> {
         loop {
             match self.agenda.take(world.now())?.1 {
-                Plan::Send(kernel, operation) => return Some((kernel, operation)),
+                Plan::Send(kernel, operation) => {
+                    if matches!(operation, Operation::Directive(_)) && self.chance.one_in(3) {
+                        let again = world.now() + self.chance.time(ms(1), ms(4_000));
+                        self.agenda.add(again, Plan::Repeat(kernel, operation.clone()));
+                    }
+                    return Some((kernel, operation));
+                }
+                Plan::Repeat(kernel, operation) if !self.is_restoring => {
+                    return Some((kernel, operation));
+                }
+                Plan::Repeat(..) => {}
                 Plan::Review => {
                     for kernel in world.shape.placement.kernels() {
                         self.read(world.now(), kernel, Query::Standing);
@@ -125,7 +136,7 @@ impl Operator {
             }
             Answer::Standing(Standing { quotas, limits, paused, .. }) if self.is_restoring => {
                 let usual = world.shape.settings.quotas;
-                let quotas = (quotas != usual).then_some(Command::SetQuotas(usual));
+                let quotas = (quotas != usual).then_some(Command::SetQuotas(usual.into()));
                 let limits = limits.into_iter().map(|(vat, _)| Command::LimitVat(vat, None));
                 let paused = paused.into_iter().map(|(pause, _)| Command::Resume(pause.vat));
                 quotas.into_iter().chain(limits).chain(paused).collect()
@@ -170,7 +181,7 @@ impl Operator {
 
     fn command(&mut self, time: Duration, kernel: KernelId, command: Command) {
         self.has_commanded = true;
-        self.agenda.add(time, Plan::Send(kernel, directive(command)));
+        self.agenda.add(time, Plan::Send(kernel, directive(&mut self.chance, command)));
     }
 
     fn read(&mut self, time: Duration, kernel: KernelId, query: Query) {
@@ -179,7 +190,8 @@ impl Operator {
 }
 
 /// A command as an operator gives it.
-pub(crate) fn directive(command: Command) -> Operation {
-    let (principal, note) = ("operator".into(), String::new());
-    Operation::Directive(Box::new(Directive { principal, note, command }))
+pub(crate) fn directive(chance: &mut Chance, command: Command) -> Operation {
+    let key = Key::Text(format!("{:x}", chance.between(0..=u64::MAX)));
+    let directive = Directive { principal: "operator".into(), ..Directive::new(key, command) };
+    Operation::Directive(Box::new(directive))
 }

@@ -116,3 +116,45 @@ fn an_operator_sees_an_actors_state_tasks_and_timers() {
     assert_eq!(rest["maps"], json!([{"name": "rows", "rows": rows, "next": null}]));
     assert_eq!(look("nobody")["root"], Value::Null);
 }
+
+#[test]
+fn a_command_that_is_repeated_with_its_key_does_not_undo_a_later_one() {
+    let cluster = setup(3, 1).flags(CALM).start().unwrap();
+    let give = |node, path, key, order: Value| {
+        let headers = [("idempotency-key", key)];
+        body(&cluster.http(node, (Method::POST, path), &headers, order.to_string()).unwrap(), 200)
+    };
+    for (node, key, seconds) in [(1, "first", 1000), (2, "second", 2000), (3, "first", 1000)] {
+        give(node, "/v1/kernels/0/quotas", key, json!({"vat_backlog": seconds}));
+        give(node, "/v1/policy", key, json!({"heal_after_s": seconds}));
+    }
+    assert_eq!(column(&crank(&cluster, &["quotas"])["quotas"], "vat_backlog"), [2000]);
+    assert_eq!(body(&cluster.get(3, "/v1/policy").unwrap(), 200)["heal_after_s"], 2000);
+}
+
+#[test]
+fn new_rules_that_the_map_has_taken_are_not_called_refused() {
+    let mut cluster = setup(4, 2).flags(CALM).start().unwrap();
+    let described = body(&cluster.get(1, "/v1/cluster").unwrap(), 200);
+    let wanted =
+        |group: &Value| serde_json::from_value::<Vec<u64>>(group["wanted"].clone()).unwrap();
+    let (first, control) = (wanted(&described["kernels"][0]), wanted(&described["control"]));
+    let (shared, own): (Vec<u64>, Vec<u64>) = first.iter().partition(|node| control.contains(node));
+    cluster.kill(&[own[0], shared[0]]).unwrap();
+
+    let door = shared[1];
+    let is_refused = |cluster: &Cluster| (try_on_kernel_0(cluster, door)? == 503).then_some(());
+    cluster.wait_for("kernel 0 to refuse commands", is_refused).unwrap();
+    let adopt = |cluster: &Cluster| {
+        let rules = json!({"rules": RULES}).to_string();
+        let answer = cluster.http(door, (Method::POST, "/v1/rules"), &[], rules).ok()?;
+        let has_changed = body(&cluster.get(door, "/v1/policy").ok()?, 200)["rules"] == RULES;
+        has_changed.then_some(answer)
+    };
+    problem(&cluster.wait_for("the map to take the rules", adopt).unwrap(), 504, Unknown);
+}
+
+fn try_on_kernel_0(cluster: &Cluster, node: u64) -> Option<u16> {
+    let answer = cluster.http(node, (Method::POST, "/v1/kernels/0/quotas"), &[], "{}").ok()?;
+    Some(answer.status)
+}

@@ -3,6 +3,7 @@
 //! No test asserts how fast anything is: each waits for what it expects, and gives up only after
 //! [`crank_harness::PATIENCE`]. A test that fails prints the end of every node's log.
 
+mod absences;
 mod archive;
 mod audit;
 mod bad_disks;

@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 // A file that the test writes to while the node runs.
-static volatile struct { int64_t clock_ahead_s, disk_full, sync_fails, write_tears; } *mishaps;
+static volatile struct { int64_t clock_ahead_s, disk_full, sync_fails, write_tears, steady_behind_s; } *mishaps;
 static dev_t disk;
 
 #define REAL(name) ({ static typeof(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
@@ -36,6 +36,7 @@ static int is_on_disk(int fd) {
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = REAL(clock_gettime)(clock, now);
     if (mishaps && clock == CLOCK_REALTIME) now->tv_sec += mishaps->clock_ahead_s;
+    if (mishaps && clock == CLOCK_MONOTONIC) now->tv_sec -= mishaps->steady_behind_s;
     return result;
 }
 

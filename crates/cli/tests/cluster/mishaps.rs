@@ -14,6 +14,8 @@ pub enum Mishap {
     SyncFails,
     /// The node dies halfway through its next write to the log.
     WriteTears,
+    /// As after a suspension, during which the steady clock stood still.
+    SteadyClockBehindSeconds,
 }
 
 pub struct Mishaps(File);

@@ -4,7 +4,8 @@ use super::*;
 use crate::shadow::Shadow;
 
 const WINDOW_MS: u64 = 1000;
-const KEPT_MS: u64 = WINDOW_MS + WINDOW_MS.div_ceil(STEPS_A_WINDOW);
+const SAFE_MS: u64 = WINDOW_MS + WINDOW_MS / 2;
+const KEPT_MS: u64 = SAFE_MS + WINDOW_MS.div_ceil(STEPS_A_WINDOW);
 
 fn keys() -> Keys {
     Keys::restore(WINDOW_MS, &mut Saved::default()).unwrap()
@@ -37,9 +38,9 @@ fn run(keys: &mut Keys, batch: u64, numbers: impl Iterator<Item = u64>, made: Op
 }
 
 #[test]
-fn a_key_gives_its_first_answer_for_the_window_and_one_step_also_after_a_restore() {
+fn a_key_gives_its_first_answer_for_the_window_a_delay_and_one_step_also_after_a_restore() {
     let (mut keys, mut shadow) = (keys(), Shadow::default());
-    for batch in 1..3000 {
+    for batch in 1..4500 {
         run(&mut keys, batch, batch * 5..batch * 5 + 5, None);
         if batch % 97 == 0 {
             shadow.follow(&mut keys);
@@ -52,7 +53,7 @@ fn a_key_gives_its_first_answer_for_the_window_and_one_step_also_after_a_restore
         }
     }
     assert!(
-        keys.index.len() < 6000 && keys.pages.len() < 70,
+        keys.index.len() < 9000 && keys.pages.len() < 105,
         "old keys must give back their memory"
     );
 }
@@ -70,9 +71,9 @@ fn a_key_from_the_future_is_kept_for_the_window_past_its_own_time() {
 fn a_key_has_its_whole_window_after_the_time_leaps() {
     let (mut keys, leap) = (keys(), 1_000_000);
     run(&mut keys, 1, 0..1000, None);
-    (leap..=leap + WINDOW_MS).for_each(|batch| run(&mut keys, batch, 0..0, None));
-    assert_eq!(keys.find(digest(0), Time(leap + WINDOW_MS)).unwrap(), Some(known(0, 1)));
-    assert_eq!(keys.find(digest(0), Time(leap + WINDOW_MS + 1)).unwrap(), None);
+    (leap..=leap + SAFE_MS).for_each(|batch| run(&mut keys, batch, 0..0, None));
+    assert_eq!(keys.find(digest(0), Time(leap + SAFE_MS)).unwrap(), Some(known(0, 1)));
+    assert_eq!(keys.find(digest(0), Time(leap + SAFE_MS + 1)).unwrap(), None);
 }
 
 #[test]

@@ -88,6 +88,10 @@ impl Mail {
         held.map(|(vat, _)| *vat).collect::<Vec<_>>().into_iter().for_each(|vat| self.resume(vat));
     }
 
+    pub fn quotas(&self) -> Quotas {
+        self.quotas
+    }
+
     pub fn set_quotas(&mut self, quotas: Quotas) {
         (self.quotas, *self.levers.quotas) = (quotas, Some(quotas));
         for queue in self.outboxes.values_mut().chain([&mut self.run_queue]) {

@@ -63,13 +63,13 @@ fn quotas_and_a_vats_own_limit_decide_what_is_admitted() {
     };
     assert_eq!(admitted(&mut cluster, &a), 20);
     let quotas = Quotas { vat_backlog: 5, ..Quotas::default() };
-    assert_eq!(cluster.direct(0, Command::SetQuotas(quotas)), Fate::Done);
+    assert_eq!(cluster.direct(0, Command::SetQuotas(quotas.into())), Fate::Done);
     cluster.pull(&name(&other), |vat| Command::LimitVat(vat, Some(12)));
     assert_eq!([&a, &other].map(|id| admitted(&mut cluster, id)), [5, 12]);
     cluster.pull(&name(&other), |vat| Command::LimitVat(vat, None));
     assert_eq!(admitted(&mut cluster, &other), 5);
 
-    let shut = Command::SetQuotas(Quotas { window_messages: 0, ..quotas });
+    let shut = Command::SetQuotas(Quotas { window_messages: 0, ..quotas }.into());
     assert_eq!(cluster.direct(0, shut).refusal().code, Code::BadArgument);
     let elsewhere = Command::Pause(Vat::nameless(cluster.vat(&actor(&name(&a)))));
     assert_eq!(cluster.direct(1, elsewhere).refusal().code, Code::WrongKernel);
@@ -135,7 +135,7 @@ fn the_hottest_vats_are_counted_exactly_when_quiet_and_closely_when_busy() {
 fn long_lanes_and_full_streams_are_named() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);
     let narrow = Quotas { window_messages: 8, ..Quotas::default() };
-    cluster.direct(0, Command::SetQuotas(narrow));
+    cluster.direct(0, Command::SetQuotas(narrow.into()));
     cluster.pull(&name(&b), Command::Pause);
     cluster.network.cut_off = Some(KernelId(2));
     let sends = [vec![Send(b.clone(), vec![]); 3], vec![Send(c.clone(), vec![]); 30]];

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Answer, Command, Directive, Incident, Input, Kernel, KernelId, Query, Remedy, RootSum,
+    Answer, Command, Directive, Incident, Input, Kernel, KernelId, Key, Query, Remedy, RootSum,
     Settings, Standing, Traffic, Vat,
 };
 use rand::RngExt;
@@ -14,7 +14,8 @@ use crate::traffic::random_puppet;
 
 impl Cluster {
     pub fn begin_directive(&mut self, kernel: usize, command: Command) -> Ticket {
-        let directive = Directive { principal: "olga".into(), note: "a drill".into(), command };
+        let directive = Directive::new(Key::Text(self.random.random::<u64>().to_string()), command);
+        let directive = Directive { principal: "olga".into(), note: "a drill".into(), ..directive };
         self.submit_to(kernel, Input::Directive(Box::new(directive)))
     }
 
@@ -68,7 +69,7 @@ impl Cluster {
             (1, ..) => Command::LimitVat(vat, [None, Some(5)][self.random.random_range(0..2)]),
             (2, ..) => {
                 quotas.vat_backlog = self.random.random_range(30..50);
-                Command::SetQuotas(quotas)
+                Command::SetQuotas(quotas.into())
             }
             (choice @ 3..7, _, Some(incident)) => {
                 let remedy = if choice == 3 { Remedy::Discard } else { Remedy::Retry };

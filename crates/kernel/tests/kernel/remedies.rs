@@ -145,7 +145,7 @@ fn retry_for_a_parked_vat() -> (Cluster, Fate) {
     let [task] = cluster.incidents(0).try_into().unwrap();
     let mut quotas = cluster.standing(0).quotas;
     (quotas.runaway_backlog, quotas.window_messages) = (100, 10);
-    cluster.direct(0, Command::SetQuotas(quotas));
+    cluster.direct(0, Command::SetQuotas(quotas.into()));
     cluster.network.cut_off = Some(KernelId(1));
     cluster.tell(&a, &vec![Send(b, vec![Add(1)]); 200]);
     assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);

@@ -347,7 +347,7 @@ impl CombinedReads {
 impl Reader {
     pub fn answer(self, cx: &mut Context, home: KernelId, reply: Reply) {
         let (slip, response) = (self.slip, Response::Reply(reply));
-        cx.send(self.node, home, Body::Return { slip, response, leading: None });
+        cx.send(self.node, home, Body::Return { slip, response, leading: None, time: None });
     }
 }
 

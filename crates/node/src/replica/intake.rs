@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId, Time};
+use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::hog::{Sender, majority};
+use crate::date::Date;
 use crate::message::Slip;
 use crate::sizes::encoded_bytes;
 use crate::{Instant, NodeId, Reply, Until};
@@ -30,8 +31,8 @@ pub struct Waiter {
     pub origin: Origin,
     pub until: Until,
     pub since: Instant,
-    /// For a call: the kernel's time when its door first sent it.
-    pub first_sent: Option<Time>,
+    /// An input without one is not logged.
+    pub date: Option<Date>,
     pub sender: Sender,
 }
 
@@ -106,7 +107,7 @@ impl Intake {
         batch: BatchIndex,
         max_bytes: usize,
         max_requests: usize,
-        mut accept: impl FnMut(&Waiter) -> bool,
+        mut accept: impl FnMut(&Input, &Waiter) -> bool,
     ) -> Vec<Input> {
         let (mut inputs, mut bytes) = (Vec::new(), 0);
         while bytes < max_bytes
@@ -117,7 +118,7 @@ impl Intake {
         }
         for _ in 0..max_requests {
             let Some((input, waiter)) = self.queue.pop_front() else { break };
-            if !accept(&waiter) {
+            if !accept(&input, &waiter) {
                 self.queued_bytes -= size(&input);
                 continue;
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RULES, Time};
+use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RULES};
 
 use super::Replica;
 use super::executor::Asker;
@@ -12,6 +12,7 @@ use super::fences::{Reader, Wish};
 use super::hog::Sender;
 use super::intake::{Origin, Waiter};
 use crate::context::Context;
+use crate::date::Date;
 use crate::message::{Body, Forward, Response};
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, NodeId, Operation, Remark, Reply, Until};
@@ -67,8 +68,17 @@ impl Replica {
             (Some(term), _) if term == self.register.term && self.lead.is_none() => {
                 Response::NotTaken
             }
+            (Some(term), operation)
+                if term == self.register.term
+                    && forward.date.is_none()
+                    && !matches!(operation, Operation::Read(..))
+                    && self.obstacle(cx, true).is_none()
+                    && let Some(time) = self.group_time(cx) =>
+            {
+                Response::TooOld(time)
+            }
             (Some(term), operation) if term == self.register.term => {
-                let Err(problem) = self.admit(cx, origin, forward.first_sent, operation) else {
+                let Err(problem) = self.admit(cx, origin, forward.date, operation) else {
                     return;
                 };
                 Response::Reply(Reply::Refused(problem))
@@ -79,7 +89,8 @@ impl Replica {
     }
 
     pub(super) fn respond(&self, cx: &mut Context, origin: Origin, response: Response) {
-        let body = Body::Return { slip: origin.slip, response, leading: self.leading() };
+        let time = self.lead.as_ref().and(self.clock.reading(cx.now).kept);
+        let body = Body::Return { slip: origin.slip, response, leading: self.leading(), time };
         cx.send(origin.node, self.id, body);
     }
 
@@ -114,7 +125,7 @@ impl Replica {
         &mut self,
         cx: &mut Context,
         origin: Origin,
-        first_sent: Option<Time>,
+        date: Option<Date>,
         operation: Operation,
     ) -> Result<(), Problem> {
         let writes = !matches!(operation, Operation::Read(..));
@@ -135,7 +146,7 @@ impl Replica {
 
         let last = self.consensus.last().index;
         let lead = self.lead.as_mut().expect("only a leader admits");
-        let waiter = |until| Waiter { origin, until, since: cx.now.steady, first_sent, sender };
+        let waiter = |until| Waiter { origin, until, since: cx.now.steady, date, sender };
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
@@ -144,8 +155,9 @@ impl Replica {
                 check_rules(&command)?;
                 lead.intake.push(Input::Command(command), waiter(Until::Saved))
             }
-            Operation::Directive(directive) => {
+            Operation::Directive(mut directive) => {
                 check_rules(&directive.command)?;
+                directive.given = date.map_or(directive.given, |date| date.given);
                 lead.intake.push(Input::Directive(directive), waiter(Until::Saved))
             }
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),

@@ -81,7 +81,10 @@ impl Group {
     pub fn ask(&mut self, node: NodeId, operation: Operation) {
         self.tickets += 1;
         let (ticket, patience) = (Ticket(self.tickets), Duration::from_secs(5));
-        self.post(node, Event::Client { ticket, kernel: KERNEL, operation, patience });
+        self.post(
+            node,
+            Event::Client { ticket, kernel: KERNEL, operation, age: Duration::ZERO, patience },
+        );
     }
 
     /// Asks, and waits for the reply.

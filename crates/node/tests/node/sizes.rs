@@ -14,7 +14,10 @@ fn text(bytes: usize) -> String {
 
 fn directive(note: String) -> Operation {
     let command = Command::AdoptRules { rules: 1 };
-    Operation::Directive(Box::new(Directive { principal: String::new(), note, command }))
+    Operation::Directive(Box::new(Directive {
+        note,
+        ..Directive::new(Key::Text("key".into()), command)
+    }))
 }
 
 #[track_caller]

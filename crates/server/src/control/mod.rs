@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::moves::{Move, Moves};
 pub use self::rounds::Rounds;
+use crate::http::Author;
 use crate::inbox::Inbox;
 
 /// The longest pause between tries at an amendment that another has overtaken.
@@ -102,6 +103,16 @@ impl Control {
         &self,
         decide: impl Fn(&Map) -> Result<Vec<Fact>, Problem>,
     ) -> Result<Arc<Map>, Unamended> {
+        self.amend_for(None, decide).await
+    }
+
+    /// The same for an operator's order, given with words that tell it from any other. It is logged as a
+    /// directive, so it takes effect once, and never after a later order about the same thing.
+    pub async fn amend_for(
+        &self,
+        order: Option<(&Author, &str)>,
+        decide: impl Fn(&Map) -> Result<Vec<Fact>, Problem>,
+    ) -> Result<Arc<Map>, Unamended> {
         let (deadline, mut maybe_saved) = (Instant::now() + self.patience, false);
         loop {
             let attempt = async {
@@ -111,8 +122,10 @@ impl Control {
                 }
                 let map = self.map();
                 let facts = decide(&map).map_err(Unamended::Refused)?;
-                if !facts.is_empty() {
-                    self.commit(&map, facts, deadline).await?;
+                match order {
+                    _ if facts.is_empty() => {}
+                    Some(order) => self.direct(order, map.propose(facts), deadline).await?,
+                    None => self.commit(&map, facts, deadline).await?,
                 }
                 Ok(self.map())
             };
@@ -189,6 +202,37 @@ impl Control {
         self.revise(map.propose(facts.clone()), deadline).await?;
         facts.iter().for_each(|fact| tracing::info!("the map now says: {fact}"));
         Ok(())
+    }
+
+    async fn direct(
+        &self,
+        (author, words): (&Author, &str),
+        delta: Delta,
+        deadline: Instant,
+    ) -> Result<(), Unamended> {
+        let revise = Command::Revise(delta.to_revision());
+        let operation = author.directive(words, revise).map_err(Unamended::Refused)?;
+        let (control, patience) = (self.map().control(), deadline - Instant::now());
+        match self.inbox.perform_for(author.arrival, control, operation, patience).await {
+            Reply::Done(_) => tracing::info!("an operator has ordered {words}"),
+            Reply::Refused(problem) => {
+                let is_final =
+                    matches!(problem.code, Code::Overtaken | Code::KeyConflict | Code::KeyExpired);
+                return Err(Unamended::Refused(if is_final {
+                    problem
+                } else {
+                    unavailable(problem)
+                }));
+            }
+            Reply::Unknown(problem) => return Err(Unamended::Unknown(unavailable(problem))),
+            _ => {
+                return Err(Unamended::Unknown(unavailable(
+                    "it gave another answer than was asked for",
+                )));
+            }
+        }
+        // A repeat is done without its own revision, so only the registry knows what the map now says.
+        self.sync(deadline).await.map(drop).map_err(Unamended::Unknown)
     }
 
     async fn revise(&self, delta: Delta, deadline: Instant) -> Result<(), Unamended> {

@@ -139,7 +139,7 @@ impl Rounds {
         }
         let repair = |(node, kernel)| {
             tracing::warn!("kernel {kernel} has halted on node {node}, and is being repaired");
-            let question = Question::Intervene(kernel, Intervention::Repair);
+            let question = Question::Intervene(kernel, Intervention::Repair, None);
             self.peers.ask(node, question, SURVEY_PATIENCE)
         };
         join_all(repairs.into_iter().map(repair)).await;

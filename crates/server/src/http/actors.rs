@@ -1,5 +1,8 @@
 //! Calls and reads, one to a request.
 
+use std::sync::Arc;
+
+use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
@@ -17,9 +20,11 @@ use uuid::fmt::Hyphenated;
 use super::answer::{Success, interpret, interpret_state, unknown_request};
 use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
+use super::guard::Visit;
 use super::route::{Route, number, shared};
 use super::trace_context::TRACEPARENT;
 use super::{Door, Pass, Shared};
+use crate::absence::Arrival;
 use crank_json::Argument;
 
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
@@ -70,23 +75,23 @@ Route::get("/v1/requests/{request}", Need::Call, request).named("request", "Ask 
 async fn call(
     State(door): Shared,
     pass: Pass,
+    Extension(visit): Extension<Arc<Visit>>,
     target: Target,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let came = Instant::now();
+    let (came, arrival) = (Instant::now(), visit.arrival());
     let was_weighed = body.size_hint().exact().is_some();
     let json = body::read(body, JSON_BYTES_MAX, came + door.settings.request_timeout).await?;
     if !was_weighed {
         pass.allowance().charge_for_body(json.len())?;
     }
     let Path((actor_type, id, method)) = target?;
-    let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()));
-    let key = key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?;
-    let action = Action::Call { method, key: key_of(key)?, until_saved: prefers_async(&headers) };
+    let action =
+        Action::Call { method, key: key_in(&headers)?, until_saved: prefers_async(&headers) };
     let argument = argument(&json)?;
     let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
-    let answer = grant(&door, &pass, wish, came).await;
+    let answer = grant(&door, &pass, wish, (came, arrival)).await;
     let request = answer.as_ref().map_or_else(ApiError::request, Success::request);
     let mut response = answer.into_response();
     // Only for the span's sake, since an extension costs an allocation.
@@ -107,7 +112,7 @@ async fn read(
     let argument = argument(args.as_deref().unwrap_or_default().as_bytes())?;
     let action = Action::Read { view, min_batch };
     let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
-    grant(&door, &pass, wish, Instant::now()).await.map_err(|error| match args {
+    grant(&door, &pass, wish, (Instant::now(), Arrival::now())).await.map_err(|error| match args {
         None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
         Some(_) => error,
     })
@@ -138,16 +143,27 @@ async fn request(
     interpret_state(request, reply)
 }
 
-async fn grant(door: &Door, pass: &Pass, wish: Wish, came: Instant) -> Result<Success, ApiError> {
+async fn grant(
+    door: &Door,
+    pass: &Pass,
+    wish: Wish,
+    (came, arrival): (Instant, Arrival),
+) -> Result<Success, ApiError> {
     wish.check(pass)?;
     let vats = door.catalog.vats(&wish.actor.actor_type, came).await?;
     let kernel = door.kernel_of(&wish.actor, vats);
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
-    let reply = door.inbox.perform(kernel, wish.into_operation(pass), patience).await;
+    let reply = door.inbox.perform_for(arrival, kernel, wish.into_operation(pass), patience).await;
     door.metrics.reply(&reply, came.elapsed());
     interpret(kernel, reply).map_err(|error| {
         error.advising("unknown_method", "/openapi.json lists the methods (POST) and views (GET)")
     })
+}
+
+/// The same as [`key_of`], from a request's `Idempotency-Key`.
+pub fn key_in(headers: &HeaderMap) -> Result<Key, ApiError> {
+    let key = headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()));
+    key_of(key.transpose().map_err(|_| ApiError::bad_request("a key must be UTF-8"))?)
 }
 
 /// The key that a client gave or, if it gave none, a fresh one.

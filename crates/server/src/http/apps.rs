@@ -27,7 +27,7 @@ use super::answer::turned_away;
 use super::directives::{Answered, InKernel, at_batch, noted};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Pass, Shared, body};
+use super::{Author, Door, Shared, body};
 use crate::compiler::compile_on;
 
 /// How much of the kernels' copies of a module may be under way. All would overflow the peers' queues.
@@ -78,7 +78,7 @@ async fn list(State(door): Shared) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({"kernels": door.settings.kernel.kernels, "apps": apps.collect::<Value>()})))
 }
 
-async fn deploy(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Value>, ApiError> {
+async fn deploy(State(door): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
     let deadline = Instant::now() + door.settings.request_timeout;
     let module = Bytes::from(body::read(body, MODULE_BYTES_MAX, deadline).await?);
     if !module.starts_with(b"\0asm") {
@@ -86,12 +86,12 @@ async fn deploy(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Valu
         return Err(Problem::new(Code::BadModule, detail).into());
     }
     // With a thousand kernels it may take longer than the client waits, and must not end with that.
-    let seen_through = tokio::spawn(async move { install(&door, &pass, module, deadline).await });
+    let seen_through = tokio::spawn(async move { install(&door, &by, module, deadline).await });
     seen_through.await.map_err(|_| unfinished("this node is stopping"))?
 }
 
 /// Does only what an earlier try has left undone, so that tries which are cut short add up.
-async fn install(door: &Door, pass: &Pass, module: Bytes, deadline: Instant) -> Answered {
+async fn install(door: &Door, by: &Author, module: Bytes, deadline: Instant) -> Answered {
     let busy = || Problem::new(Code::Overloaded, "another deploy is under way; try again after it");
     let _deploying = timeout_at(deadline, door.deploying.lock()).await.map_err(|_| busy())?;
 
@@ -103,17 +103,20 @@ async fn install(door: &Door, pass: &Pass, module: Bytes, deadline: Instant) -> 
     }
 
     // One kernel goes first, so that a module that all would refuse is logged by one alone.
-    let install = Command::Install { module };
-    door.direct(FIRST, (pass, ""), install.clone()).await.map_err(turned_away)?;
+    let (install, step) = (Command::Install { module }, by.of_step());
+    door.direct(FIRST, (&step, ""), install.clone()).await.map_err(turned_away)?;
     let install_on = async |kernel| {
         if !holds(door, kernel, hash).await? {
-            door.direct(kernel, (pass, ""), install.clone()).await.map_err(turned_away)?;
+            door.direct(kernel, (&step, ""), install.clone()).await.map_err(turned_away)?;
         }
         Ok::<_, ApiError>(())
     };
     let rest: Vec<_> = (1..door.settings.kernel.kernels).map(KernelId).map(install_on).collect();
-    stream::iter(rest).buffer_unordered(at_once).try_collect::<()>().await?;
-    release(door, (pass, ""), hash).await
+    let released = async {
+        stream::iter(rest).buffer_unordered(at_once).try_collect::<()>().await?;
+        release(door, (by, ""), hash).await
+    };
+    released.await.map_err(|error| error.midway("the module is installed, but not released"))
 }
 
 /// Whether a kernel has a module, and will keep it for as long as a deploy takes.
@@ -129,7 +132,7 @@ async fn holds(door: &Door, kernel: KernelId, module: Hash) -> Result<bool, ApiE
 
 async fn roll_back(
     State(door): Shared,
-    pass: Pass,
+    by: Author,
     app: Result<Path<String>, PathRejection>,
     body: Body,
 ) -> Answered {
@@ -151,7 +154,7 @@ async fn roll_back(
     };
     let kernels = stream::iter(0..door.settings.kernel.kernels);
     kernels.map(is_at_hand).buffer_unordered(KERNELS_AT_ONCE).try_collect::<()>().await?;
-    release(&door, (&pass, &note), module).await
+    release(&door, (&by, &note), module).await
 }
 
 async fn list_versions(State(door): Shared, kernel: InKernel) -> Answered {
@@ -164,7 +167,7 @@ async fn list_versions(State(door): Shared, kernel: InKernel) -> Answered {
 }
 
 /// Makes a module that every kernel has the active one.
-async fn release(door: &Door, by: (&Pass, &str), module: Hash) -> Answered {
+async fn release(door: &Door, by: (&Author, &str), module: Hash) -> Answered {
     door.direct(FIRST, by, Command::Activate { module }).await.map_err(turned_away)?;
     let released = async || {
         let mut versions =
@@ -173,7 +176,9 @@ async fn release(door: &Door, by: (&Pass, &str), module: Hash) -> Answered {
         versions.pop().ok_or_else(|| unfinished("another deploy overtook it"))
     };
     let Version { app, version, release, .. } = released().await?;
-    let followed = door.direct_the_rest(by, &Command::Follow(release), KERNELS_AT_ONCE).await;
+    let step = by.0.of_step();
+    let followed =
+        door.direct_the_rest((&step, by.1), &Command::Follow(release), KERNELS_AT_ONCE).await;
     followed.map_err(|reply| match reply {
         Reply::Refused(problem) | Reply::Unknown(problem) => unfinished(&problem.detail),
         other => turned_away(other),

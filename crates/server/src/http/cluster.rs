@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, shared, text};
-use super::{Door, Shared};
+use super::{Author, Door, Shared};
 use crate::desk::{Question, Response};
 use crate::survey::Survey;
 
@@ -103,6 +103,7 @@ async fn route(
 
 async fn intervene(
     State(door): Shared,
+    by: Author,
     target: Result<Path<(u64, u32, String)>, PathRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Path((node, kernel, intervention)) = target?;
@@ -121,8 +122,21 @@ async fn intervene(
     if !door.holders(kernel).contains(&node) {
         return Err(no_replica(node, kernel));
     }
-    let question = Question::Intervene(kernel, intervention);
-    match door.peers.ask(node, question, door.settings.request_timeout / 4).await {
+    // The order may wait in that node's socket, and must not be carried out once we have given up.
+    let patience = door.settings.request_timeout / 4;
+    let Some(Response::Deadline(deadline)) =
+        door.peers.ask(node, Question::Deadline(patience), patience).await
+    else {
+        return Err(ApiError::unavailable(format!(
+            "node {node} did not answer; see whether it is up"
+        )));
+    };
+    by.check()?;
+    match door
+        .peers
+        .ask(node, Question::Intervene(kernel, intervention, Some(deadline)), patience)
+        .await
+    {
         Some(Response::Done) => Ok(Json(json!({"node": node, "kernel": kernel}))),
         Some(Response::FaultsNotAllowed) => {
             let detail = format!("node {node} does not run with --allow-faults");
@@ -133,6 +147,9 @@ async fn intervene(
                 format!("kernel {kernel} has not halted on node {node}: nothing to repair");
             Err(ApiError::refused(StatusCode::CONFLICT, "not_halted", detail))
         }
+        Some(Response::TooLate) => Err(ApiError::unavailable(format!(
+            "the order reached node {node} too late; give it again"
+        ))),
         Some(Response::LeftOut) => {
             let detail = format!(
                 "kernel {kernel} was reopened without node {node}; stop that node, move its data \

@@ -18,7 +18,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -27,7 +27,8 @@ use super::body::Drained;
 use super::guard::Visit;
 use super::meter::Metered;
 use super::{Door, body};
-use crate::listen::{accept, open_files_max};
+use crate::absence::Mark;
+use crate::listen::{Backlog, open_files_max};
 use crate::porch::{Porch, Seat};
 
 /// Requests in progress on one HTTP/2 connection.
@@ -54,19 +55,19 @@ struct Host {
 }
 
 /// Serves clients until the door closes and the last of them has been answered.
-pub async fn serve(listener: TcpListener, door: Arc<Door>) {
+pub async fn serve(mut listener: Backlog, door: Arc<Door>) {
     let room = (door.settings.security.connections.get() as usize).min(open_files_max() / 2) as u32;
     let places = Arc::new(Semaphore::new(room as usize));
     let porch = Porch::new(STRANGERS_MAX.min(room.div_ceil(2) as usize));
     let host = Arc::new(Host::new(door));
     loop {
-        let (socket, _) = tokio::select! {
-            accepted = accept(&listener) => accepted,
+        let (socket, opened) = tokio::select! {
+            accepted = listener.accept() => accepted,
             () = host.door.closing() => break,
         };
         if let Ok(place) = Arc::clone(&places).try_acquire_owned() {
             let (host, seat) = (Arc::clone(&host), porch.enter());
-            tokio::spawn(async move { (host.attend(socket, seat).await, place).0 });
+            tokio::spawn(async move { (host.attend(socket, opened, seat).await, place).0 });
             // Whoever has lost a seat must get to give up its place.
             tokio::task::yield_now().await;
         }
@@ -87,8 +88,8 @@ impl Host {
         Self { door, tls, protocols, service }
     }
 
-    async fn attend(&self, socket: TcpStream, mut seat: Seat) {
-        let (visit, bill) = (Arc::new(Visit::default()), seat.bill());
+    async fn attend(&self, socket: TcpStream, opened: Mark, mut seat: Seat) {
+        let (visit, bill) = (Arc::new(Visit::new(opened)), seat.bill());
         let talk = async {
             tune(&socket)?;
             // Or clients would be charged as strangers for all that they send meanwhile.
@@ -138,6 +139,7 @@ impl Host {
             _ = &mut connection => return,
             () = self.door.closing() => {}
             () = visit.outlived() => {}
+            () = visit.gone_stale(&self.door.settings) => {}
             () = visit.strained(STRANGER_ANSWERS) => {}
         }
         connection.as_mut().graceful_shutdown();

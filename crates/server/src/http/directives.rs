@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
-use crank_kernel::{Answer, BatchIndex, Command, Directive, Invocation, KernelId, Outcome, Query};
+use crank_kernel::{Answer, BatchIndex, Command, Invocation, KernelId, Outcome, Query};
 use crank_node::{Freshness, Operation, Reply};
 use futures_util::TryFutureExt;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::answer::turned_away;
 use super::error::{ApiError, failure_code};
 use super::route::{number, object, text};
-use super::{Door, Pass, body};
+use super::{Author, Door, body};
 use crank_json::write_json;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -47,17 +47,16 @@ impl Door {
         }
     }
 
-    /// Logs a command in the name of whoever holds the pass, and waits until it has taken effect.
+    /// Logs a command in its author's name, and waits until it has taken effect.
     pub(super) async fn direct(
         &self,
         kernel: KernelId,
-        (pass, note): (&Pass, &str),
+        (author, note): (&Author, &str),
         command: Command,
     ) -> Result<BatchIndex, Reply> {
-        let directive =
-            Directive { principal: pass.principal().into(), note: note.into(), command };
-        let operation = Operation::Directive(Box::new(directive));
-        match self.inbox.perform(kernel, operation, self.settings.request_timeout).await {
+        let operation = author.directive(note, command).map_err(Reply::Refused)?;
+        let patience = self.settings.request_timeout;
+        match self.inbox.perform_for(author.arrival, kernel, operation, patience).await {
             Reply::Done(batch) => Ok(batch),
             other => Err(other),
         }
@@ -66,7 +65,7 @@ impl Door {
     /// The same on every kernel but the first, so many at a time. The error is the first that comes.
     pub(super) async fn direct_the_rest(
         &self,
-        by: (&Pass, &str),
+        by: (&Author, &str),
         command: &Command,
         at_once: usize,
     ) -> Result<(), Reply> {
@@ -79,7 +78,7 @@ impl Door {
     pub(super) async fn carry_out(
         &self,
         kernel: KernelId,
-        by: (&Pass, &str),
+        by: (&Author, &str),
         command: Command,
     ) -> Answered {
         let batch = self.direct(kernel, by, command).await.map_err(turned_away)?;

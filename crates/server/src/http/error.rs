@@ -115,6 +115,16 @@ impl ApiError {
         }
     }
 
+    /// The same problem, met by a command that has had some of its effect. One that a repeat may get past
+    /// is then no refusal.
+    pub fn midway(self, done: &str) -> Self {
+        if !self.will_pass() && self.0.code != describe(Code::Overtaken).1 {
+            return self;
+        }
+        let detail = format!("{done} ({})", self.0.detail);
+        Self::new(StatusCode::GATEWAY_TIMEOUT, self.0.code, "unknown", detail)
+    }
+
     fn will_pass(&self) -> bool {
         matches!(self.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
     }
@@ -179,6 +189,7 @@ fn describe(code: Code) -> (StatusCode, &'static str) {
         Code::BadCursor => (StatusCode::BAD_REQUEST, "bad_cursor"),
         Code::CursorExpired => (StatusCode::GONE, "cursor_expired"),
         Code::Conflict => (StatusCode::CONFLICT, "conflict"),
+        Code::Overtaken => (StatusCode::CONFLICT, "overtaken"),
         Code::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "timeout"),
     }
 }

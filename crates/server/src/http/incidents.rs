@@ -13,14 +13,13 @@ use crank_kernel::{
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use uuid::Uuid;
 
 use super::directives::{
     Answered, InKernel, at_batch, describe_invocation, describe_outcome, noted,
 };
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
-use super::{Door, Pass, Shared};
+use super::{Author, Door, Shared};
 use crank_json::Argument;
 
 type Paging = Result<extract::Query<Page>, QueryRejection>;
@@ -112,7 +111,7 @@ async fn recoveries(State(door): Shared, kernel: InKernel) -> Answered {
 
 async fn resolve(
     State(door): Shared,
-    pass: Pass,
+    by: Author,
     target: Result<Path<(u32, u64)>, PathRejection>,
     body: Body,
 ) -> Answered {
@@ -120,12 +119,12 @@ async fn resolve(
     let Path((kernel, incident)) = target?;
     if matches!(remedy, Wanted::Call { .. }) {
         // It may be any method of any actor, and passes the app's own checks: as good as deploying code.
-        pass.meets(Need::Administer)?;
+        by.pass.meets(Need::Administer)?;
     }
-    let Hash(key) = Hash::of(key.unwrap_or_else(|| Uuid::new_v4().to_string()).as_bytes());
+    let Hash(key) = Hash::of(key.unwrap_or_else(|| json!(by.key).to_string()).as_bytes());
     let key = u64::from_le_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
     let command = Command::Resolve { incident, key, remedy: remedy.try_into()? };
-    door.carry_out(door.kernel_numbered(kernel)?, (&pass, &note), command).await
+    door.carry_out(door.kernel_numbered(kernel)?, (&by, &note), command).await
 }
 
 async fn list(door: &Door, kernel: u32, query: Query) -> Answered {

@@ -6,8 +6,8 @@ use axum::extract::State;
 use crank_abi::{Address, VatId};
 use crank_control::{Map, Order, Policy};
 use crank_kernel::{
-    Answer, BatchIndex, Command, KernelId, LogbookEntry, Pause, Problem, Query, Remedy, Standing,
-    Vat,
+    Answer, BatchIndex, Command, KernelId, LogbookEntry, Pause, Problem, Query, QuotaChanges,
+    Remedy, Standing, Vat,
 };
 use crank_node::Reply;
 use crank_trust::Need;
@@ -21,7 +21,7 @@ use super::directives::{
 };
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Pass, Shared};
+use super::{Author, Door, Shared};
 
 const KERNELS_AT_ONCE: usize = 32;
 
@@ -132,47 +132,51 @@ async fn logbook(State(door): Shared, kernel: InKernel) -> Answered {
     Ok(Json(json!({"kernel": kernel, "batch": batch, "logbook": entries})))
 }
 
-async fn set_quotas(State(door): Shared, pass: Pass, kernel: InKernel, body: Body) -> Answered {
-    let new: NewQuotas = door.read_json(body).await?;
-    let kernel = door.kernel_numbered(kernel?.0)?;
-    let mut quotas = standing(&door, kernel).await?.0.quotas;
-    for (quota, wanted) in [
-        (&mut quotas.vat_backlog, new.vat_backlog),
-        (&mut quotas.kernel_backlog, new.kernel_backlog),
-        (&mut quotas.runaway_backlog, new.runaway_backlog),
-        (&mut quotas.window_messages, new.window_messages),
-        (&mut quotas.window_bytes, new.window_bytes),
-    ] {
-        *quota = wanted.unwrap_or(*quota);
-    }
-    door.carry_out(kernel, (&pass, &new.note), Command::SetQuotas(quotas)).await
+async fn set_quotas(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
+    let NewQuotas {
+        vat_backlog,
+        kernel_backlog,
+        runaway_backlog,
+        window_messages,
+        window_bytes,
+        note,
+    } = door.read_json(body).await?;
+    let changes = QuotaChanges {
+        vat_backlog,
+        kernel_backlog,
+        runaway_backlog,
+        window_messages,
+        window_bytes,
+    };
+    door.carry_out(door.kernel_numbered(kernel?.0)?, (&by, &note), Command::SetQuotas(changes))
+        .await
 }
 
-async fn pause(State(door): Shared, pass: Pass, body: Body) -> Answered {
+async fn pause(State(door): Shared, by: Author, body: Body) -> Answered {
     let OfVat { vat, note } = door.read_json(body).await?;
     let (kernel, vat) = find_vat(&door, &vat).await?;
-    let done = door.carry_out(kernel, (&pass, &note), Command::Pause(vat.clone())).await?;
+    let done = door.carry_out(kernel, (&by, &note), Command::Pause(vat.clone())).await?;
     door.confirm_pause(kernel, vat.id).await.map(|()| done)
 }
 
-async fn resume(State(door): Shared, pass: Pass, body: Body) -> Answered {
+async fn resume(State(door): Shared, by: Author, body: Body) -> Answered {
     let OfVat { vat, note } = door.read_json(body).await?;
     let (kernel, vat) = find_vat(&door, &vat).await?;
     let branches = door.paused_branches(kernel, vat.id).await?;
-    let done = door.carry_out(kernel, (&pass, &note), Command::Resume(vat)).await?;
+    let done = door.carry_out(kernel, (&by, &note), Command::Resume(vat)).await?;
     // A branch whose kernel is down has nothing to run, and is freed when that is back.
     door.unreached_branches(kernel, branches).await;
     Ok(done)
 }
 
-async fn limit(State(door): Shared, pass: Pass, body: Body) -> Answered {
+async fn limit(State(door): Shared, by: Author, body: Body) -> Answered {
     let NewLimit { vat, backlog, note } = door.read_json(body).await?;
     let (kernel, vat) = find_vat(&door, &vat).await?;
-    door.carry_out(kernel, (&pass, &note), Command::LimitVat(vat, backlog)).await
+    door.carry_out(kernel, (&by, &note), Command::LimitVat(vat, backlog)).await
 }
 
 /// Kernels under different rules work together, so this needs no moment at which all switch.
-async fn adopt_rules(State(door): Shared, pass: Pass, body: Body) -> Answered {
+async fn adopt_rules(State(door): Shared, by: Author, body: Body) -> Answered {
     let NewRules { rules, note } = door.read_json(body).await?;
     // The map goes first. It refuses unless every node knows them, and then lets in none that does not.
     let require = |map: &Map| {
@@ -180,13 +184,17 @@ async fn adopt_rules(State(door): Shared, pass: Pass, body: Body) -> Answered {
         Order::Set(Policy { rules: rules.max(policy.rules), ..policy }).facts(map)
     };
     door.control.amend(require).await?;
-    let (by, adopt) = ((&pass, &*note), Command::AdoptRules { rules });
-    door.direct(KernelId(0), by, adopt.clone()).await.map_err(turned_away)?;
-    door.direct_the_rest(by, &adopt, KERNELS_AT_ONCE).await.map_err(|reply| {
+    // The map has changed, so nothing that goes wrong from here on is a refusal.
+    let (by, adopt) = ((&by, &*note), Command::AdoptRules { rules });
+    let adopted = async {
+        door.direct(KernelId(0), by, adopt.clone()).await?;
+        door.direct_the_rest(by, &adopt, KERNELS_AT_ONCE).await
+    };
+    adopted.await.map_err(|reply| {
         let (Reply::Refused(problem) | Reply::Unknown(problem)) = reply else {
             return turned_away(reply);
         };
-        let detail = format!("only some kernels may have switched; ask again ({problem})");
+        let detail = format!("nodes must now know these rules, but not every kernel has switched; ask again ({problem})");
         ApiError::unknown(Problem { detail, ..problem })
     })?;
     Ok(Json(json!({"rules": rules})))
@@ -223,7 +231,11 @@ fn describe_entry(LogbookEntry { attempt, time, principal, note, command }: Logb
         Command::Activate { module } => ("activate", json!({"module": module.to_string()})),
         Command::Pause(vat) => ("pause", json!({"vat": vat.name})),
         Command::Resume(vat) => ("resume", json!({"vat": vat.name})),
-        Command::SetQuotas(quotas) => ("set_quotas", json!(quotas)),
+        Command::SetQuotas(changes) => {
+            let mut changed = json!(changes);
+            changed.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
+            ("set_quotas", changed)
+        }
         Command::LimitVat(vat, backlog) => ("limit", json!({"vat": vat.name, "backlog": backlog})),
         Command::AdoptRules { rules } => ("adopt_rules", json!({"rules": rules})),
         Command::Resolve { incident, remedy, .. } => match remedy {

@@ -3,6 +3,7 @@
 mod actors;
 mod answer;
 mod apps;
+mod author;
 mod body;
 mod cluster;
 mod connections;
@@ -41,6 +42,7 @@ use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
 use tokio::sync::watch;
 
+pub use self::author::Author;
 pub use self::connections::serve;
 use self::error::ApiError;
 pub use self::events::Tails;

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::directives::{Answered, InKernel};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Shared};
+use super::{Author, Door, Shared};
 use crate::control::Unamended;
 
 type Node = Result<Path<u64>, PathRejection>;
@@ -39,7 +39,7 @@ struct Size {
 }
 
 /// The part of the policy that is to change. The rules have a route of their own.
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Changes {
     heal_after_s: Option<u32>,
@@ -139,39 +139,41 @@ async fn list(State(door): Shared) -> Json<Value> {
 /// The handler of an order that names nothing but a node.
 fn stand(
     order: fn(NodeId) -> Order,
-) -> impl Fn(Shared, Node) -> futures_util::future::BoxFuture<'static, Answered> + Clone {
-    move |State(door), node| Box::pin(async move { obey(&door, order(NodeId(node?.0))).await })
+) -> impl Fn(Shared, Author, Node) -> futures_util::future::BoxFuture<'static, Answered> + Clone {
+    move |State(door), by, node| {
+        Box::pin(async move { obey(&door, &by, order(NodeId(node?.0))).await })
+    }
 }
 
-async fn shift(State(door): Shared, kernel: InKernel, body: Body) -> Answered {
+async fn shift(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
     let Move { from, to } = door.read_json(body).await?;
-    obey(&door, Order::Move(KernelId(kernel?.0), from, to)).await
+    obey(&door, &by, Order::Move(KernelId(kernel?.0), from, to)).await
 }
 
-async fn lead(State(door): Shared, kernel: InKernel, body: Body) -> Answered {
+async fn lead(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
     let Lead { node } = door.read_json(body).await?;
-    obey(&door, Order::Lead(KernelId(kernel?.0), node)).await
+    obey(&door, &by, Order::Lead(KernelId(kernel?.0), node)).await
 }
 
-async fn unpin(State(door): Shared, kernel: InKernel) -> Answered {
-    obey(&door, Order::Unpin(KernelId(kernel?.0))).await
+async fn unpin(State(door): Shared, by: Author, kernel: InKernel) -> Answered {
+    obey(&door, &by, Order::Unpin(KernelId(kernel?.0))).await
 }
 
-async fn resize(State(door): Shared, kernel: InKernel, body: Body) -> Answered {
+async fn resize(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
     let Size { replicas } = door.read_json(body).await?;
-    obey(&door, Order::Resize(Some(KernelId(kernel?.0)), replicas)).await
+    obey(&door, &by, Order::Resize(Some(KernelId(kernel?.0)), replicas)).await
 }
 
-async fn resize_all(State(door): Shared, body: Body) -> Answered {
+async fn resize_all(State(door): Shared, by: Author, body: Body) -> Answered {
     let Size { replicas } = door.read_json(body).await?;
-    obey(&door, Order::Resize(None, replicas)).await
+    obey(&door, &by, Order::Resize(None, replicas)).await
 }
 
 async fn policy(State(door): Shared) -> Json<Policy> {
     Json(*door.control.map().policy())
 }
 
-async fn set_policy(State(door): Shared, body: Body) -> Result<Json<Policy>, ApiError> {
+async fn set_policy(State(door): Shared, by: Author, body: Body) -> Result<Json<Policy>, ApiError> {
     let changes: Changes = door.read_json(body).await?;
     let set = |map: &Map| -> Result<Vec<Fact>, Problem> {
         let was = *map.policy();
@@ -185,11 +187,12 @@ async fn set_policy(State(door): Shared, body: Body) -> Result<Json<Policy>, Api
         };
         Order::Set(policy).facts(map)
     };
-    Ok(Json(*door.control.amend(set).await?.policy()))
+    Ok(Json(*door.control.amend_for(Some((&by, &format!("{changes:?}"))), set).await?.policy()))
 }
 
-async fn obey(door: &Door, order: Order) -> Answered {
-    let map = door.control.amend(|map| order.facts(map)).await?;
+async fn obey(door: &Door, by: &Author, order: Order) -> Answered {
+    let map =
+        door.control.amend_for(Some((by, &format!("{order:?}"))), |map| order.facts(map)).await?;
     Ok(Json(json!({"version": map.version()})))
 }
 

@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -31,10 +32,11 @@ use super::actors::{Action, Wish, key_of};
 use super::answer::{Success, interpret, write_line};
 use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
-use super::guard::{Places, weight};
+use super::guard::{Places, Visit, weight};
 use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
 use super::{Door, Pass, Shared};
+use crate::absence::Arrival;
 use crate::inbox::{Errand, LineReply, ReplyTo};
 use crank_json::Argument;
 
@@ -83,6 +85,8 @@ struct Stream {
     lines: Lines,
     /// When the last chunk was read.
     came: Instant,
+    arrival: Arrival,
+    visit: Arc<Visit>,
     next_index: u64,
     unanswered: usize,
     /// What the stream and its unanswered lines hold.
@@ -106,7 +110,12 @@ pub fn routes() -> Vec<Route> {
 }
 
 /// Starts a stream.
-async fn open(State(door): Shared, pass: Pass, body: Body) -> Result<Response, ApiError> {
+async fn open(
+    State(door): Shared,
+    pass: Pass,
+    Extension(visit): Extension<Arc<Visit>>,
+    body: Body,
+) -> Result<Response, ApiError> {
     let mut places = Places::default();
     pass.allowance().charge(0, weight(LIMITED_UNREAD_BYTES_MAX), &mut places)?;
     let (reply_to, replies) = mpsc::unbounded_channel();
@@ -116,6 +125,8 @@ async fn open(State(door): Shared, pass: Pass, body: Body) -> Result<Response, A
         pass,
         lines: Lines::new(JSON_BYTES_MAX),
         came: Instant::now(),
+        arrival: visit.arrival(),
+        visit,
         next_index: 0,
         unanswered: 0,
         places,
@@ -135,10 +146,12 @@ impl Stream {
         mut replies: mpsc::UnboundedReceiver<LineReply>,
         chunks: mpsc::Sender<Result<Bytes, Infallible>>,
     ) {
-        let (door, pass) = (Arc::clone(&self.door), self.pass.clone());
+        let (door, pass, visit) =
+            (Arc::clone(&self.door), self.pass.clone(), Arc::clone(&self.visit));
         let mut closing = std::pin::pin!(async {
             tokio::select! {
                 () = door.closing() => {}
+                () = visit.gone_stale(&door.settings) => {}
                 _ = pass.lapsed() => sleep(LAPSE_NOTICE).await,
             }
         });
@@ -169,7 +182,7 @@ impl Stream {
                 () = &mut closing, if reading => reading = false,
                 frame = body.frame(), if has_room && reading && self.lines.is_hungry() => {
                     reading = matches!(frame, Some(Ok(_)));
-                    self.came = Instant::now();
+                    (self.came, self.arrival) = (Instant::now(), visit.arrival());
                     match frame {
                         Some(Ok(frame)) => self.lines.feed(frame.into_data().unwrap_or_default()),
                         // The last line needs no newline, unless the body broke off.
@@ -232,6 +245,7 @@ impl Stream {
                 Ok((kernel, wish)) => errands.push(Errand {
                     kernel,
                     operation: wish.into_operation(&self.pass),
+                    arrival: self.arrival,
                     patience: self.door.settings.request_timeout,
                     reply_to: ReplyTo::Line(self.reply_to.clone(), index, self.came),
                 }),

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::error::ApiError;
 use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
-use super::{Door, Pass, Shared};
+use super::{Author, Door, Pass, Shared};
 use crate::trust::{Revoked, Trust};
 
 pub fn routes() -> Vec<Route> {
@@ -67,7 +67,7 @@ async fn list(State(door): Shared) -> Json<Value> {
     Json(json!({"revocations": all.collect::<Value>()}))
 }
 
-async fn revoke(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Value>, ApiError> {
+async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
     let revoked: Revoked = door.read_json(body).await?;
     trust_of(&door)?;
     if let Revoked::Principal(principal) = &revoked {
@@ -75,9 +75,10 @@ async fn revoke(State(door): Shared, pass: Pass, body: Body) -> Result<Json<Valu
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
     }
     let at_ms = now_ms();
+    by.check()?;
     door.control.amend(|map| Ok(Vec::from_iter(revoked.fact(map, at_ms)))).await?;
     door.control.until_kept().await;
-    tracing::info!("{} revoked {revoked:?}", pass.principal());
+    tracing::info!("{} revoked {revoked:?}", by.pass.principal());
     Ok(Json(describe_revocation(&revoked, at_ms)))
 }
 

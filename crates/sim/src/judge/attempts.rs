@@ -33,8 +33,8 @@ pub(crate) struct Attempt {
     pub taken_at: Instant,
     due: Option<Instant>,
     pub sent_at: Duration,
-    /// When its node took it, by the simulator's clock.
-    arrived_at: Duration,
+    /// When its node gives up on it, by the simulator's clock.
+    pub given_up_at: Duration,
     /// The latest batch of each kernel that any client had been shown when it was sent.
     shown: BTreeMap<KernelId, BatchIndex>,
     fate: Fate,
@@ -57,7 +57,7 @@ impl Attempts {
     ) -> Ticket {
         let ticket = Ticket(self.attempts.len() as u64);
         let shown = self.shown.keys().map(|&kernel| (kernel, self.shown(kernel))).collect();
-        let (taken_at, arrived_at) = (Instant::default(), sent_at);
+        let (taken_at, given_up_at) = (Instant::default(), sent_at);
         let (due, fate) = (None, Fate::Unknown);
         self.attempts.push(Attempt {
             kernel,
@@ -65,7 +65,7 @@ impl Attempts {
             taken_at,
             due,
             sent_at,
-            arrived_at,
+            given_up_at,
             shown,
             fate,
         });
@@ -88,6 +88,11 @@ impl Attempts {
         self.confirmed.get(&kernel)?.range(batch.next()..).next().map(|(_, at)| *at)
     }
 
+    /// The attempts that may have taken effect.
+    pub fn not_refused(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().filter(|attempt| !matches!(attempt.fate, Fate::Refused(_)))
+    }
+
     /// When an operation was sent.
     pub fn sent_at(&self, ticket: Ticket) -> Duration {
         self.attempts[ticket.0 as usize].sent_at
@@ -95,7 +100,7 @@ impl Attempts {
 
     pub fn taken(&mut self, at: Duration, ticket: Ticket, now: Instant, patience: Duration) {
         let attempt = &mut self.attempts[ticket.0 as usize];
-        attempt.arrived_at = at;
+        attempt.given_up_at = at + patience;
         (attempt.taken_at, attempt.due) = (now, Some(now + patience + OVERTIME_MAX));
     }
 
@@ -169,18 +174,17 @@ impl Attempts {
     }
 
     /// Checks that refused means absent: every admitted request is owed to an attempt that was sent
-    /// in time and was not refused. If its key had been used before, that attempt must have reached its node
-    /// long after the first request ended, since a copy that is held up inside the cluster may not run again.
+    /// in time and was not refused. If its key had been used before, that attempt must have been sent more than
+    /// the window after the first request ended, since one that is held up at a paused node or beyond may not run again.
     pub fn audit(&self, replays: &[Replay], key_window_ms: u64, probes: &mut Probes) {
         let mut explained = BTreeSet::new();
         for (ticket, attempt) in self.attempts.iter().enumerate() {
             let Operation::Call(request, _) = &attempt.operation else { continue };
             let replay = &replays[attempt.kernel.0 as usize];
             let admissions = replay.admissions_of(request);
-            // Half the window is promised. The rest is slack for the nodes' clocks.
             let is_late = |earlier: &Admission| {
                 let end = replay.finished(earlier.id).map(|it| replay.cut_at(it.batch));
-                end.is_some_and(|end| attempt.arrived_at > end + ms(key_window_ms / 4))
+                end.is_some_and(|end| attempt.sent_at > end + ms(key_window_ms))
             };
             let may_cause = admissions.iter().take_while(|it| is_late(it)).count() + 1;
             let is_absent = admissions.is_empty();

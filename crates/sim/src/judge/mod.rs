@@ -12,6 +12,7 @@
 
 mod attempts;
 mod combined;
+mod commands;
 mod contact;
 mod escrow;
 mod ledger;
@@ -431,6 +432,7 @@ impl Judge {
                 replay.run(&proposal.batch, proposal.cut_at, probes);
                 check(&replay);
             }
+            self.audit_commands(kernel, &replay.obeyed);
             replay
         });
         let replays: Vec<Replay> = replays.collect();

@@ -12,6 +12,7 @@ use crank_kernel::{
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
 
+use super::commands::Obeyed;
 use super::escrow;
 use super::twin::Twin;
 use crate::probe::Probe;
@@ -91,6 +92,8 @@ pub(crate) struct Replay {
     bytes_since_checkpoint: u64,
     finished: BTreeMap<RequestId, Finished>,
     done: Vec<Command>,
+    /// The directives that are in the logbook, in order.
+    pub obeyed: Vec<Obeyed>,
     /// The messages sent, by receiver, first number and count.
     sent: BTreeMap<(KernelId, u64, u32), Bytes>,
     /// The calls to the outside that the last batch asked for.
@@ -118,6 +121,7 @@ impl Replay {
             bytes_since_checkpoint: 0,
             finished: BTreeMap::new(),
             done: Vec::new(),
+            obeyed: Vec::new(),
             sent: BTreeMap::new(),
             offered: BTreeMap::new(),
             fetches: Vec::new(),
@@ -185,9 +189,14 @@ impl Replay {
         let mut take = |attempt| self.waiting.remove(attempt).expect("one notice for each input");
         match &notice {
             Notice::Refused(attempt, _) => drop(take(attempt)),
-            Notice::Done(attempt) => match take(attempt).input {
-                Input::Command(command) => self.done.push(command),
-                Input::Directive(directive) => {
+            Notice::Done(attempt) => match take(attempt) {
+                Waiting { input: Input::Command(command), .. } => self.done.push(command),
+                Waiting { input: Input::Directive(directive), cut_at, logged_at } => {
+                    let Answer::Logbook(logbook) = self.query(&Query::Logbook) else { return };
+                    if logbook.iter().any(|entry| entry.attempt == *attempt) {
+                        let directive = (*directive).clone();
+                        self.obeyed.push(Obeyed { directive, cut_at, logged_at });
+                    }
                     let resolves = matches!(directive.command, Command::Resolve { .. });
                     probes.reach_if(resolves, Probe::IncidentResolved);
                     self.done.push(directive.command);

@@ -1,6 +1,7 @@
 //! Scenarios that read as stories. Each file in `stories/` is a script with what came of it, and runs
 //! under the same judge as a seed. `UPDATE_GOLDENFILES=1` writes the outcomes anew, for review.
 
+mod delays;
 mod splits;
 mod vouching;
 

@@ -162,7 +162,7 @@ impl World {
         self.machines[&node].process.as_ref()?;
         let ticket = self.judge.clients.asked(self.now, node, kernel, operation.clone());
         self.tell(format_args!("n{node} k{kernel} asked #{} {operation:?}", ticket.0));
-        self.post(node, Event::Client { ticket, kernel, operation, patience });
+        self.post(node, Event::Client { ticket, kernel, operation, age: Duration::ZERO, patience });
         Some(ticket)
     }
 
@@ -261,7 +261,11 @@ impl World {
         let clocks = machine.clocks.read(self.now);
         // A server polls when its queue is empty for a moment, which may be before all has come.
         let events = if self.chance.one_in(4) { self.chance.scale(1..=64) } else { u64::MAX };
-        for event in (0..events).map_while(|_| process.inbox.pop_front()) {
+        for mut event in (0..events).map_while(|_| process.inbox.pop_front()) {
+            // A server knows for how long it was away.
+            if let Event::Client { ticket, age, .. } = &mut event {
+                *age = self.now - self.judge.clients.sent_at(*ticket);
+            }
             match &event {
                 Event::Message(from, message) => {
                     self.trace.detail(self.now, format_args!("n{node} <- n{from} {message}"));

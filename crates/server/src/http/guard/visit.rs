@@ -4,12 +4,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::Request;
+use crank_kernel::{Code, Problem, delay_max_ms};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::allowance::Places;
 use super::{Pass, too_many};
+use crate::Settings;
+use crate::absence::{Arrival, Mark};
 use crate::http::error::ApiError;
 
 /// Signatures that one connection may have checked in vain, in each period.
@@ -21,6 +24,10 @@ const GRACE: Duration = Duration::from_secs(10);
 /// One connection.
 #[derive(Default)]
 pub struct Visit {
+    /// From before it was opened.
+    opened: Mark,
+    /// A command on it was refused for its age, as every later one would be.
+    stale: watch::Sender<bool>,
     /// The first good token that it showed, and its place among that principal's connections.
     first: OnceLock<(Pass, Places)>,
     introduced: Notify,
@@ -38,6 +45,36 @@ pub struct Watch {
 }
 
 impl Visit {
+    pub fn new(opened: Mark) -> Self {
+        Self { opened, ..Self::default() }
+    }
+
+    /// Of what has just been read from it.
+    pub fn arrival(&self) -> Arrival {
+        Arrival::on(self.opened)
+    }
+
+    /// Fails, and ends the connection, if the node has been away for longer than this since it was opened.
+    pub fn check_absence(&self, limit: Duration) -> Result<(), Problem> {
+        if self.opened.absent() <= limit {
+            return Ok(());
+        }
+        self.stale.send_replace(true);
+        let detail = "this node was stopped for a while, and the command may have waited through \
+                      that; if it is still wanted, send it again on a new connection";
+        Err(Problem::new(Code::Timeout, detail))
+    }
+
+    /// Returns once the node has been away for so long that what the connection brings may be refused for its age.
+    pub async fn gone_stale(&self, settings: &Settings) {
+        let limit = Duration::from_millis(delay_max_ms(settings.kernel.key_window_ms) / 2);
+        let mut stale = self.stale.subscribe();
+        tokio::select! {
+            () = self.opened.absent_for(limit) => {}
+            _ = stale.wait_for(|&is_stale| is_stale) => {}
+        }
+    }
+
     /// The connection that a request came on.
     pub fn of(request: &Request) -> &Arc<Self> {
         request.extensions().get().expect("every connection has one")

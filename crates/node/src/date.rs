@@ -1,0 +1,103 @@
+//! How a door dates calls and commands, so that a leader logs none that was held up for too long.
+//!
+//! Dates are in the kernel's time, and the door's wall clock has no say in how late one may be. The door
+//! goes on from the time that a leader last told it. That word was some time on its way, so a date can be
+//! too early but not too late, and whatever holds an operation up makes it look older.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::{Input, KernelId, Time, delay_max_ms};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::{Now, Operation};
+
+/// A leader's word is good for so many election timeouts, which leaves the door's clock no time to drift.
+const WORD_LASTS: u32 = 4;
+
+/// When an operation reached the cluster. Every try says the same.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Date {
+    /// When it may have reached the door's machine.
+    pub given: Time,
+    /// When the door took it.
+    taken: Time,
+    /// How long the door waits for an answer.
+    patience_ms: u64,
+}
+
+/// How an operation came to the door.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub at: Now,
+    /// How long it may have been on this machine by then.
+    pub age: Duration,
+    pub patience: Duration,
+}
+
+/// The time that each kernel's leader last told a door, and when.
+#[derive(Default)]
+pub struct KernelTimes(BTreeMap<KernelId, (Time, Now)>);
+
+impl Date {
+    /// Whether a batch with this time may carry the input.
+    ///
+    /// A copy must reach the log while the key of the original is kept. A command must also reach it
+    /// while its door still waits, since the operator goes on to other commands after that.
+    pub fn allows(self, input: &Input, time: Time, key_window_ms: u64) -> bool {
+        let delay_ms = delay_max_ms(key_window_ms);
+        let (Time(from), span_ms) = match input {
+            Input::Request(_) => (self.given, delay_ms),
+            // It may be a deploy's last step, given long ago. The kernel checks that nothing overtook it.
+            Input::Directive(_) => (self.taken, delay_ms.min(self.patience_ms)),
+            _ => (self.taken, self.patience_ms),
+        };
+        (from.saturating_sub(delay_ms)..=from.saturating_add(span_ms)).contains(&time.0)
+    }
+}
+
+impl Arrival {
+    /// The date of an operation, from a time that its kernel's leader has just told in answer to it.
+    pub fn date(self, operation: &Operation, told: Time, now: Now) -> Date {
+        let date = self.date_from(told, now);
+        // A slow answer makes the date too early, and a command would then seem overtaken by one that came
+        // before it. The wall clock knows better, if it is within what the leader's word allows.
+        let is_plausible = (date.taken..=told).contains(&self.at.wall);
+        match operation {
+            Operation::Directive(_) if is_plausible => {
+                Date { given: before(self.at.wall, self.age), ..date }
+            }
+            _ => date,
+        }
+    }
+
+    fn date_from(self, time: Time, now: Now) -> Date {
+        let taken = before(time, elapsed(self.at, now));
+        let patience_ms = self.patience.as_millis() as u64;
+        Date { given: before(taken, self.age), taken, patience_ms }
+    }
+}
+
+impl KernelTimes {
+    pub fn hear(&mut self, kernel: KernelId, time: Time, now: Now) {
+        self.0.insert(kernel, (time, now));
+    }
+
+    /// The date of a call, if a leader has told the time lately.
+    pub fn date(&self, cx: &Context, kernel: KernelId, arrival: Arrival) -> Option<Date> {
+        let &(Time(time), at) = self.0.get(&kernel)?;
+        let time = Time(time.saturating_add(cx.since(at.steady).as_millis() as u64));
+        let is_recent = elapsed(at, cx.now) <= cx.config.timing.election * WORD_LASTS;
+        is_recent.then(|| arrival.date_from(time, cx.now))
+    }
+}
+
+/// By whichever clock says more, since the steady one stands still while a machine is suspended.
+fn elapsed(from: Now, to: Now) -> Duration {
+    (to.steady - from.steady).max(Duration::from_millis(to.wall.0.saturating_sub(from.wall.0)))
+}
+
+fn before(time: Time, span: Duration) -> Time {
+    Time(time.0.saturating_sub(span.as_millis() as u64))
+}

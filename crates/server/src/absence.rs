@@ -1,0 +1,146 @@
+//! How long this process has been stopped, or its machine suspended, and so how old a request may be.
+//!
+//! Bytes carry no date. Those that are read after an absence may have waited through all of it: in a
+//! socket, in a connection that was not yet accepted, or at the sender behind a full window. There is no
+//! telling where the old ones end. So all that a connection brings counts as being as old as the absences
+//! since it was opened, and a connection that has seen too many is closed.
+//!
+//! A thread looks at the clocks often, and a long gap between two looks is an absence. Whoever asks
+//! looks too, so it does not matter which thread wakes first.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+const LOOK_PAUSE: Duration = Duration::from_millis(50);
+/// A shorter gap is the scheduler's doing.
+const GAP_MIN: Duration = Duration::from_millis(250);
+
+static ABSENCES: LazyLock<Absences> = LazyLock::new(|| {
+    let keep_looking = || {
+        loop {
+            std::thread::sleep(LOOK_PAUSE);
+            Mark::now();
+        }
+    };
+    let thread = std::thread::Builder::new().name("absence".to_owned());
+    thread.spawn(keep_looking).expect("a server that starts has a thread to spare");
+    let last_look = Mutex::new((Moment::now(), Mark::default()));
+    Absences {
+        run: rand::random(),
+        began: Instant::now(),
+        last_look,
+        total: watch::Sender::default(),
+    }
+});
+
+struct Absences {
+    /// Tells this process from any other.
+    run: u64,
+    began: Instant,
+    last_look: Mutex<(Moment, Mark)>,
+    total: watch::Sender<Mark>,
+}
+
+/// The length of all absences up to some moment. The default is the start of the process.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Mark(Duration);
+
+/// A reading of both clocks.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    steady: Instant,
+    wall: SystemTime,
+}
+
+/// When a request was read, and how long it may have waited before that.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    read: Moment,
+    waited: Duration,
+}
+
+/// A moment that this process has named to another, and that counts its absences in full.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Deadline {
+    run: u64,
+    at: Duration,
+}
+
+impl Deadline {
+    pub fn after(span: Duration) -> Self {
+        let (now, Mark(absent)) = Mark::look();
+        Self { run: ABSENCES.run, at: (now.steady - ABSENCES.began + absent).saturating_add(span) }
+    }
+
+    /// One that an earlier process named has passed.
+    pub fn has_passed(self) -> bool {
+        let now = Self::after(Duration::ZERO);
+        self.run != now.run || now.at > self.at
+    }
+}
+
+impl Mark {
+    pub fn now() -> Self {
+        Self::look().1
+    }
+
+    fn look() -> (Moment, Self) {
+        let mut last_look = ABSENCES.last_look.lock();
+        let (now, (last, Self(total))) = (Moment::now(), *last_look);
+        let gap = now.since(last);
+        let is_absence = gap >= GAP_MIN;
+        *last_look = (now, Self(if is_absence { total + gap } else { total }));
+        if is_absence {
+            ABSENCES.total.send_replace(last_look.1);
+        }
+        *last_look
+    }
+
+    /// How long the process has been away since.
+    pub fn absent(self) -> Duration {
+        Self::now().0 - self.0
+    }
+
+    /// Returns once it has been away for longer than this since.
+    pub async fn absent_for(self, limit: Duration) {
+        let _ = ABSENCES.total.subscribe().wait_for(|now| now.0 - self.0 > limit).await;
+    }
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        Self { steady: Instant::now(), wall: SystemTime::now() }
+    }
+
+    pub fn elapsed(self) -> Duration {
+        Self::now().since(self)
+    }
+
+    /// By whichever clock says more, since the steady one stands still while a machine is suspended.
+    fn since(self, earlier: Self) -> Duration {
+        (self.steady - earlier.steady)
+            .max(self.wall.duration_since(earlier.wall).unwrap_or_default())
+    }
+}
+
+impl Arrival {
+    /// Of what has just been read from a connection that was opened at this mark.
+    pub fn on(opened: Mark) -> Self {
+        let (read, now) = Mark::look();
+        Self { read, waited: now.0 - opened.0 }
+    }
+
+    /// Of what this node has just made itself.
+    pub fn now() -> Self {
+        Self { read: Moment::now(), waited: Duration::ZERO }
+    }
+
+    /// The longest that it can have been on this machine.
+    pub fn age(self) -> Duration {
+        self.waited + self.read.elapsed()
+    }
+}

@@ -1,0 +1,148 @@
+//! Calls and commands that are held up between their node and the leader, while the world moves on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::{Answer, Command, Directive, KernelId, Key, Query, Request, Standing};
+use crank_node::{Freshness, NodeId, Operation, Reply, Until};
+use serde_json::json;
+
+use super::{Node, PATIENCE, Stage, call, world};
+use crate::shape::ms;
+use crate::workload::encode;
+use crate::{App, Call, Optimize, Shape};
+
+const KERNEL: KernelId = KernelId(0);
+const MEMBER: Node = Node(NodeId(1));
+/// It has no replica.
+const DOOR: Node = Node(NodeId(4));
+const WINDOW_MS: u64 = 8_000;
+
+impl Stage {
+    fn with_a_door(app: &App, key_window_ms: u64) -> Self {
+        let mut shape = Shape::new(4, 1, 3);
+        shape.settings.key_window_ms = key_window_ms;
+        let world = world(app, Shape::new(1, 1, 1));
+        let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(shape);
+        stage
+    }
+
+    /// Keys age only while their kernel is in use. Other answers that come meanwhile are dropped.
+    fn keep_busy(&mut self, time: Duration) {
+        let until = self.world.now() + time;
+        while self.world.now() < until {
+            self.keys += 1;
+            let open = open(&format!("firm/f{}", self.keys));
+            self.world.ask(MEMBER.0, KERNEL, open, PATIENCE);
+            self.ignore_answers(ms(50));
+        }
+    }
+
+    fn ignore_answers(&mut self, time: Duration) {
+        let until = self.world.now() + time;
+        while self.world.advance(until).is_some() {}
+    }
+
+    /// Gives the door an operation. After `head_start`, its traffic is held up for `delay`.
+    fn hold_up(&mut self, operation: Operation, head_start: Duration, delay: Duration) {
+        self.standing(DOOR);
+        self.world.ask(DOOR.0, KERNEL, operation, PATIENCE);
+        self.ignore_answers(head_start);
+        self.world.network.clog(DOOR.0, self.world.now() + delay);
+    }
+
+    fn standing(&mut self, node: Node) -> Standing {
+        match self.ask(node, KERNEL, Operation::Read(Query::Standing, Freshness::Linearizable)) {
+            Reply::Read(Answer::Standing(standing), _) => standing,
+            other => panic!("a kernel's standing is {other:?}"),
+        }
+    }
+}
+
+fn tidewater() -> App {
+    App::new(crank_forge::app("tidewater"), Optimize::None).abridged()
+}
+
+fn open(firm: &str) -> Operation {
+    let Call { actor, method, argument } = call(firm, "open", json!({"cash": 100}));
+    let (key, argument) = (Key::Text("once".into()), encode(&argument));
+    Operation::Call(
+        Request { principal: String::new(), key, actor, method, argument },
+        Until::Finished,
+    )
+}
+
+fn directive(key: &str, command: Command) -> Operation {
+    Operation::Directive(Box::new(Directive::new(Key::Text(key.into()), command)))
+}
+
+/// The judge finds a second admission.
+#[test]
+fn a_repeat_at_the_end_of_the_window_has_no_second_effect_whatever_its_delay_and_its_nodes_clock() {
+    let app = tidewater();
+    for (clock_ms, delay_ms) in [(0, 3_500), (3_500, 6_000), (20_000, 20_000)] {
+        let mut stage = Stage::with_a_door(&app, WINDOW_MS);
+        stage.world.set_clock(DOOR.0, clock_ms);
+        assert!(matches!(stage.ask(MEMBER, KERNEL, open("firm/a")), Reply::Finished(_)));
+        stage.keep_busy(ms(WINDOW_MS - 200));
+        stage.hold_up(open("firm/a"), Duration::ZERO, ms(delay_ms));
+        stage.keep_busy(ms(delay_ms + 1_000));
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn a_repeat_that_waited_at_a_paused_node_has_no_second_effect() {
+    let app = tidewater();
+    for is_suspended in [false, true] {
+        let mut stage = Stage::with_a_door(&app, WINDOW_MS);
+        stage.world.pause(DOOR.0, is_suspended);
+        stage.world.ask(DOOR.0, KERNEL, open("firm/a"), PATIENCE);
+        assert!(matches!(stage.ask(MEMBER, KERNEL, open("firm/a")), Reply::Finished(_)));
+        stage.keep_busy(ms(2 * WINDOW_MS));
+        stage.world.resume(DOOR.0);
+        stage.keep_busy(ms(1_000));
+        stage.world.audit();
+    }
+}
+
+/// The head starts put the delay before, between and after the door's tries.
+#[test]
+fn a_resume_that_is_held_up_does_not_lift_a_later_pause() {
+    let app = tidewater();
+    let vat = app.vat(&call("firm/a", "", json!(null)).actor);
+    for head_start_ms in 0..6 {
+        let mut stage = Stage::with_a_door(&app, 900_000);
+        stage.hold_up(
+            directive("resume", Command::Resume(vat.clone())),
+            ms(head_start_ms),
+            ms(2_000),
+        );
+        stage.ignore_answers(ms(1_000));
+        let paused = stage.ask(MEMBER, KERNEL, directive("pause", Command::Pause(vat.clone())));
+        assert!(matches!(paused, Reply::Done(_)), "{paused:?}");
+        stage.ignore_answers(PATIENCE);
+        assert_eq!(stage.standing(MEMBER).paused.len(), 1, "after {head_start_ms} ms");
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn a_command_does_not_take_effect_after_its_node_has_given_up() {
+    let app = tidewater();
+    let vat = app.vat(&call("firm/a", "", json!(null)).actor);
+    for head_start_ms in 0..6 {
+        let mut stage = Stage::with_a_door(&app, 900_000);
+        stage.hold_up(
+            directive("pause", Command::Pause(vat.clone())),
+            ms(head_start_ms),
+            2 * PATIENCE,
+        );
+        stage.ignore_answers(PATIENCE + ms(1_000));
+        let when_given_up = stage.standing(MEMBER).paused.len();
+        stage.ignore_answers(2 * PATIENCE);
+        assert_eq!(stage.standing(MEMBER).paused.len(), when_given_up, "after {head_start_ms} ms");
+        stage.world.audit();
+    }
+}
