@@ -22,9 +22,8 @@ decides which where it can. Where the pairing guesses wrong, something is usuall
 the refund. To keep every undo would create money in `count -= 5; undo(add(5)); fail`, and the kernel cannot go by the order of the
 asks, because the SDKs save the root value at the crank's end. So it keeps only an undo that is addressed to the actor just called.
 
-One wrong guess remains, and an independent check ran it. In `b.add(1).await; undo(b.add(-5)); b.add(5).send(); fail` the undo is taken
-for the first call's, so the task reports `failed` and leaves -4. The kernel cannot tell this from the usual order, since the crank may fail before
-the second message is made. It needs a call with no undo, followed by an undo registered ahead for the same actor. The guide warns of it.
+That was still a guess. In `b.add(1).await; undo(b.add(-5)); b.add(5).send(); fail` the undo was taken for the first call's, and the
+task reported `failed` with -4 left. The kernel now [keeps an undo only where it can be for nothing else](bugs/undo-taken-for-wrong-call.md), and otherwise stalls.
 
 **A one-way message** cannot have an attached undo, since no reply says whether it had an effect. The SDKs refuse it.
 

@@ -206,7 +206,7 @@ impl Crank<'_> {
             }
         }
         conduct.fetches.extend(effects.fetches.iter().map(|(fetch, _)| fetch.request.clone()));
-        for (_, undo) in &effects.undos {
+        for undo in &effects.undos {
             conduct.undos.push(undo.envelope()?.into());
         }
         conduct.ending = match decode(&effects.answer) {

@@ -56,7 +56,7 @@ pub struct Incident {
     pub failure: Failure,
     /// The undo calls of a stalled task. One that is attached to a call that stalled was not sent.
     pub undos: Vec<Invocation>,
-    /// Those of them that failed, and have not succeeded since.
+    /// Those of them that failed and left no effect, each time that they were made.
     pub failed_undos: Vec<Invocation>,
     /// The actor that sent what failed, unless a client did.
     pub sender: Option<ActorId>,

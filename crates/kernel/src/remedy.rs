@@ -112,10 +112,13 @@ impl State {
             if result.len() > REMEDY_BYTES_MAX {
                 *result = Default::default();
             }
-            let mended = incident.failed_undos.iter().position(|undo| *undo == repair.invocation);
-            if let Some(place) = mended {
-                incident.failed_undos.remove(place);
-            }
+        }
+        // Only a call that left no effect may be made again.
+        if !matches!(outcome, Outcome::Failed(_))
+            && let Some(place) =
+                incident.failed_undos.iter().position(|it| *it == repair.invocation)
+        {
+            incident.failed_undos.remove(place);
         }
         repair.outcome = Some(outcome);
         self.incidents.set(kind, number, Some(incident));
@@ -144,7 +147,12 @@ fn calls_for(
     let conflict = |advice| Problem::new(Code::Conflict, advice);
     let not_kept = || conflict("the message was not kept, so it can only be discarded");
     let failed = incident.invocation.clone().ok_or_else(not_kept)?;
+    let has_stalled = |repair: &Repair| matches!(repair.outcome, Some(Outcome::Stalled(_)));
     match (kind, remedy) {
+        (Kind::DeadLetter, _) if incident.repairs.iter().any(has_stalled) => Err(conflict(
+            "its retry stalled midway, so it cannot be delivered again; \
+             discard it, and mend the stalled task that the retry left",
+        )),
         (Kind::DeadLetter, Remedy::Retry) => {
             let sender = incident.sender.clone().filter(|_| !failed.argument.is_empty());
             Ok((sender.ok_or_else(not_kept)?, vec![failed]))

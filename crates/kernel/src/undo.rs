@@ -3,44 +3,50 @@
 //! The kernel cannot tell whether an undo call really undoes anything. It can only pair each effect
 //! with an undo, which then *covers* it. A task fails cleanly only if all its effects are covered.
 //!
-//! An undo that is *attached* to a call covers that call, and is sent only if the call had an effect.
-//! Any other undo is always sent, and covers one thing, the first of these that there is:
+//! Each undo says what it is for, and the kernel never chooses between two effects that it could be for.
 //!
-//! 1. a call to the undo's receiver: one that has just returned, or else one that the crank makes;
-//! 2. all of the crank's own changes;
-//! 3. any call that has just returned;
-//! 4. any call that the crank makes, unless the crank has changes of its own.
+//! - An undo that is *attached* to a call covers that call, and is sent only if the call had an effect.
+//! - An undo to another actor covers one message to that actor: a call that has just returned, or else a
+//!   one-way message or a call of its own crank.
+//! - An undo to the task's own actor covers all of its crank's own changes. If the crank has none, it
+//!   covers one call: one that has just returned, or else one that the crank makes.
+//!
+//! The escrow library ends a crank in the middle of a change if the actor is split, and not if it is whole. Two
+//! asks make a failure come out the same either way. An *interlude* keeps an undo waiting for the crank that
+//! makes the change. A *revert* takes back the home's part of a change whose crank at the branch is rolled back.
 
-use crank_abi::{Address, CallId, Envelope};
+use std::collections::BTreeMap;
+
+use crank_abi::{Address, CallId, Envelope, home_id};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Fault;
+use crate::effects::Effects;
 use crate::encoding::decode_own;
 use crate::message::Verdict;
 use crate::prefetch::prefetch;
 use crate::stored::Stored;
 use crate::task::OpenCall;
 
-/// Who gets a call or an undo, as far as is needed to pair the two.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Who gets a message or an undo, as far as is needed to pair the two. A branch counts as its actor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Receiver {
     /// Another actor, by the hash of its address.
     Actor(u64),
-    /// The task's own actor, or a server outside. An undo to the task's own actor may be for anything.
-    Unknown,
+    /// The task's own actor.
+    Own,
+    /// A server outside, or the clock.
+    Outside,
 }
 
 impl Receiver {
     pub fn new(from: Address<'_>, to: Address<'_>) -> Self {
-        if from == to {
-            return Self::Unknown;
+        let id = home_id(to.id);
+        if from.actor_type == to.actor_type && home_id(from.id) == id {
+            return Self::Own;
         }
-        Self::Actor(xxh3_64_with_seed(to.id.as_bytes(), xxh3_64(to.actor_type.as_bytes())))
-    }
-
-    fn is_same_actor(self, other: Self) -> bool {
-        self != Self::Unknown && self == other
+        Self::Actor(xxh3_64_with_seed(id.as_bytes(), xxh3_64(to.actor_type.as_bytes())))
     }
 }
 
@@ -48,14 +54,29 @@ impl Receiver {
 pub(crate) struct Undo {
     /// The encoded [`Envelope`].
     pub message: Stored,
-    /// The call that it is attached to, until that call's reply says that it had an effect. An undo
-    /// that still has one is never sent.
-    pub call: Option<CallId>,
+    pub to: Receiver,
+    pub condition: Condition,
+}
+
+/// What must yet happen before an undo would be sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    /// Nothing, but that the task fails.
+    None,
+    /// The reply to this call must say that it had an effect.
+    EffectOf(CallId),
+    /// The crank after an interlude must be committed.
+    NextCommit,
 }
 
 impl Undo {
     pub fn envelope(&self) -> Result<Envelope<'_>, Fault> {
         decode_own(self.message.read()?)
+    }
+
+    /// Whether it is to this receiver, and waits for nothing.
+    fn is_plain_to(&self, receiver: Receiver) -> bool {
+        self.to == receiver && self.condition == Condition::None
     }
 }
 
@@ -65,7 +86,7 @@ pub(crate) struct Undos {
     list: Vec<Undo>,
     /// The calls that have just returned, with effects that nothing covers yet. A call has *just*
     /// returned until the handler next calls or sleeps, since the replies of a join come one by one.
-    just_returned: Vec<Receiver>,
+    just_returned: Vec<(CallId, Receiver)>,
     /// Whether there is an effect that can no longer be covered.
     is_beyond_undo: bool,
 }
@@ -90,52 +111,75 @@ impl Undos {
         *self = Self { is_beyond_undo: true, ..Self::default() };
     }
 
-    /// Adds the undos of a crank that is being committed, and marks which of its calls they cover.
-    pub fn commit(
-        &mut self,
-        undos: impl Iterator<Item = (Receiver, Undo)>,
-        has_changes: bool,
-        calls: &mut [OpenCall],
-    ) {
-        let mut are_changes_covered = !has_changes;
-        for (to, undo) in undos {
-            let is_attached = undo.call.is_some();
-            self.list.push(undo);
-            if is_attached || self.cover_returned(to) {
-                continue;
-            }
-            let to_same = |call: &OpenCall| !call.covered && call.to.is_same_actor(to);
-            if let Some(call) = calls.iter_mut().find(|call| to_same(call)) {
-                call.covered = true;
-            } else if !are_changes_covered {
-                are_changes_covered = true;
-            } else if self.just_returned.pop().is_none()
-                && !has_changes
-                && let Some(call) = calls.iter_mut().find(|call| !call.covered)
+    /// Takes the undos of a crank that is being committed, and marks which of its calls they cover.
+    /// `has_changes` says whether it wrote, set a timer or emitted.
+    pub fn commit(&mut self, crank: &mut Effects, mut has_changes: bool) {
+        has_changes |= crank.revert.is_some() && self.cover_resuming_call(crank);
+        let waiting = self.list.extract_if(.., |undo| undo.condition == Condition::NextCommit);
+        let waiting = waiting.map(|undo| Undo { condition: Condition::None, ..undo });
+        let undos = &mut crank.undos;
+        undos.splice(..0, waiting);
+
+        for undo in undos.iter().filter(|it| it.condition == Condition::None) {
+            if undo.to != Receiver::Own
+                && !self.cover_returned(|to| to == undo.to)
+                && !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
             {
-                call.covered = true;
+                cover_call(&mut crank.calls, |to| to == undo.to);
             }
         }
-        self.is_beyond_undo |= !are_changes_covered;
-        if !calls.is_empty() {
+        let mut own = undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own));
+        if has_changes || !crank.sent_one_way.is_empty() {
+            self.is_beyond_undo |= own.next().is_none();
+        } else {
+            let is_interlude = crank.is_interlude;
+            for undo in own {
+                let covers = self.cover_returned(|_| true)
+                    || cover_call(&mut crank.calls, |to| !is_interlude || to != Receiver::Own);
+                if is_interlude && !covers {
+                    undo.condition = Condition::NextCommit;
+                }
+            }
+        }
+        self.list.append(undos);
+        if !crank.calls.is_empty() {
             self.is_beyond_undo |= !self.just_returned.is_empty();
             self.just_returned.clear();
         }
     }
 
-    /// Adds, of the undos of a crank that has failed, those for a call that had just returned. The
-    /// others may be for changes that are rolled back, so to send them could do harm.
-    pub fn keep_after_failure(&mut self, undos: impl Iterator<Item = (Receiver, Undo)>) {
-        for (to, undo) in undos {
-            if undo.call.is_none() && self.cover_returned(to) {
-                self.list.push(undo);
-            }
+    /// Takes, of the undos of a crank that has failed, those that can only be for a call that had just returned.
+    /// The others may be for something that is rolled back, so to send them could do harm.
+    pub fn keep_after_failure(&mut self, crank: &mut Effects) {
+        self.list.retain(|undo| undo.condition != Condition::NextCommit);
+
+        // How many calls each receiver has to spare for its undos. A message that is rolled back leaves none.
+        let mut spare = BTreeMap::<Receiver, isize>::new();
+        self.just_returned.iter().for_each(|(_, to)| *spare.entry(*to).or_default() += 1);
+        let calls = crank.calls.iter().filter(|call| !call.covered).map(|call| call.to);
+        for to in calls.chain(crank.sent_one_way.iter().copied()).chain([Receiver::Own]) {
+            spare.remove(&to);
+        }
+        crank.undos.retain(|undo| undo.condition == Condition::None);
+        crank.undos.iter().for_each(|undo| *spare.entry(undo.to).or_default() -= 1);
+
+        // If this crank has no undo for the change, an earlier one may have been meant for it.
+        let has_own = |undos: &[Undo]| undos.iter().any(|undo| undo.is_plain_to(Receiver::Own));
+        if let Some(revert) = crank.revert.take()
+            && (has_own(&crank.undos) || !has_own(&self.list))
+            && self.cover_resuming_call(crank)
+        {
+            self.list.push(revert);
+        }
+        for undo in crank.undos.drain(..).filter(|undo| spare[&undo.to] >= 0) {
+            self.cover_returned(|to| to == undo.to);
+            self.list.push(undo);
         }
     }
 
     /// Takes note of how a call has ended. `is_late` says that the handler will not hear of it.
     pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>, is_late: bool) {
-        let attached = |undo: &Undo| undo.call == Some(call.id);
+        let attached = |undo: &Undo| undo.condition == Condition::EffectOf(call.id);
         match verdict {
             Verdict::Returned { effects: false, .. } | Verdict::Failed(_) => {
                 self.list.retain(|undo| !attached(undo));
@@ -144,9 +188,9 @@ impl Undos {
                 self.list
                     .iter_mut()
                     .filter(|undo| attached(undo))
-                    .for_each(|undo| undo.call = None);
+                    .for_each(|undo| undo.condition = Condition::None);
             }
-            Verdict::Returned { .. } if !is_late => self.just_returned.push(call.to),
+            Verdict::Returned { .. } if !is_late => self.just_returned.push((call.id, call.to)),
             // Nobody knows how much of a stalled call has happened, so its undo is left to an operator.
             Verdict::Returned { .. } | Verdict::Stalled(_) => self.is_beyond_undo = true,
         }
@@ -160,9 +204,24 @@ impl Undos {
         self.list.iter().try_for_each(|undo| undo.message.check())
     }
 
-    /// Covers one call to this actor that has just returned, and says whether there was one.
-    fn cover_returned(&mut self, to: Receiver) -> bool {
-        let place = self.just_returned.iter().position(|callee| callee.is_same_actor(to));
-        place.map(|place| self.just_returned.remove(place)).is_some()
+    /// Covers one call that has just returned from such a receiver, and says whether there was one.
+    fn cover_returned(&mut self, is_it: impl Fn(Receiver) -> bool) -> bool {
+        remove_first(&mut self.just_returned, |(_, to)| is_it(*to))
     }
+
+    /// The same for the call to the task's own actor whose reply has resumed a crank.
+    fn cover_resuming_call(&mut self, crank: &Effects) -> bool {
+        let is_it = |(call, to): &_| Some(*call) == crank.resumed_by && *to == Receiver::Own;
+        remove_first(&mut self.just_returned, is_it)
+    }
+}
+
+/// Covers one of the calls that are being made to such a receiver, and says whether there was one.
+fn cover_call(calls: &mut [OpenCall], is_it: impl Fn(Receiver) -> bool) -> bool {
+    let call = calls.iter_mut().find(|call| !call.covered && is_it(call.to));
+    call.map(|call| call.covered = true).is_some()
+}
+
+fn remove_first<T>(all: &mut Vec<T>, is_it: impl Fn(&T) -> bool) -> bool {
+    all.iter().position(is_it).map(|place| all.remove(place)).is_some()
 }

@@ -15,6 +15,7 @@ use crate::crank::Crank;
 use crate::message::{Handle, Manner, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::undo::Condition;
 use crate::{ActorId, Fault, Incident, Invocation};
 
 impl Crank<'_> {
@@ -44,8 +45,11 @@ impl Crank<'_> {
             && let Verdict::Failed(undo) | Verdict::Stalled(undo) = verdict
         {
             task.undos.add_uncovered();
-            // The last call that the task made is its first undo.
-            failed.push(task.next_call - 1 - call.0);
+            // One that stalled has partly happened, so it must not be made again. It has its own incident.
+            if let Verdict::Failed(_) = verdict {
+                // The last call that the task made is its first undo.
+                failed.push(task.next_call - 1 - call.0);
+            }
             if failure.message.len() <= FAILURE_BYTES_MAX {
                 failure.message += &format!("; then an undo call failed: {undo}");
             }
@@ -74,7 +78,7 @@ impl Crank<'_> {
             // One that is not sent takes an id too, so that an id gives an undo's place.
             let id = CallId(task.next_call);
             task.next_call += 1;
-            if undo.call.is_some() {
+            if undo.condition != Condition::None {
                 continue;
             }
             task.calls.push(OpenCall::plain(id, Wait::LateReply));

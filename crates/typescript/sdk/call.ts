@@ -169,7 +169,7 @@ export class Call<T> implements PromiseLike<T> {
   }
 }
 
-export function registerUndo(ask: Ask.Undo | Ask.AttachUndo, undo: Call<unknown>): void {
+export function registerUndo(ask: Ask.Undo | Ask.AttachUndo | Ask.Revert, undo: Call<unknown>): void {
   const start = begin(ask);
   Call.writeEnvelope(undo);
   tell(start);

@@ -93,6 +93,49 @@ fn a_retry_makes_only_the_undo_calls_that_failed_and_one_repair_runs_at_a_time()
     cluster.assert_replays(1);
 }
 
+/// Adds 100, and then stalls if the bank's count is above zero.
+fn refund(bank: &str) -> Vec<Step> {
+    vec![Add(100), Call(bank.into(), fragile())]
+}
+
+#[test]
+fn an_undo_that_stalled_is_not_made_again() {
+    for stalls_at_once in [true, false] {
+        let (mut cluster, [a, b, bank]) = stage(Calm, 0);
+        cluster.tell(&bank, &[Add(1)]);
+        cluster.tell(&b, &[Add((!stalls_at_once).into())]);
+        let undo = [vec![Add(i64::MAX), Add(-i64::MAX)], refund(&bank)].concat();
+        cluster.perform(&a, &[Undo(b.clone(), undo), Sleep(1), Refuse]).stall();
+        let task = only(&mut cluster, 0);
+        if !stalls_at_once {
+            cluster.tell(&b, &[Add(-1)]);
+            assert_eq!(cluster.resolve(&task, Remedy::Retry), Fate::Done);
+        }
+        assert_eq!(only(&mut cluster, 0).failed_undos, []);
+        assert_eq!(cluster.resolve(&task, Remedy::Retry).refusal().code, Code::Conflict);
+        assert_eq!(only(&mut cluster, 1).invocation.unwrap().actor, perform(&b, &[]).actor);
+        assert_eq!(cluster.count(&b), 100);
+    }
+}
+
+#[test]
+fn a_dead_letter_whose_retry_stalled_is_not_delivered_again() {
+    let (mut cluster, [a, b, bank]) = stage(Calm, 0);
+    [&b, &bank].into_iter().for_each(|id| drop(cluster.tell(id, &[Add(1)])));
+    cluster.tell(&a, &[Send(b.clone(), [fragile(), refund(&bank)].concat())]);
+    let letter = only(&mut cluster, 1);
+    cluster.tell(&b, &[Add(-1)]);
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry), Fate::Done);
+    cluster.drain();
+    assert_eq!(cluster.count(&b), 99);
+
+    cluster.tell(&b, &[Add(-99)]);
+    assert_eq!(cluster.resolve(&letter, Remedy::Retry).refusal().code, Code::Conflict);
+    assert_eq!(cluster.resolve(&letter, Remedy::Discard), Fate::Done);
+    assert_eq!(only(&mut cluster, 1).repairs, [], "the stalled task stays");
+    assert_eq!(cluster.count(&b), 0);
+}
+
 #[test]
 fn an_operator_finishes_a_stalled_tasks_work_and_gives_its_request_a_final_outcome() {
     let (mut cluster, [a, b, c]) = stage(Calm, 0);

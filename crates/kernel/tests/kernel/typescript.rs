@@ -208,6 +208,39 @@ fn a_hold_lasts_through_a_recall_and_a_merge_and_a_refusal_needs_no_undo() {
     assert_nothing_lost(&shops.cluster);
 }
 
+/// Of the 600 in stock, a branch has the right to 10 but not to 280, and nobody can take 601.
+#[test]
+fn a_handler_that_fails_cleanly_while_its_actor_is_whole_does_so_at_a_branch() {
+    let plans = [
+        "apply",
+        "apply undo",
+        "undo apply",
+        "hold",
+        "apply undo wait",
+        "undo apply wait",
+        "apply undo apply undo",
+        "apply undo apply undo wait",
+    ];
+    for module in [crank_forge::app("shops"), typescript()] {
+        let mut shops = Shops::new(Weather::Calm, 1, 600);
+        shops.cluster.deploy(&module).unwrap();
+        for (plan, taken) in plans.into_iter().flat_map(|plan| [10, 280, 601].map(|it| (plan, it)))
+        {
+            let plan = (order(&[("stock", -taken)]), plan.split(' ').collect::<Vec<_>>());
+            for (change, kernel) in [("merge", 0), ("split", 0), ("split", 1), ("split", 2)] {
+                println!("{plan:?} after a {change}, on kernel {kernel}");
+                shops.cluster.call("shop/a", change, &());
+                shops.cluster.drain();
+                shops.call_at(kernel, "regret", &plan).failure();
+                shops.cluster.drain();
+                let left = stock(&shops.cluster);
+                assert_eq!((&left["amounts"]["stock"], &left["holds"]), (&json!(600), &json!(0)));
+            }
+        }
+        assert_nothing_lost(&shops.cluster);
+    }
+}
+
 /// It has more assets than TypeScript has the fuel to merge in one crank.
 #[test]
 fn an_upgrade_changes_the_language_of_a_shop_that_is_split() {

@@ -209,6 +209,56 @@ fn the_undo_of_a_write_that_is_rolled_back_is_not_taken_for_a_calls() {
     assert_eq!([&a, &b].map(|id| cluster.count(id)), [0, 1]);
 }
 
+/// Whatever the order, and whichever effects have an undo, `failed` leaves nothing.
+#[test]
+fn an_undo_is_never_taken_for_another_effects() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let undo = |id: &str, amount: i64| Undo(id.into(), vec![Add(-amount)]);
+    let send = |id: &str, amount| Send(id.into(), vec![Add(amount)]);
+    let read = |id: &str| Call(id.into(), vec![Count]);
+    for script in [
+        vec![add(&b), undo(&b, 5), send(&b, 5)],
+        vec![add(&b), send(&b, 5), undo(&b, 5)],
+        vec![add(&b), send(&b, 5), undo(&b, 5), undo(&b, 1)],
+        vec![add(&b), send(&b, 5), undo(&b, 1), undo(&b, 5)],
+        vec![add(&b), undo(&b, 5), undo(&b, 1), send(&b, 5)],
+        vec![add(&b), undo(&b, 5), send(&b, 5), undo(&b, 1)],
+        vec![add(&b), undo(&b, 5), undo(&b, 1), Refuse, send(&b, 5)],
+        vec![add(&b), Add(2), undo(&a, 2), send(&c, 5), undo(&c, 5)],
+        vec![add(&b), Add(2), undo(&a, 2), Add(3), undo(&a, 3)],
+        vec![send(&b, 5), send(&c, 5), undo(&b, 5)],
+        vec![send(&b, 5), send(&b, 7), undo(&b, 5)],
+        vec![Add(2), send(&b, 5), undo(&b, 5)],
+        vec![read(&b), undo(&b, 0), Add(2)],
+        vec![add(&c), undo(&b, 0)],
+    ] {
+        for end in [vec![Refuse], vec![Sleep(1), Refuse]] {
+            let script = [script.clone(), end].concat();
+            let before = [&a, &b, &c].map(|id| cluster.count(id));
+            let fate = cluster.perform(&a, &script);
+            cluster.drain();
+            if [&a, &b, &c].map(|id| cluster.count(id)) != before {
+                println!("{script:?}");
+                fate.stall();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_one_way_message_is_covered_by_an_undo_to_its_receiver() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let send = |id: &str| Send(id.into(), vec![Add(1)]);
+    for script in [
+        vec![send(&b), release(&b), release(&c), send(&c), Sleep(1), Panic],
+        vec![add(&b), release(&b), send(&b), release(&b), Add(1), release(&a), Sleep(1), Panic],
+        vec![add(&b), release(&b), send(&c), release(&c), Panic],
+    ] {
+        cluster.perform(&a, &script).failure();
+        assert_eq!([&a, &b, &c].map(|id| cluster.count(id)), [0; 3], "{script:?}");
+    }
+}
+
 /// A task is one record of a checkpoint, so it must stay far below the size of a piece.
 #[test]
 fn a_tasks_undo_calls_have_a_limit_in_bytes_over_all_its_cranks() {

@@ -34,13 +34,15 @@ pub enum Refusal {
 /// What the home answers: the number of its last recovery, which a hold must remember, or why it refuses.
 pub type Verdict = Result<u64, Refusal>;
 
-/// The argument of a split type's method `escrow`. Only `Change` and `EndHold` are answered.
+/// The argument of a split type's method `escrow`. Only `Change`, `Revert` and `EndHold` are answered.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
     /// To the home: decide what a branch could not. `lacking` is the place of a change that it had no right to.
     Change { action: Action, changes: Changes, lacking: Option<usize> },
+    /// To the home: make these changes, which take back those of a crank that has failed. A refusal is an error.
+    Revert { changes: Changes },
     /// To the home: end a hold that a branch may not.
     EndHold { changes: Changes, commits: bool, recovery: u64 },
 

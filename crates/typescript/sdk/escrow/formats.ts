@@ -19,6 +19,7 @@ export type Message = ToHome | ToBranch;
 
 export type ToHome =
   | { change: { action: Action; changes: Changes; lacking: number | null } }
+  | { revert: { changes: Changes } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
   | { hand_out: { generation: number; from: string; left: number } }
@@ -63,6 +64,7 @@ const recall = allOf({ generation, awaited: count, until_ms: count, large_change
 const account = someOf({ owned: amount, outgoing: amount, incoming: amount, recall });
 const messages = someOf({
   change: allOf({ action: text, changes, lacking: nullable(count) }),
+  revert: allOf({ changes }),
   end_hold: allOf({ changes, commits: flag, recovery }),
   open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery }),
   hand_out: allOf({ generation, from: text, left: count }),

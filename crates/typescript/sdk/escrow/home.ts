@@ -86,7 +86,7 @@ export class Home {
   }
 
   /** Acts on a message from a branch or a timer that needs no waiting. */
-  hear(message: Exclude<ToHome, { change: unknown } | { end_hold: unknown }>): void {
+  hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown }>): void {
     if (message === "lost") {
       recovery.hearOfLoss(this.status);
     } else if (message === "recover") {

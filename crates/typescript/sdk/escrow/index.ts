@@ -3,7 +3,7 @@
 // This folder follows `crates/sdk/src/escrow` file by file, and the reasons for the protocol are given there. The two
 // must agree, since an upgrade may change an actor's language while it is split. `tests/typescript/twins.rs` checks it.
 
-import { Call, type Target } from "../call.ts";
+import { Call, registerUndo, type Target } from "../call.ts";
 import { ctx } from "../context.ts";
 import { type Amounts, type Escrow, type Hold, Refusal } from "../escrow.ts";
 import { ensure } from "../failure.ts";
@@ -11,6 +11,7 @@ import { fail } from "../runtime/blame.ts";
 import { branchOf, homeId } from "../runtime/branch.ts";
 import { types } from "../runtime/registry.ts";
 import { scene } from "../runtime/scene.ts";
+import { Ask, begin, tell } from "../runtime/wire.ts";
 import { wrap } from "./account.ts";
 import * as branch from "./branch.ts";
 import { type Action, type Changes, MESSAGE, type Message, ONLY, PART, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
@@ -106,13 +107,26 @@ class OpenHold implements Hold {
 function decide(action: Action, changes: Changes): Verdict | Promise<Verdict> {
   if (!isBranch()) return decideAtHome(action, changes, undefined, scene.nowMs);
   const done = branch.attempt(action, changes);
-  return typeof done === "number" ? { Ok: done } : callHome({ change: { action, changes, lacking: done.lacking } });
+  return typeof done === "number" ? { Ok: done } : askHome(action, changes, done.lacking);
+}
+
+/** Has the home decide. Should the crank that hears its yes fail, the changes are taken back with that crank. */
+async function askHome(action: Action, changes: Changes, lacking: number | null): Promise<Verdict> {
+  tell(begin(Ask.Interlude));
+  const verdict = await callHome({ change: { action, changes, lacking } });
+  if ("Err" in verdict) return verdict;
+  const revert: ToHome = action === "hold"
+    ? { end_hold: { changes, commits: false, recovery: verdict.Ok } }
+    : { revert: { changes: changes.map(([asset, change]) => [asset, -change]) } };
+  registerUndo(Ask.Revert, writeHome(revert));
+  return verdict;
 }
 
 function decideAtHome(action: Action, changes: Changes, lacking: Lacking | undefined, beganMs: number): Verdict | Promise<Verdict> {
   const attempt = () => new Home().attempt(action, changes, lacking, pauseMs(beganMs));
   const retry = async () => {
     for (;;) {
+      tell(begin(Ask.Interlude));
       await ctx.sleep(pauseMs(beganMs));
       const decision = attempt();
       if (decision !== "wait") return decision;
@@ -124,8 +138,12 @@ function decideAtHome(action: Action, changes: Changes, lacking: Lacking | undef
 
 /** No handler may catch a failure of this call, since it could not know what became of its changes. */
 function callHome(message: ToHome): Promise<Verdict> {
+  return writeHome(message).catch((failure) => fail("error", failure.message));
+}
+
+function writeHome(message: ToHome): Call<Verdict> {
   const target: Target = scene.type.methods.get(store.METHOD)!;
-  return new Call<Verdict>(target, homeId(scene.id), message).catch((failure) => fail("error", failure.message));
+  return new Call<Verdict>(target, homeId(scene.id), message);
 }
 
 function hear(message: Message): Verdict | Promise<Verdict> {
@@ -135,6 +153,9 @@ function hear(message: Message): Verdict | Promise<Verdict> {
   } else if (typeof toHome === "object" && "end_hold" in toHome) {
     const { changes, commits, recovery } = toHome.end_hold, hold = new OpenHold(changes, recovery);
     return (commits ? hold.commit() : hold.release()).then(() => ({ Ok: 0 }));
+  } else if (typeof toHome === "object" && "revert" in toHome) {
+    const decided = decideAtHome("apply", toHome.revert.changes, undefined, scene.nowMs);
+    return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
     const { action, changes, lacking: place } = toHome.change;
     return decideAtHome(action, changes, asker === undefined || place === null ? undefined : { branch: asker, place }, scene.nowMs);

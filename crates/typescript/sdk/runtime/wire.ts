@@ -36,6 +36,8 @@ export const enum Ask {
   Kernels,
   ReadBranches,
   BranchResult,
+  Interlude,
+  Revert,
 }
 
 /** This byte is set by whatever reads the time, chance or the caller, which differ between deliveries. */

@@ -8,6 +8,7 @@ use std::time::Duration;
 use crankworks::{Answer, Caller, Context, Location, Result};
 
 #[crankworks::data]
+#[derive(Clone)]
 pub struct Order {
     shop: String,
     changes: Vec<(String, i64)>,
@@ -75,6 +76,24 @@ impl Shop {
         Ok(Answer::Value(()))
     }
 
+    /// Takes some steps with the changes, and then fails.
+    #[public]
+    async fn regret(ctx: Context<Self>, (order, steps): (Order, Vec<String>)) -> Result<()> {
+        for step in steps {
+            let changes = order.changes.clone();
+            match &*step {
+                "apply" => ctx.escrow().apply(changes).await?,
+                "hold" => _ = ctx.escrow().hold(changes).await?,
+                "undo" => {
+                    let changes = changes.into_iter().map(|(asset, it)| (asset, -it)).collect();
+                    ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));
+                }
+                _ => ctx.yield_now().await,
+            }
+        }
+        crankworks::bail!("no, after all")
+    }
+
     #[public]
     fn visit(&mut self) {
         self.visits += 1;
@@ -133,6 +152,11 @@ impl Till {
     #[public]
     fn trade(ctx: Context<Self>, order: Order) -> Answer<()> {
         Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).trade(order))
+    }
+
+    #[public]
+    fn regret(ctx: Context<Self>, plan: (Order, Vec<String>)) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&plan.0.shop.clone()).regret(plan))
     }
 
     #[public]

@@ -46,6 +46,18 @@ export class Shop {
     await hold.commit();
   }
 
+  /** Takes some steps with the changes, and then fails. */
+  @method async regret([order, steps]: [Order, string[]]): Promise<void> {
+    const changes = Object.fromEntries(order.changes), holds = [];
+    for (const step of steps) {
+      if (step === "apply") await ctx.escrow.apply(changes);
+      else if (step === "hold") holds.push(await ctx.escrow.hold(changes));
+      else if (step === "undo") ctx.undo(ctx.me(Shop).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) }));
+      else await ctx.sleep(0);
+    }
+    throw new Failure("no, after all");
+  }
+
   @method visit(): void {
     this.visits++;
   }
@@ -89,6 +101,10 @@ export class Till {
 
   @method trade(order: Order): Forward<void> {
     return ctx.nearest(Shop, order.shop).trade(order).forward();
+  }
+
+  @method regret(plan: [Order, string[]]): Forward<void> {
+    return ctx.nearest(Shop, plan[0].shop).regret(plan).forward();
   }
 
   @method visit(shop: string): Forward<void> {
