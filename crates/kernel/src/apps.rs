@@ -6,13 +6,15 @@
 //! the module before.
 //!
 //! A module is kept for as long as it is active, is the one to roll back to, has a task waiting on it,
-//! is the last to know some [shape](crate::shape) of stored state, or may be about to be released.
+//! is the last to know some [shape](crate::shape) of stored state, is the last that can [run some message](route)
+//! that may be in flight, or may be about to be released.
 //! Time alone never ends that last reason: the release may have been made while this kernel was away.
 
 mod fit;
 mod pending;
 mod program;
 mod resolve;
+mod route;
 mod schema;
 
 use std::cmp::Reverse;
@@ -25,6 +27,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::program::Program;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
+pub(crate) use self::route::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::obey::{Objection, require};
 use crate::rules::OFFER_MS;
@@ -67,7 +70,7 @@ pub enum Role {
     Active,
     /// It was active before, so a rollback needs it.
     Previous,
-    /// Actors may have state that no later module knows.
+    /// Actors may have state, or messages may be in flight, that no later module knows.
     Converter,
     /// It is installed, and waits for its release.
     Installed,
@@ -89,6 +92,8 @@ struct Kept {
     program: Arc<Program>,
     career: Career,
     role: Role,
+    /// A later release that can run every message that was written for this one.
+    heir: Option<ModuleTag>,
 }
 
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
@@ -98,6 +103,8 @@ pub(crate) struct Apps {
     careers: Table<Hash, Career>,
     /// By app: a release that is later than the active one, and that this kernel could not yet take.
     pending: Table<String, Release>,
+    /// For each released module that has been dropped, the one that is kept in its place.
+    heirs: Table<ModuleTag, ModuleTag>,
     /// Derived, as is all below. The latest release comes first.
     kept: Vec<Kept>,
     types: BTreeMap<String, TypeEntry>,
@@ -118,7 +125,9 @@ impl Apps {
         }
         let (types, has_migrations) = Default::default();
         let pending = Table::restore(Section::PendingReleases, saved)?;
-        let mut apps = Self { sandbox, modules, careers, pending, kept, types, has_migrations };
+        let heirs = Table::restore(Section::Heirs, saved)?;
+        let mut apps =
+            Self { sandbox, modules, careers, pending, heirs, kept, types, has_migrations };
         apps.derive();
         Ok(apps)
     }
@@ -164,6 +173,7 @@ impl Apps {
             (career.release, career.time) = (release.number, now);
         }
         self.careers.insert(release.module, career);
+        self.heirs.remove(&ModuleTag::of(release.module));
         self.derive();
         self.drop_overtaken_releases();
         Ok(is_news)
@@ -201,7 +211,9 @@ impl Apps {
                 && apps.of_app(kept.app()).any(|kept| kept.role == Role::Active)
         };
         while let Some(place) = self.kept.iter().position(|kept| is_spare(self, kept)) {
-            let hash = self.kept.remove(place).program.hash;
+            let dropped = self.kept.remove(place);
+            self.bequeath(&dropped);
+            let hash = dropped.program.hash;
             self.modules.remove(&hash);
             self.careers.remove(&hash);
             self.derive();
@@ -294,13 +306,24 @@ impl Apps {
                 _ => Role::Draining,
             };
         }
+        self.derive_routes();
+        for kept in self.kept.iter_mut().filter(|it| it.career.release > 0 && it.heir.is_none()) {
+            if let Role::Installed | Role::Draining = kept.role {
+                kept.role = Role::Converter;
+            }
+        }
     }
 }
 
 impl Kept {
-    /// Its career and role are yet to be derived.
+    /// Its career, role and heir are yet to be derived.
     fn new(program: Program) -> Self {
-        Self { program: Arc::new(program), career: Career::default(), role: Role::Installed }
+        Self {
+            program: Arc::new(program),
+            career: Career::default(),
+            role: Role::Installed,
+            heir: None,
+        }
     }
 
     fn app(&self) -> &str {
@@ -317,16 +340,19 @@ impl Part for Apps {
         self.modules.checkpoint(delta);
         self.careers.checkpoint(delta);
         self.pending.checkpoint(delta);
+        self.heirs.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
         // The sandbox keeps only compiled code, and a program follows from its module.
-        let Self { sandbox: _, modules, careers, pending, kept, types, has_migrations } = self;
+        let Self { sandbox: _, modules, careers, pending, heirs, kept, types, has_migrations } =
+            self;
         modules.list(listing);
         careers.list(listing);
         pending.list(listing);
-        for Kept { program, career, role } in kept {
-            listing.unsaved("one of Apps::kept", || (program.hash, career, role));
+        heirs.list(listing);
+        for Kept { program, career, role, heir } in kept {
+            listing.unsaved("one of Apps::kept", || (program.hash, career, role, heir));
         }
         types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));
         listing.unsaved("Apps::has_migrations", || has_migrations);

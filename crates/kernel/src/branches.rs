@@ -176,7 +176,7 @@ impl State {
             let Ok(target) = self.apps.resolve(None, to, ESCROW) else { continue };
             let (caller, envelope) =
                 (Caller::Actor(to), Envelope { to, method: ESCROW, argument: LOST });
-            let start = Start { caller, envelope, manner: Manner::OneWay, after_effects: false };
+            let start = Start::new(caller, envelope, Manner::OneWay);
             let letter = Letter { source: Source::Request(at), body: Body::Start(start) };
             let lane = Lane { to: target.vat, from: Sender::Clock };
             self.mail.post(Message::new(lane, &letter, &mut work.scratch));

@@ -54,6 +54,7 @@ pub(crate) enum Section {
     VatLimits = 25,
     Pauses = 26,
     PendingReleases = 27,
+    Heirs = 28,
     LargeValues = 30,
     Registry = 40,
     Feed = 50,

@@ -60,7 +60,7 @@ impl State {
         }
         let envelope = Envelope { to, method, argument };
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
-        let body = Body::Start(Start { caller, envelope, manner, after_effects: false });
+        let body = Body::Start(Start::new(caller, envelope, manner));
         let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
         work.needs.note(vat, &body);
         self.mail.post(Message::new(

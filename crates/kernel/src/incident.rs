@@ -6,6 +6,7 @@ use bytes::Bytes;
 use crank_abi::{Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::apps::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::keys::Owner;
 use crate::table::Table;
@@ -67,6 +68,20 @@ pub struct Incident {
     pub(crate) owner: Owner,
     /// From where repairs are sent.
     pub(crate) vat: VatId,
+    /// The module that `invocation` was written for, and that of each of `undos`.
+    pub(crate) written_for: ModuleTag,
+    pub(crate) undos_written_for: Vec<ModuleTag>,
+}
+
+impl Incident {
+    /// The module that a repair's call was written for. One that an operator has written is for the active one.
+    pub(crate) fn module_for(&self, kind: Kind, call: &Invocation) -> ModuleTag {
+        if kind == Kind::DeadLetter {
+            return self.written_for;
+        }
+        let mut undos = self.undos.iter().zip(&self.undos_written_for);
+        undos.find(|(undo, _)| *undo == call).map(|(_, tag)| *tag).unwrap_or_default()
+    }
 }
 
 /// One call that an operator had made, to mend an incident.
@@ -103,7 +118,7 @@ impl Incidents {
     }
 
     pub fn add_dead_letter(&mut self, mut incident: Incident) {
-        incident.undos = Vec::new();
+        (incident.undos, incident.undos_written_for) = Default::default();
         if let Some(invocation) = &mut incident.invocation
             && invocation.argument.len() > REMEDY_BYTES_MAX
         {

@@ -6,6 +6,7 @@
 use crank_abi::{CallId, Caller, Envelope, Failure, TimerId, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::apps::ModuleTag;
 use crate::encoding::{decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
@@ -77,6 +78,15 @@ pub(crate) struct Start<'a> {
     pub manner: Manner,
     /// It was forwarded by a handler that left effects, so it can no longer fail cleanly.
     pub after_effects: bool,
+    /// The module whose method its sender had in mind.
+    pub written_for: ModuleTag,
+}
+
+impl<'a> Start<'a> {
+    /// A message for the active module, which comes after no effects.
+    pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
+        Self { caller, envelope, manner, after_effects: false, written_for: ModuleTag::default() }
+    }
 }
 
 /// How a method comes to be run.

@@ -78,7 +78,8 @@ impl State {
         let (sender, calls) = calls_for(kind, &incident, remedy)?;
         let caller = Caller::Actor(sender.address());
         let vats = calls.iter().map(|call| {
-            let target = self.apps.resolve(Some(caller), call.actor.address(), &call.method);
+            let (module, to) = (incident.module_for(kind, call), call.actor.address());
+            let target = self.apps.resolve_for(module, Some(caller), to, &call.method);
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
@@ -86,8 +87,9 @@ impl State {
         for (to, invocation) in vats.into_iter().zip(calls) {
             let waiter = Waiter::Repair(number, incident.repairs.len() as u32);
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
-            let envelope = invocation.envelope();
-            let body = Body::Start(Start { caller, envelope, manner, after_effects: false });
+            let start = Start::new(caller, invocation.envelope(), manner);
+            let written_for = incident.module_for(kind, &invocation);
+            let body = Body::Start(Start { written_for, ..start });
             let letter = Letter { source: Source::Request(attempt), body };
             let lane = Lane { to, from: Sender::Vat(incident.vat) };
             self.mail.post(Message::new(lane, &letter, &mut work.scratch));

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Fault;
+use crate::apps::ModuleTag;
 use crate::effects::Effects;
 use crate::encoding::decode_own;
 use crate::message::Verdict;
@@ -54,6 +55,7 @@ impl Receiver {
 pub(crate) struct Undo {
     /// The encoded [`Envelope`].
     pub message: Stored,
+    pub written_for: ModuleTag,
     pub to: Receiver,
     pub condition: Condition,
 }

@@ -12,7 +12,7 @@ use crank_abi::{CallId, Caller, Failure};
 
 use crate::chain::Link;
 use crate::crank::Crank;
-use crate::message::{Handle, Manner, Verdict, Waiter};
+use crate::message::{Handle, Manner, Start, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::undo::Condition;
@@ -83,7 +83,8 @@ impl Crank<'_> {
             }
             task.calls.push(OpenCall::plain(id, Wait::LateReply));
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
-            let message = self.address(actor, undo.envelope()?, Manner::Call(handle), false);
+            let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
+            let message = self.address(Start { written_for: undo.written_for, ..start });
             self.fuel += EFFECT_FUEL;
             self.post(message)?;
         }
@@ -139,6 +140,12 @@ impl Crank<'_> {
             repairs: Vec::new(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,
+            written_for: start.map(|start| start.written_for).unwrap_or_default(),
+            undos_written_for: task
+                .iter()
+                .flat_map(|task| task.undos.list())
+                .map(|undo| undo.written_for)
+                .collect(),
         })
     }
 }

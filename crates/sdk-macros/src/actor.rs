@@ -229,6 +229,9 @@ fn description(method: &Method) -> TokenStream {
         }
     };
     let argument = method.argument.as_ref().map_or(quote!(()), |(_, argument)| quote!(#argument));
+    // A result that borrows, such as a `&str`, has no decoder.
+    let is_borrowed = quote!(#result).to_string().contains('&');
+    let result_schema = if is_borrowed { quote!(plain_schema) } else { quote!(schema) };
     quote! {
         __sdk::abi::Method {
             name: #name.into(),
@@ -237,7 +240,7 @@ fn description(method: &Method) -> TokenStream {
             access: __sdk::abi::Access::#access,
             grants: ::std::vec![#(#grants.into()),*],
             argument_schema: __sdk::schema::<#argument>(),
-            result_schema: __sdk::schema::<#result>(),
+            result_schema: __sdk::#result_schema::<#result>(),
         }
     }
 }

@@ -1,7 +1,6 @@
 //! What `#[actor]` implements, and the steps that its dispatcher is made of.
 
 use crank_abi::{ActorType, Ask, FailureKind};
-use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::call::Call;
@@ -123,9 +122,4 @@ pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
         // argument says nothing about ours.
         Err(error) => host::fail(FailureKind::Error, error.message()),
     }
-}
-
-/// A type's JSON Schema, as text.
-pub fn schema<T: JsonSchema>() -> String {
-    schemars::schema_for!(T).as_value().to_string()
 }

@@ -6,8 +6,8 @@ use std::ops::{Bound, RangeBounds};
 
 use schemars::JsonSchema;
 
-use crate::actor::schema;
 use crate::encoding::decode_stored;
+use crate::schema::{plain_schema, schema};
 use crate::{Data, Key, Scan, WriteKey, key, question, root};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
@@ -92,7 +92,7 @@ impl<K: JsonSchema, V: Data, N: MapName> Map<K, V, N> {
     /// Its part of the manifest.
     #[doc(hidden)]
     pub fn describe() -> crank_abi::Map {
-        let (key_schema, value_schema) = (schema::<K>(), schema::<V>());
+        let (key_schema, value_schema) = (plain_schema::<K>(), schema::<V>());
         crank_abi::Map { name: N::NAME.into(), key_schema, value_schema }
     }
 }

@@ -2,8 +2,8 @@
 
 use crank_abi::{Ask, Direction, FailureKind};
 
-use crate::actor::schema;
 use crate::encoding::{decode_stored, encode};
+use crate::schema::schema;
 use crate::{Data, Result, host};
 
 /// One change to the shape of an actor's root value, or of the values of one of its maps.

@@ -3,10 +3,10 @@
 //! *State* must have exactly the shape that it had, or a migration from that shape. Even a new optional
 //! field needs one: a task of the old code would read the value, write it back, and drop the field.
 //!
-//! A *method* must take all that it took and return nothing that it did not, since old callers go on:
-//! clients, waiting tasks, timers, and messages in flight.
+//! A *method* must take all that it took, and ignore none of it, and return nothing that it did not, since clients
+//! go on as they were. What actors have in flight is [routed](super::route) to a module that can stand in for theirs.
 
-use crank_abi::{ActorType, Manifest, Method};
+use crank_abi::{Access, ActorType, Manifest, Method};
 
 use super::program::places;
 use super::schema::{Demand, differences};
@@ -22,7 +22,7 @@ impl Apps {
         self.check_types(new).map_err(|why| Problem::new(Code::BadModule, why))?;
         let role = self.find(program.hash).map(|kept| kept.role);
         if let Ok(Role::Active | Role::Previous) = role {
-            // What came after it was checked against it, and is kept for the calls that it lacks.
+            // What came after it was checked against it, and is kept for the messages that it cannot run.
             return Ok(());
         }
         let mut found = Vec::new();
@@ -73,6 +73,23 @@ impl Apps {
         }
         Ok(())
     }
+}
+
+/// Whether a message that was written for one method may run on another. That one must admit the same callers, read
+/// the whole argument, and give a result that they can read, with every field that they know.
+///
+/// It is transitive, which lets a module's heir answer for it.
+pub(super) fn stands_in(method: &Method, wanted: &Method) -> bool {
+    let admits = match (&method.access, &wanted.access) {
+        (Access::Only(types), Access::Only(wanted)) => wanted.iter().all(|it| types.contains(it)),
+        (access, _) => !matches!(access, Access::Only(_)),
+    };
+    let agree = |old, new, demand| differences(old, new, demand).next().is_none();
+    method.kind == wanted.kind
+        && admits
+        && wanted.grants.iter().all(|app| method.grants.contains(app))
+        && agree(&wanted.argument_schema, &method.argument_schema, Demand::NoNarrower)
+        && agree(&wanted.result_schema, &method.result_schema, Demand::NoWiderAndWhole)
 }
 
 fn name_place(of: &ActorType, map: Option<&str>) -> String {

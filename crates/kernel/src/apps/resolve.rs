@@ -12,7 +12,8 @@ use crank_abi::{
 };
 
 use super::program::places;
-use super::{Apps, Program};
+use super::route::Detours;
+use super::{Apps, ModuleTag, Program};
 use crate::shape::Shape;
 use crate::{NAME_BYTES_MAX, Vat};
 
@@ -24,6 +25,7 @@ pub(super) struct TypeEntry {
     /// For methods that the active module lacks, which messages in flight and timers may still name.
     /// The latest release comes first.
     others: Vec<Arc<Program>>,
+    pub detours: Detours,
     /// For the root value and each map, the latest release that knows each shape.
     shapes: BTreeMap<Option<String>, Vec<Arc<Program>>>,
 }
@@ -37,15 +39,19 @@ pub(crate) struct Target<'a> {
 
 impl TypeEntry {
     pub fn new(app: &str, vats: VatRule) -> Self {
-        Self { app: app.into(), vats, active: None, others: Vec::new(), shapes: BTreeMap::new() }
+        let (active, others, detours, shapes) = Default::default();
+        Self { app: app.into(), vats, active, others, detours, shapes }
     }
 
     /// All that it holds, with each program as its hash.
     pub fn describe(&self) -> impl Debug {
-        let Self { app, vats, active, others, shapes } = self;
+        let Self { app, vats, active, others, detours, shapes } = self;
         let hashes = |all: &[Arc<Program>]| all.iter().map(|it| it.hash).collect::<Vec<_>>();
         let shapes: Vec<_> = shapes.iter().map(|(map, known)| (map, hashes(known))).collect();
-        (app, vats, hashes(active.as_slice()), hashes(others), shapes)
+        let detours = detours.iter().flat_map(|(tag, methods)| {
+            methods.iter().map(move |(method, program)| (tag, method, program.hash))
+        });
+        (app, vats, hashes(active.as_slice()), hashes(others), detours.collect::<Vec<_>>(), shapes)
     }
 
     pub fn add_runner(&mut self, program: &Arc<Program>, is_active: bool) {
@@ -113,6 +119,17 @@ impl Apps {
         actor: Address<'_>,
         name: &str,
     ) -> Result<Target<'_>, Failure> {
+        self.resolve_for(ModuleTag::default(), caller, actor, name)
+    }
+
+    /// The same for a message that may have been written for another module than the active one.
+    pub fn resolve_for(
+        &self,
+        written_for: ModuleTag,
+        caller: Option<Caller<'_>>,
+        actor: Address<'_>,
+        name: &str,
+    ) -> Result<Target<'_>, Failure> {
         let actor_type = actor.actor_type;
         if [actor_type, actor.id, name].iter().any(|name| name.len() > NAME_BYTES_MAX) {
             let message = format!("a type, id or method may have at most {NAME_BYTES_MAX} bytes");
@@ -120,7 +137,8 @@ impl Apps {
         }
         let entry = self.types.get(actor_type).ok_or_else(|| unknown_type(actor_type))?;
         let others = if let Some(Caller::Client(_)) = caller { &[] } else { &entry.others[..] };
-        let mut programs = entry.active.iter().chain(others).peekable();
+        let detour = self.detour(&entry.detours, written_for, name);
+        let mut programs = detour.into_iter().chain(&entry.active).chain(others).peekable();
         programs.peek().ok_or_else(|| unknown_type(actor_type))?;
         let (program, method) = programs
             .find_map(|program| {

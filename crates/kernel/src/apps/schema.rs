@@ -14,6 +14,8 @@ use serde_json::Value;
 const DEPTH_MAX: usize = 100;
 const STEPS_MAX: u32 = 100_000;
 
+/// The SDKs' keyword for the schema of a map's keys, where they are not just any text.
+const KEYS: &str = "x-keys";
 const ANNOTATIONS: [&str; 11] = [
     "$schema",
     "$id",
@@ -27,7 +29,8 @@ const ANNOTATIONS: [&str; 11] = [
     "deprecated",
     "format",
 ];
-const UNDERSTOOD: [&str; 16] = [
+const UNDERSTOOD: [&str; 17] = [
+    KEYS,
     "type",
     "const",
     "enum",
@@ -50,11 +53,13 @@ static ANYTHING: Value = Value::Bool(true);
 /// What is wanted of the new schema.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Demand {
-    /// It takes all that the old one did.
+    /// It takes all that the old one did, and ignores no property of it.
     NoNarrower,
     /// The old one takes all that it does.
     NoWider,
-    /// Both, and neither ignores a property of the other's.
+    /// That, and it names every property that the old one does.
+    NoWiderAndWhole,
+    /// Each takes all that the other does, and ignores no property of it.
     Same,
 }
 
@@ -64,14 +69,15 @@ pub(super) fn differences(old: &str, new: &str, demand: Demand) -> impl Iterator
     match [old, new].map(serde_json::from_str::<Value>) {
         _ if old == new => {}
         [Ok(old), Ok(new)] => {
-            for (old_writes, unless) in [(true, Demand::NoWider), (false, Demand::NoNarrower)] {
+            let directions: &[bool] = match demand {
+                Demand::NoNarrower => &[true],
+                Demand::NoWider | Demand::NoWiderAndWhole => &[false],
+                Demand::Same => &[true, false],
+            };
+            for &old_writes in directions {
                 let roots = if old_writes { [&old, &new] } else { [&new, &old] };
-                let is_strict = demand == Demand::Same;
-                let mut search =
-                    Search { roots, old_writes, is_strict, open: Vec::new(), steps: 0 };
-                if demand != unless {
-                    found.extend(search.compare(roots[0], roots[1], ""));
-                }
+                let mut search = Search { roots, old_writes, demand, open: Vec::new(), steps: 0 };
+                found.extend(search.compare(roots[0], roots[1], ""));
             }
         }
         _ => _ = found.insert(": a schema that is not JSON has changed".to_owned()),
@@ -83,7 +89,7 @@ struct Search<'a> {
     /// The writer's document and the reader's.
     roots: [&'a Value; 2],
     old_writes: bool,
-    is_strict: bool,
+    demand: Demand,
     /// The pairs under way. To meet one again is to have found no difference on the way round.
     open: Vec<[&'a Value; 2]>,
     steps: u32,
@@ -133,8 +139,8 @@ impl<'a> Search<'a> {
             }
         }
         let ([least, most], [floor, ceiling]) = (write.bounds(), read.bounds());
-        let would_round = read.is_f32() && !write.is_f32();
-        if read.kind.is_some() && (least < floor || most > ceiling || would_round) {
+        if read.kind.is_some() && (least < floor || most > ceiling || !read.has_format_for(&write))
+        {
             found.push(self.change(path, &write.describe(), &read.describe()));
         }
         match read.kind {
@@ -175,6 +181,11 @@ impl<'a> Search<'a> {
             (false, Some(_)) => "optional",
             (false, None) => "absent",
         };
+        let is_strict = matches!(self.demand, Demand::NoNarrower | Demand::Same);
+        if let Some(keys) = read.get(KEYS) {
+            let written = write.get(KEYS).unwrap_or(&ANYTHING);
+            found.extend(self.compare(written, keys, &format!("{path}.<key>")));
+        }
         let [written_rest, read_rest] = [write, read].map(|it| it.get("additionalProperties"));
         let named = [write, read].into_iter().filter_map(|it| it["properties"].as_object());
         let required = list(&read["required"]).iter().filter_map(Value::as_str);
@@ -182,9 +193,10 @@ impl<'a> Search<'a> {
         for name in names.collect::<BTreeSet<_>>() {
             let (path, written) = (format!("{path}.{name}"), property(write, name));
             let taken = property(read, name).or(read_rest);
-            let is_unwanted = taken.map_or(self.is_strict, |taken| *taken == false);
+            let is_unwanted = taken.map_or(is_strict, |taken| *taken == false);
             if (requires(read, name) && !requires(write, name))
                 || (written.is_some() && is_unwanted)
+                || (written.is_none() && self.demand == Demand::NoWiderAndWhole)
             {
                 found.push(self.change(&path, presence(write, name), presence(read, name)));
             } else if let (Some(written), Some(taken)) = (written.or(written_rest), taken) {
@@ -199,11 +211,14 @@ impl<'a> Search<'a> {
                 found.extend(self.compare(written, taken, &format!("{path}.*")));
             }
         }
+        let is_map = |it: &Value| it.get("patternProperties").is_some();
         match (written_rest.filter(|rest| **rest != false), read_rest) {
             (Some(written), Some(taken)) => {
                 found.extend(self.compare(written, taken, &format!("{path}.*")))
             }
-            (Some(_), None) if self.is_strict => found.push(self.change(path, "a map", "a record")),
+            (rest, None) if is_strict && (rest.is_some() || is_map(write)) && !is_map(read) => {
+                found.push(self.change(path, "a map", "a record"));
+            }
             _ => {}
         }
     }
@@ -259,6 +274,19 @@ impl Case<'_> {
         is_kind && self.constant.is_none_or(|constant| Some(constant) == write.constant)
     }
 
+    /// A format can say more than bounds do: which strings parse, and which numbers are kept exactly.
+    fn has_format_for(&self, write: &Self) -> bool {
+        let (format, [least, most]) = (&self.schema["format"], write.bounds());
+        let exact = 1 << if self.is_f32() { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
+        match (self.kind, write.kind) {
+            (Some("string"), _) => format.is_null() || *format == write.schema["format"],
+            (Some("number"), Some("integer")) => -exact <= least && most <= exact,
+            (Some("number"), _) => !self.is_f32() || write.is_f32(),
+            // The bounds of both end at the greatest `i128`.
+            _ => !(*format == "int128" && write.schema["format"] == "uint128"),
+        }
+    }
+
     fn is_f32(&self) -> bool {
         self.kind == Some("number") && self.schema["format"] == "float"
     }
@@ -301,9 +329,11 @@ impl Case<'_> {
 
     fn describe(&self) -> String {
         let (kind, [least, most]) = (self.kind.unwrap_or("anything"), self.bounds());
+        let format = self.schema["format"].as_str().unwrap_or_default();
         match self.constant {
             Some(constant) => constant.to_string(),
             None if self.is_f32() => "number (32 bits)".to_owned(),
+            None if kind == "string" && !format.is_empty() => format!("string ({format})"),
             None if most < i128::MAX => format!("{kind} ({least} to {most})"),
             None if least > 0 => format!("{kind} (from {least})"),
             None => kind.to_owned(),

@@ -8,10 +8,10 @@ use super::account::Account;
 use super::message::Message;
 use super::status::Status;
 use super::store::Store;
-use crate::actor::schema;
 use crate::cbor::Integers;
 use crate::encoding::{decode_stored, encode};
 use crate::question::{self, Question, Tag};
+use crate::schema::schema;
 use crate::{Data, Scan, crank, host, key};
 
 /// The method through which the parts of an actor talk.

@@ -19,7 +19,12 @@ fn what_is_wider_may_be_an_argument_but_neither_a_result_nor_state() {
     for (narrow, wide) in [
         (integer("uint32"), integer("uint64")),
         (integer("uint32"), integer("int64")),
-        (integer("int64"), number.clone()),
+        (integer("int32"), number.clone()),
+        (json!({"type": "string", "format": "uuid"}), text.clone()),
+        (
+            json!({"type": "object", "x-keys": integer("uint16")}),
+            json!({"type": "object", "x-keys": integer("uint64")}),
+        ),
         (json!({"type": "number", "format": "float"}), number.clone()),
         (text.clone(), json!({"type": ["string", "null"]})),
         (text.clone(), json!(true)),
@@ -28,7 +33,6 @@ fn what_is_wider_may_be_an_argument_but_neither_a_result_nor_state() {
         (json!({"type": "string", "pattern": "^a"}), text.clone()),
         (json!({"oneOf": [tagged("a")]}), json!({"oneOf": [tagged("b"), tagged("a")]})),
         (record(json!({"a": text}), &["a"]), record(json!({"a": text}), &[])),
-        (record(json!({"a": text}), &["a"]), record(json!({}), &[])),
         (pair(integer("int8")), pair(integer("int16"))),
         (json!({"type": "array", "items": text}), json!({"type": "array"})),
         (
@@ -45,6 +49,31 @@ fn what_is_wider_may_be_an_argument_but_neither_a_result_nor_state() {
             "{narrow} {wide}"
         );
     }
+}
+
+#[test]
+fn an_argument_may_lose_neither_a_property_nor_digits() {
+    let integer = |format| json!({"type": "integer", "format": format});
+    let (fee, empty) = (json!({"fee": integer("int8")}), record(json!({}), &[]));
+    let numbered = json!({"type": "object", "patternProperties": {"^1$": true}});
+    for (old, new) in [
+        (record(fee.clone(), &["fee"]), empty.clone()),
+        (record(fee, &[]), empty.clone()),
+        (json!({"type": "object", "additionalProperties": true}), empty.clone()),
+        (numbered, empty),
+        (integer("int64"), json!({"type": "number"})),
+        (json!({"type": "integer", "format": "uint128", "minimum": 0}), integer("int128")),
+    ] {
+        assert!(!found(&old, &new, NoNarrower).is_empty(), "{old} {new}");
+    }
+}
+
+/// A later version could bring it back as something else, which an old caller could not read.
+#[test]
+fn a_result_that_has_lost_a_property_is_not_whole() {
+    let (old, new) = (record(json!({"fee": {"type": "string"}}), &[]), record(json!({}), &[]));
+    assert!(found(&old, &new, NoWider).is_empty() && found(&new, &old, NoWiderAndWhole).is_empty());
+    assert_eq!(found(&old, &new, NoWiderAndWhole), [" at .fee: was optional, is now absent"]);
 }
 
 #[test]

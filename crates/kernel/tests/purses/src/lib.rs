@@ -2,6 +2,7 @@
 //!
 //! They share a module, to be built once. A test picks one by changing a byte of the file.
 
+mod fees;
 mod first;
 mod others;
 mod second;
@@ -38,6 +39,17 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'3' => ("3", Registered::of::<third::Purse>()),
         b'4' => ("4", Registered::of::<others::skewed::Purse>()),
         b'5' => ("5", Registered::of::<others::opened::Purse>()),
+        b'a' => ("plain", Registered::of::<fees::plain::Purse>()),
+        b'b' => ("with_fee", Registered::of::<fees::with_fee::Purse>()),
+        b'c' => ("polite", Registered::of::<fees::polite::Purse>()),
+        b'd' => ("renamed", Registered::of::<fees::renamed::Purse>()),
+        b'e' => ("retiring", Registered::of::<fees::retiring::Purse>()),
+        b'f' => ("closed", Registered::of::<fees::closed::Purse>()),
+        b'g' => ("wide_keys", Registered::of::<fees::wide_keys::Purse>()),
+        b'h' => ("narrow_keys", Registered::of::<fees::narrow_keys::Purse>()),
+        b'i' => ("text", Registered::of::<fees::text::Purse>()),
+        b'j' => ("host", Registered::of::<fees::host::Purse>()),
+        b'k' => ("socket", Registered::of::<fees::socket::Purse>()),
         _ => ("misfit", Registered::of::<Misfit>()),
     };
     run("purses", version, &[purse], entry_length)

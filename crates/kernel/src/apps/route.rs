@@ -1,0 +1,111 @@
+//! Which module runs a message that was written for another.
+//!
+//! A message, a timer, an undo or a dead letter can wait for any length of time, on any kernel, while its app is
+//! upgraded and rolled back. So each names the module that it was *written for*. It runs on the latest release
+//! whose method [can stand in](super::fit::stands_in) for that module's. That is usually the active one, and at
+//! worst the module itself.
+//!
+//! No kernel knows what the others still have in flight. So a module is dropped only once a later release can
+//! stand in for all its methods. That release is its *heir*, and takes over the messages that name it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crank_abi::{Address, Manifest, Method};
+use serde::{Deserialize, Serialize};
+
+use super::fit::stands_in;
+use super::{Apps, Kept, Program};
+use crate::Hash;
+
+/// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ModuleTag([u8; 8]);
+
+impl ModuleTag {
+    pub fn of(module: Hash) -> Self {
+        Self(*module.0.first_chunk().expect("a hash is longer than a tag"))
+    }
+}
+
+/// By the module that a message was written for and its method: the module that must run it, where that is not
+/// the latest to have the method.
+pub(super) type Detours = BTreeMap<ModuleTag, BTreeMap<String, Arc<Program>>>;
+
+impl Apps {
+    /// What a message from a module's code is written for. To another app, that is the module now active.
+    pub fn written_for(&self, sender: &Program, to: Address<'_>) -> ModuleTag {
+        match sender.manifest.actor_type(to.actor_type) {
+            Some(_) => ModuleTag::of(sender.hash),
+            None => {
+                self.active_for(to.actor_type).map(|it| ModuleTag::of(it.hash)).unwrap_or_default()
+            }
+        }
+    }
+
+    /// The module that must run a message, if that is not the latest to have its method.
+    pub(super) fn detour<'a>(
+        &self,
+        detours: &'a Detours,
+        written_for: ModuleTag,
+        method: &str,
+    ) -> Option<&'a Arc<Program>> {
+        if detours.is_empty() {
+            return None;
+        }
+        detours.get(self.heirs.get(&written_for).unwrap_or(&written_for))?.get(method)
+    }
+
+    /// Hands the messages of a module that is being dropped to its heir, with those that it had inherited.
+    pub(super) fn bequeath(&mut self, dropped: &Kept) {
+        let (Some(heir), tag) = (dropped.heir, ModuleTag::of(dropped.program.hash)) else { return };
+        let inherited = self.heirs.range(..).filter(|(_, owner)| **owner == tag);
+        for tag in inherited.map(|(tag, _)| *tag).chain([tag]).collect::<Vec<_>>() {
+            self.heirs.insert(tag, heir);
+        }
+    }
+
+    /// Works out each released module's heir, and the detours of its messages.
+    pub(super) fn derive_routes(&mut self) {
+        for place in 0..self.kept.len() {
+            let (later, rest) = self.kept.split_at_mut(place);
+            let kept = &mut rest[0];
+            kept.heir = None;
+            if kept.career.release == 0 {
+                continue;
+            }
+            let (own, tag) = (&kept.program, ModuleTag::of(kept.program.hash));
+            let later =
+                || later.iter().filter(|it| it.app() == own.manifest.name).map(|it| &it.program);
+            for (actor_type, method) in methods(&own.manifest) {
+                let mut runners = later().filter(|it| find(it, actor_type, method).is_some());
+                if runners.next().is_some_and(|latest| !can_run(latest, actor_type, method)) {
+                    let runner = runners.find(|it| can_run(it, actor_type, method)).unwrap_or(own);
+                    let entry = self.types.get_mut(actor_type).expect("each type has its entry");
+                    entry
+                        .detours
+                        .entry(tag)
+                        .or_default()
+                        .insert(method.name.clone(), runner.clone());
+                }
+            }
+            // The earliest asks least of the modules after it.
+            let heir = later()
+                .rfind(|it| methods(&own.manifest).all(|(of, method)| can_run(it, of, method)));
+            kept.heir = heir.map(|it| ModuleTag::of(it.hash));
+        }
+    }
+}
+
+/// Each method, with its type's name.
+fn methods(manifest: &Manifest) -> impl Iterator<Item = (&str, &Method)> {
+    manifest.types.iter().flat_map(|of| of.methods.iter().map(|method| (&*of.name, method)))
+}
+
+fn find<'a>(program: &'a Program, actor_type: &str, like: &Method) -> Option<&'a Method> {
+    program.manifest.actor_type(actor_type)?.method(&like.name)
+}
+
+fn can_run(program: &Program, actor_type: &str, wanted: &Method) -> bool {
+    find(program, actor_type, wanted).is_some_and(|own| stands_in(own, wanted))
+}

@@ -1,0 +1,226 @@
+//! A type's JSON Schema, with what the deploy check needs and `schemars` leaves out.
+//!
+//! `schemars` gives a map the same schema whether its keys are `u16` or `u64`, and a `SocketAddr` that of any string.
+//! The type's decoder knows better. So it is given a value with a fraction in the place of each key and each
+//! string, and its complaint says what it expects there. That sees through aliases and wrappers alike.
+
+use std::collections::BTreeSet;
+
+use schemars::JsonSchema;
+use serde_json::{Value, json};
+
+use crate::encoding::{Data, decode, encode};
+
+/// The first bytes of CBOR's arrays and maps whose length is in the next four.
+const ARRAY: u8 = 0x9a;
+const MAP: u8 = 0xba;
+/// Samples of types that hold themselves are cut off here.
+const DEPTH_MAX: u32 = 16;
+
+/// A type's JSON Schema, as text.
+pub fn schema<T: Data>() -> String {
+    let complain = |bytes: &[u8]| decode::<T>(bytes).err().map(|error| error.to_string());
+    refine(schemars::schema_for!(T).to_value(), complain)
+}
+
+/// The same as `schemars` gives it, for a type that has no decoder.
+pub fn plain_schema<T: JsonSchema>() -> String {
+    schemars::schema_for!(T).as_value().to_string()
+}
+
+fn refine(mut root: Value, complain: fn(&[u8]) -> Option<String>) -> String {
+    let mut probe = Probe { root: &root, complain, seen: BTreeSet::new(), notes: Vec::new() };
+    probe.visit(String::new(), &[]);
+    for (pointer, keyword, note) in probe.notes {
+        root.pointer_mut(&pointer).expect("it was just visited")[keyword] = note;
+    }
+    root.to_string()
+}
+
+struct Probe<'a> {
+    root: &'a Value,
+    complain: fn(&[u8]) -> Option<String>,
+    /// The parts of the schema that have been visited, by their JSON pointers.
+    seen: BTreeSet<String>,
+    /// The keywords to add, each with its part's pointer.
+    notes: Vec<(String, &'static str, Value)>,
+}
+
+impl Probe<'_> {
+    /// `path` is the start of a value, which ends with one of this part.
+    fn visit(&mut self, pointer: String, path: &[u8]) {
+        let Some(schema) = self.root.pointer(&pointer) else { return };
+        if !self.seen.insert(pointer.clone()) {
+            return;
+        }
+        if let Some(target) = reference(schema) {
+            self.visit(target.into(), path);
+        }
+        for union in ["anyOf", "oneOf", "allOf"] {
+            for place in 0..list(&schema[union]).len() {
+                self.visit(format!("{pointer}/{union}/{place}"), path);
+            }
+        }
+        let is_described =
+            ["format", "const", "enum", "maxLength"].iter().any(|it| schema.get(it).is_some());
+        if kinds(schema).iter().any(|kind| kind == "string")
+            && !is_described
+            && let Some(expected) = self.expected(&[path, &encode(&0.5)])
+        {
+            self.notes.push((pointer.clone(), "format", expected.into()));
+        }
+        self.visit_members(&pointer, schema, path);
+
+        let mut earlier = Vec::new();
+        for (place, item) in list(&schema["prefixItems"]).iter().enumerate() {
+            let path = [path, &head(ARRAY, place + 1), &earlier].concat();
+            self.visit(format!("{pointer}/prefixItems/{place}"), &path);
+            earlier.extend(encode(&self.sample(item, 0)));
+        }
+        self.visit(format!("{pointer}/items"), &[path, &head(ARRAY, 1)].concat());
+    }
+
+    fn visit_members(&mut self, pointer: &str, schema: &Value, path: &[u8]) {
+        let members = |keyword| schema[keyword].as_object().into_iter().flatten();
+        // An enum's tag must come with whichever member is tried.
+        let tags = members("properties").filter_map(|(name, it)| Some((name, it.get("const")?)));
+        let tags: Vec<_> = tags.map(|(name, tag)| [encode(name), encode(tag)].concat()).collect();
+        let path = [path, &head(MAP, tags.len() + 1), &tags.concat()].concat();
+
+        let has_rest = schema.get("additionalProperties").is_some_and(|rest| *rest != false);
+        if (has_rest || schema.get("patternProperties").is_some())
+            && let Some(expected) = self.expected(&[&path, &encode(&0.5), &encode(&())])
+        {
+            self.notes.push((pointer.into(), "x-keys", key_schema(&expected)));
+        }
+        let mut visit = |part: String, key: &str| {
+            self.visit(format!("{pointer}/{part}"), &[&path[..], &encode(key)].concat());
+        };
+        let escape = |name: &str| name.replace('~', "~0").replace('/', "~1");
+        members("properties")
+            .for_each(|(name, _)| visit(format!("properties/{}", escape(name)), name));
+        members("patternProperties")
+            .for_each(|(it, _)| visit(format!("patternProperties/{}", escape(it)), "1"));
+        visit("additionalProperties".into(), "1");
+    }
+
+    /// What the decoder wants in place of the fraction in a value, if it says so and any string will not do.
+    fn expected(&self, parts: &[&[u8]]) -> Option<String> {
+        let complaint = (self.complain)(&parts.concat()).filter(|it| it.contains("floating"))?;
+        let (_, rest) = complaint.rsplit_once("expected ")?;
+        let expected = rest.split_once(", found").map_or(rest, |(expected, _)| expected);
+        // The names of an author's own types must make no difference.
+        let is_plain = expected == "a string"
+            || expected.starts_with("enum ")
+            || expected.ends_with(" identifier");
+        (!is_plain).then(|| expected.to_owned())
+    }
+
+    /// A value that a schema probably takes.
+    fn sample(&self, schema: &Value, depth: u32) -> Value {
+        if depth == DEPTH_MAX {
+            return Value::Null;
+        }
+        let sample = |schema| self.sample(schema, depth + 1);
+        let target = reference(schema).and_then(|target| self.root.pointer(target));
+        if let Some(other) = target.or(list(&schema["anyOf"]).last()).or(schema["oneOf"].get(0)) {
+            return sample(other);
+        }
+        if let Some(constant) = schema.get("const").or(schema["enum"].get(0)) {
+            return constant.clone();
+        }
+        match kinds(schema).last().and_then(Value::as_str) {
+            Some("boolean") => json!(false),
+            Some("integer" | "number") => json!(1),
+            Some("string") => json!("1"),
+            Some("array") => list(&schema["prefixItems"]).iter().map(sample).collect(),
+            Some("object") => {
+                let names = list(&schema["required"]).iter().filter_map(Value::as_str);
+                names.map(|name| (name, sample(&schema["properties"][name]))).collect()
+            }
+            _ => Value::Null,
+        }
+    }
+}
+
+fn key_schema(expected: &str) -> Value {
+    match expected.split_at_checked(1).filter(|(_, bits)| bits.parse::<u8>().is_ok()) {
+        Some(("u", bits)) => {
+            json!({"type": "integer", "format": format!("uint{bits}"), "minimum": 0})
+        }
+        Some(("i", bits)) => json!({"type": "integer", "format": format!("int{bits}")}),
+        _ => json!({"type": "string", "format": expected}),
+    }
+}
+
+fn head(first: u8, length: usize) -> Vec<u8> {
+    [&[first][..], &(length as u32).to_be_bytes()].concat()
+}
+
+fn reference(schema: &Value) -> Option<&str> {
+    schema["$ref"].as_str()?.strip_prefix('#')
+}
+
+fn kinds(schema: &Value) -> &[Value] {
+    schema["type"].as_array().map_or(std::slice::from_ref(&schema["type"]), |all| all)
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], |all| all)
+}
+
+#[cfg(test)]
+#[allow(dead_code, reason = "only the schemas matter")]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::net::SocketAddr;
+
+    use schemars::JsonSchema;
+    use serde::{Deserialize, Serialize};
+
+    use super::{plain_schema, schema};
+
+    #[derive(Serialize, Deserialize, JsonSchema, PartialEq, Eq, PartialOrd, Ord)]
+    struct Id(u16);
+
+    type ById = BTreeMap<Id, bool>;
+
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    struct Tree {
+        below: Vec<Tree>,
+        marks: Option<ById>,
+    }
+
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    enum Shape {
+        Empty,
+        Pair(String, ById),
+    }
+
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    #[serde(tag = "kind")]
+    enum Tagged {
+        Peer { name: String, address: SocketAddr },
+    }
+
+    #[test]
+    fn the_range_of_a_maps_keys_is_found_wherever_the_map_is() {
+        for schema in [
+            schema::<ById>(),
+            schema::<Tree>(),
+            schema::<Vec<Shape>>(),
+            schema::<(Shape, u8, ById)>(),
+            schema::<BTreeMap<i64, BTreeMap<String, ById>>>(),
+        ] {
+            assert!(schema.contains(r#""x-keys":{"format":"uint16""#), "{schema}");
+        }
+    }
+
+    #[test]
+    fn a_string_that_must_parse_is_told_from_any_other() {
+        assert_eq!(schema::<Tagged>().matches(r#""format":"socket address""#).count(), 1);
+        assert!(schema::<BTreeMap<SocketAddr, u8>>().contains("socket address"));
+        type Plain = (String, BTreeMap<String, String>);
+        assert_eq!(schema::<Plain>(), plain_schema::<Plain>());
+    }
+}

@@ -1,0 +1,24 @@
+# An upgrade could narrow a string
+
+Reproduction: `upgrade-narrows-string`
+
+## How it showed
+
+A field went from `String` to `IpAddr` with no migration, and an actor whose value did not parse could no longer be read.
+
+## Cause
+
+The check took a string's `format` for a comment. Some types, such as `SocketAddr`, have no format at all.
+
+## Fix
+
+A reader that has a format takes only strings of that format. Where a schema has none, the Rust SDK [asks the decoder](upgrade-narrows-map-keys.md) what it expects, and makes that the format.
+A check that an author's own code makes on a `String`, as with `try_from`, is a change of meaning, which no schema shows.
+
+## Test
+
+`in_flight::a_module_that_would_misread_what_was_written_before_it_is_refused`, `apps::schema::tests`, and `schema::tests` in the SDK. The first failed without the fix, at an earlier case.
+
+## Cost
+
+Such upgrades are refused unless they have a migration.
