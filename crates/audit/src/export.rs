@@ -47,6 +47,12 @@ pub enum ExportError {
          so its segments may have been given up; export again once one has loaded"
     )]
     Unconfirmed(KernelId),
+    /// They contradict each other, and no more of them say one thing than another.
+    #[error(
+        "the reachable replicas of kernel {0} differ on its history at batch {1}, and none has a \
+         majority; export again once more of them answer"
+    )]
+    Disputed(KernelId, BatchIndex),
     /// The destination holds an export that this one does not continue.
     #[error("the destination holds a history that kernel {0}'s does not continue; choose another")]
     Occupied(KernelId),

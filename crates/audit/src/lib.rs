@@ -37,6 +37,7 @@ mod keyring;
 mod legend;
 mod listing;
 mod live;
+mod majority;
 mod progress;
 mod reading;
 mod receipts;

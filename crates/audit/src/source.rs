@@ -18,6 +18,7 @@ use crank_storage::segment::{Segment, Span};
 use crank_storage::{Inventory, SharedStore, Statement, Summary};
 use rayon::prelude::*;
 
+use crate::majority::without_outvoted;
 use crate::{Endorsement, ExportError};
 
 /// A leader sends its tail every five rounds of a second or more, and it may take as long to replace a leader.
@@ -75,13 +76,16 @@ impl<'a> Source<'a> {
         let (inventories, segments, tails, has_lost_tail, digests, end) = Default::default();
         let mut source =
             Self { origin, kernel, inventories, segments, tails, has_lost_tail, digests, end };
-        let mut reason = "it has none".to_owned();
+        let (mut answers, mut reason) = (Vec::new(), "it has none".to_owned());
         for node in origin.replicas(kernel) {
             let bytes = origin.inventory(node, kernel);
             match bytes.and_then(|bytes| Inventory::decode(&bytes).map_err(io::Error::other)) {
-                Ok(inventory) => source.add(node, inventory),
+                Ok(inventory) => answers.push((node, inventory)),
                 Err(error) => reason = format!("node {node}: {error}"),
             }
+        }
+        for (node, inventory) in without_outvoted(kernel, answers)? {
+            source.add(node, inventory);
         }
         if source.inventories.is_empty() {
             return Err(ExportError::Unreachable(kernel, reason));

@@ -69,7 +69,8 @@ impl Nodes {
                 store.put(&segment.span().name(), segment.encode()).unwrap();
                 // An export takes segments for history only as far as a checkpoint confirms them.
                 let mut manifest = Manifest::genesis(id);
-                manifest.checkpoint = Checkpoint { batch: summary.batch, root };
+                manifest.checkpoint =
+                    Checkpoint { batch: summary.batch, root, history: summary.fingerprint() };
                 manifest.summary = summary.clone();
                 store.put(MANIFEST, manifest.encode()).unwrap();
             }

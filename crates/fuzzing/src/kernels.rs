@@ -66,7 +66,7 @@ pub fn run(choices: &mut Unstructured<'_>) -> Result<()> {
         let mut batch =
             Batch { time, fuel: *choices.choose(&[FUEL_MAX, 1, 0])?, inputs, ..Batch::default() };
         if choices.ratio(1, 8)? {
-            batch = Batch::decode(&bend::bytes(&batch.encode(), choices)?.into()).unwrap_or(batch);
+            batch = bend::value(batch, choices)?;
             batch.fuel = batch.fuel.min(FUEL_MAX);
         }
 

@@ -182,7 +182,7 @@ impl World {
                         events.extend(handled.reports.into_iter().map(event));
                     }
                     Effect::Reply(..) | Effect::Remark(..) => {}
-                    Effect::CallOut(_) | Effect::HangUp(_) => {}
+                    Effect::CallOut(_) | Effect::HangUp(_) | Effect::Read(..) => {}
                 }
             }
             if events.is_empty() {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::{append, decode_own};
 use crate::rules::FORMAT;
@@ -265,25 +266,43 @@ impl Settings {
 
 impl Batch {
     /// The bytes that the log and the history hold.
+    ///
+    /// They end in a checksum, which goes with them from the leader's memory to the last export. The chain hash
+    /// cannot do its work: it leaves a field out, and says nothing of the bytes once they have been run.
     pub fn encode(&self) -> Bytes {
         let mut bytes = vec![FORMAT];
         append(&mut bytes, self);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.into()
+    }
+
+    /// Whether an encoded batch is still as it was encoded.
+    pub fn is_intact(bytes: &[u8]) -> bool {
+        bytes.is_empty() || Self::checked(bytes).is_some()
+    }
+
+    fn checked(bytes: &[u8]) -> Option<&[u8]> {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        (xxh3_64(content).to_le_bytes() == *checksum).then_some(content)
     }
 
     /// The members that an encoded batch names, if it does.
     pub fn members_in(bytes: &[u8]) -> Option<Members> {
-        postcard::take_from_bytes::<Option<Members>>(bytes.get(1..)?).ok()?.0
+        let (members, _) = postcard::take_from_bytes::<Option<Members>>(bytes.get(1..)?).ok()?;
+        members.filter(|_| Self::is_intact(bytes))
     }
 
     /// The reverse of [`encode`](Self::encode). No bytes at all are the default batch.
     pub fn decode(bytes: &Bytes) -> Result<Self, Fault> {
-        match bytes.split_first() {
-            None => Ok(Self::default()),
+        if bytes.is_empty() {
+            return Ok(Self::default());
+        }
+        match Self::checked(bytes).and_then(<[u8]>::split_first) {
             Some((&FORMAT, batch)) => decode_own(batch),
             Some((format, _)) => Err(Fault::Damaged(format!(
                 "a batch is in format {format}, and this build reads only format {FORMAT}"
             ))),
+            None => Err(Fault::Damaged("a batch does not match its checksum".into())),
         }
     }
 }

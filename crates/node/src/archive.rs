@@ -7,7 +7,7 @@
 //! ```text
 //! Load ──▶ Loaded          at the start, and whenever the replica must begin again
 //! Seal ──▶ Sealed          a checkpoint's root is computed, but only this replica stands behind it
-//! Keep ──▶ Kept            a majority computed the same root: now it is written, and may be shared
+//! Keep ──▶ Kept            a majority has the same root and history: now it is written, and may be shared
 //! ```
 
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub enum Order {
         /// The batches since then. All have passed the gate.
         batches: Vec<Recorded>,
     },
-    /// A majority computed the same root for this sealed checkpoint. Earlier ones may go.
+    /// A majority computed the same root and history for this sealed checkpoint. Earlier ones may go.
     Keep(BatchIndex),
     /// Say if the checkpoint that is kept on this disk is later than the given batch.
     LookBeyond(BatchIndex),
@@ -100,6 +100,8 @@ pub struct Checkpoint {
     pub batch: BatchIndex,
     /// The root of its records.
     pub root: Hash,
+    /// Stands for every byte of the history that led to it. A majority must agree on this as on the root.
+    pub history: Hash,
 }
 
 /// A batch as the history holds it.

@@ -1,6 +1,6 @@
 //! What a node wants done.
 
-use crank_kernel::KernelId;
+use crank_kernel::{BatchIndex, KernelId};
 
 use crate::{Message, NodeId, Outbound, Remark, Reply, Run, Ticket, Write, archive};
 
@@ -17,6 +17,8 @@ pub enum Effect {
     Reply(Ticket, Reply),
     /// Write to the log, in order, then report [`Event::Written`](crate::Event::Written).
     Write(Write),
+    /// Read this entry back from the log, and report [`Event::Read`](crate::Event::Read) if it is there.
+    Read(KernelId, BatchIndex),
     /// [Perform](Run::perform) this on any thread, then report [`Event::Ran`](crate::Event::Ran).
     Run(Run),
     /// Pass this to the kernel's archive, in order.

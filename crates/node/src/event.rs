@@ -5,7 +5,7 @@ use std::time::Duration;
 use crank_kernel::{Fetched, KernelId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, NodeId, Operation, Ran, Ticket, Wanted, WriteId, archive};
+use crate::{Entry, Message, NodeId, Operation, Ran, Ticket, Wanted, WriteId, archive};
 
 /// One thing for [`Node::handle`](crate::Node::handle).
 #[derive(Debug)]
@@ -29,6 +29,8 @@ pub enum Event {
     PeerLost(NodeId),
     /// This [`Write`](crate::Write), and all before it, are on disk and synced.
     Written(WriteId),
+    /// An entry was read back from the log.
+    Read(KernelId, Entry),
     /// The disk has run short of room, or has room again.
     DiskFull(bool),
     /// A [`Run`](crate::Run) was performed.
@@ -63,4 +65,17 @@ pub enum Intervention {
     Diverge,
     /// As a drill, panic in its kernel's next run.
     Panic,
+    /// As a drill, flip a bit in its memory of the log.
+    Flip(Flip),
+}
+
+/// Which bit a drill flips.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flip {
+    /// In which batch, counting back from the last, which is 0.
+    pub back: u16,
+    /// Whether in that batch's hash, and not in its bytes.
+    pub in_hash: bool,
+    /// Which bit. The count wraps around.
+    pub bit: u32,
 }

@@ -37,7 +37,7 @@ pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};
 pub use config::{Config, Limits, Timing};
 pub use crank_kernel::{Members, NodeId};
 pub use effect::Effect;
-pub use event::{Event, Intervention};
+pub use event::{Event, Flip, Intervention};
 pub use histogram::Histogram;
 pub use id::{Instant, Now, Position};
 pub use log::{Entry, SavedLog, Write, WriteId};

@@ -1,7 +1,7 @@
 //! What a node asks of the log on its disk.
 //!
 //! The node reads its logs once, when it starts, and from then on keeps in memory all that is in
-//! them. Checkpoints keep that small.
+//! them. Checkpoints keep that small. It reads an entry again only if the copy in memory is damaged.
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};

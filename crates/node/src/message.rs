@@ -12,7 +12,7 @@ use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
 use crate::lag::Lag;
 use crate::routes::Leader;
-use crate::{Members, Operation, Position, Reply, rejoin};
+use crate::{Entry, Members, Operation, Position, Reply, rejoin};
 
 /// The version of everything that passes between nodes. Nodes of different versions refuse each other.
 ///
@@ -71,6 +71,10 @@ pub(crate) enum Speech {
     },
     /// Nothing but the reading that comes with it, to one whose own was far behind.
     LookAtTheTime,
+    /// The speaker's copy of this entry is damaged.
+    WantEntry(Position),
+    /// The answer, from a peer whose copy is intact.
+    Entry(Entry),
 }
 
 /// What a replica's clocks say.
@@ -251,6 +255,9 @@ impl fmt::Display for Message {
             }
             Body::Group { speech: Speech::Verdict(said), .. } => {
                 write!(out, "Verdict for {}, released {}", said.hashes.last(), said.released)
+            }
+            Body::Group { speech: Speech::Entry(entry), .. } => {
+                write!(out, "Entry {}", entry.position.index)
             }
             Body::Group { speech, .. } => write!(out, "{speech:?}"),
             Body::Archive(bytes) => write!(out, "Archive, {} bytes", bytes.len()),

@@ -93,6 +93,9 @@ impl Node {
                     self.with(kernel, |replica, cx| replica.written(cx, id));
                 }
             }
+            Event::Read(kernel, entry) => {
+                self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
+            }
             Event::DiskFull(full) => self.cx.disk_full = full,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
             Event::Fetched { kernel, term, fetched } => {
@@ -181,9 +184,9 @@ impl Node {
     }
 
     /// The batches that have passed the gate here since the newest kept checkpoint. With the history
-    /// that the archive holds by then, they make up all there is so far.
-    pub fn tail(&self, kernel: KernelId) -> Vec<Recorded> {
-        self.replicas.get(&kernel).map(Replica::tail).unwrap_or_default()
+    /// that the archive holds by then, they make up all there is so far. Nothing, if some are damaged in memory.
+    pub fn tail(&self, kernel: KernelId) -> Option<Vec<Recorded>> {
+        self.replicas.get(&kernel).map_or(Some(Vec::new()), Replica::tail)
     }
 
     fn keep_time(&mut self) {

@@ -68,6 +68,10 @@ pub enum Remark {
     RolledBack(BatchIndex),
     #[error("must load its kernel again: {0}")]
     ArchiveBroken(String),
+    #[error(
+        "found {0} damaged in memory, and will load its kernel again; test this machine's memory"
+    )]
+    MemoryDamaged(String),
     #[error("halted: {0}")]
     Halted(String),
     #[error("halted before the restart, and stays so until it is repaired: {0}")]
@@ -111,7 +115,7 @@ impl Remark {
     pub fn level(&self) -> Level {
         use Remark::*;
         match self {
-            Shut(_) | Halted(_) | StillHalted(_) => Level::ERROR,
+            Shut(_) | Halted(_) | StillHalted(_) | MemoryDamaged(_) => Level::ERROR,
             Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | TooSlow | Stuck(_) | ArchiveBroken(_) => Level::WARN,
             Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,

@@ -175,8 +175,9 @@ fn go_round(
 ) -> Trip {
     let (mut courier, had_failed) = trip;
     let before = courier.stored();
-    let tail =
-        || Handle::current().block_on(door.inbox.inspect(kernel, move |node| node.tail(kernel)));
+    // A leader whose tail is damaged resigns, and its successor sends one.
+    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
+    let tail = || Handle::current().block_on(tail);
     let result = agreed.map_err(Into::into).and_then(|()| courier.round(leads, tail));
     if courier.stored() > before || courier.has_compared() {
         hands.archives.order(kernel, courier.order());

@@ -125,7 +125,9 @@ impl Desk {
         let replica = replicas.iter().find(|replica| replica.kernel == kernel);
         match intervention {
             _ if deadline.is_some_and(Deadline::has_passed) => Response::TooLate,
-            Intervention::Diverge | Intervention::Panic if !self.allow_faults => {
+            Intervention::Diverge | Intervention::Panic | Intervention::Flip(_)
+                if !self.allow_faults =>
+            {
                 Response::FaultsNotAllowed
             }
             Intervention::Repair if replica.is_none_or(|it| it.state != ReplicaState::Halted) => {

@@ -32,6 +32,7 @@ pub struct Inbox {
 }
 
 /// Something for the node's thread.
+#[allow(clippy::large_enum_variant, reason = "a box would cost every event an allocation")]
 pub enum Mail {
     Event(Event),
     Messages(NodeId, Vec<Message>, Allowance),

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use crank_kernel::{BatchIndex, KernelId};
 use crank_node::sizes::LOG_WRITE_BYTES_MAX;
 use crank_node::{Event, Write};
 use crank_storage::{Log, LogError, Space};
@@ -27,6 +28,7 @@ pub struct LogWriter(mpsc::Sender<Job>);
 
 enum Job {
     Write(Vec<Write>),
+    Read(KernelId, BatchIndex),
     Close(oneshot::Sender<()>),
 }
 
@@ -55,6 +57,11 @@ impl LogWriter {
         let _ = self.0.send(Job::Write(writes));
     }
 
+    /// Has an entry read back for the node.
+    pub fn read(&self, kernel: KernelId, index: BatchIndex) {
+        let _ = self.0.send(Job::Read(kernel, index));
+    }
+
     /// Closes the log.
     pub async fn close(&self) {
         let (done, closed) = oneshot::channel();
@@ -70,6 +77,11 @@ impl Writer {
             for job in jobs.recv_timeout(SPACE_PAUSE).into_iter().chain(jobs.try_iter()) {
                 match job {
                     Job::Write(writes) => self.pending.extend(writes),
+                    Job::Read(kernel, index) => {
+                        if let Some(entry) = self.log.read(kernel, index) {
+                            self.inbox.report(kernel, Event::Read(kernel, entry));
+                        }
+                    }
                     Job::Close(done) => return self.close(done),
                 }
             }
@@ -144,8 +156,7 @@ fn a_backlog_of_writes_is_synced_in_parts() {
     let batch = bytes::Bytes::from(vec![0; LOG_WRITE_BYTES_MAX / 16]);
     let entries = vec![crank_node::Entry { position: Default::default(), batch }];
     let (id, label) = Default::default();
-    let write =
-        Write { id, kernel: crank_kernel::KernelId(0), clear: false, cut: None, entries, label };
+    let write = Write { id, kernel: KernelId(0), clear: false, cut: None, entries, label };
     let counts = [1, 16, 200].map(|count| writes_in_one_sync(&vec![write.clone(); count]));
     assert_eq!(counts, [1, 16, 16]);
 }

@@ -86,6 +86,8 @@ pub enum Fault {
     Remedy,
     /// Clients send bursts of requests that have a part of up to a megabyte.
     Oversized,
+    /// A bit flips in a replica's memory of a batch or of its hash, before or after the batch has run.
+    Flip,
 }
 
 /// A set of kinds of fault.

@@ -95,8 +95,9 @@ impl Segment {
         let span = Span { first: summary.batch.next(), last: batches.last()?.index };
         assert!(batches.iter().map(|batch| batch.index.0).eq(span.first.0..=span.last.0));
         let before = summary.clone();
-        batches.iter().for_each(|batch| summary.advance(batch));
+        // The copy comes first: a bit that flips in between then spoils the digest, which others check.
         let rows = postcard::to_allocvec(&rows(batches)).expect("batches encode");
+        batches.iter().for_each(|batch| summary.advance(batch));
         let packed = envelope::pack(&rows, envelope::Effort::Some);
         Some(Self { kernel, span, before, digest: summary.digest, packed, attestation: None })
     }
@@ -178,11 +179,6 @@ impl Segment {
             .take_while(|it| it.index <= through)
             .for_each(|it| summary.advance(it));
         Ok(summary)
-    }
-
-    /// How much room it takes.
-    pub(crate) fn bytes(&self) -> usize {
-        self.packed.len()
     }
 
     /// Its batches.

@@ -52,6 +52,11 @@ impl Summary {
         }
     }
 
+    /// Stands for all of it. This is what replicas compare, beside the root, before they keep a checkpoint.
+    pub fn fingerprint(&self) -> Hash {
+        Hash::of(&postcard::to_allocvec(self).expect("a summary encodes"))
+    }
+
     /// How far the kernel has come.
     pub fn moment(&self) -> Moment {
         (self.era, self.batch)

@@ -101,7 +101,8 @@ impl History for Record {
 
     fn manifest(&self, kernel: KernelId, batch: BatchIndex) -> Result<Manifest, Finding> {
         let (mut manifest, kept) = (Manifest::genesis(kernel), &self.kernels[kernel.0 as usize]);
-        manifest.checkpoint = Checkpoint { batch, root: kept.checkpoints[&batch].1.root() };
+        let root = kept.checkpoints[&batch].1.root();
+        manifest.checkpoint = Checkpoint { batch, root, ..manifest.checkpoint };
         Ok(manifest)
     }
 

@@ -4,6 +4,7 @@
 //! campaign, beat or step down is decided in `replica::office`, from our clock and our seed.
 
 mod members;
+mod mending;
 mod roll;
 mod store;
 mod wire;

@@ -67,6 +67,16 @@ impl Store {
         self.entries.extend(entries.iter().cloned());
     }
 
+    /// Puts an entry in the place of the one with its position, and says whether there is one.
+    pub fn replace(&mut self, entry: Entry) -> bool {
+        let Some(old) = self.entries.iter_mut().find(|old| old.position == entry.position) else {
+            return false;
+        };
+        self.bytes = self.bytes - size(old) + size(&entry);
+        *old = entry;
+        true
+    }
+
     /// Drops the entries up to and including this one.
     pub fn cut(&mut self, through: BatchIndex) {
         let count = (through.0 - self.base.index.0) as usize;

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, Era};
+use crank_kernel::{Batch, BatchIndex, Era};
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -152,6 +152,11 @@ impl RaftMessage {
         message
     }
 
+    /// The entries that it carries.
+    pub fn entries(&self) -> &[Entry] {
+        if let Verb::Append { entries, .. } = &self.verb { entries } else { &[] }
+    }
+
     /// Whether only a leader says this.
     pub fn is_from_leader(&self) -> bool {
         matches!(self.verb, Verb::Append { .. } | Verb::SkipTo(_) | Verb::Heartbeat { .. })
@@ -191,11 +196,11 @@ impl RaftMessage {
                 Verb::Append { after, entries, .. } => {
                     let mut previous = *after;
                     sound(after)
-                        && entries.iter().all(|Entry { position, .. }| {
+                        && entries.iter().all(|Entry { position, batch }| {
                             let follows = position.index == previous.index.next()
                                 && position.term >= previous.term;
                             previous = *position;
-                            follows && sound(position)
+                            follows && sound(position) && Batch::is_intact(batch)
                         })
                 }
                 Verb::Appended { through } => within(*through),

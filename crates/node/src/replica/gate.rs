@@ -3,9 +3,11 @@
 //! A batch is run while it is being saved, and released once it is both committed and agreed on.
 //! The leader finds the agreement by counting testimonies; followers take it from the leader's verdict.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use crank_kernel::{Answer, BatchIndex, Delta, Hash, Outputs, Transcript};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::Asker;
 use crate::message::Hashes;
@@ -36,7 +38,9 @@ impl Held {
 /// in the order of its batches.
 pub struct Gate {
     first: BatchIndex,
-    chain: VecDeque<Hash>,
+    /// Each hash has a checksum, since it may wait here for long before it goes into the history.
+    chain: VecDeque<(Hash, u64)>,
+    is_damaged: Cell<bool>,
     released: BatchIndex,
     held: VecDeque<(BatchIndex, Held)>,
     answers_held: usize,
@@ -54,8 +58,15 @@ pub struct Comparison {
 impl Gate {
     /// A gate for a kernel that was loaded at this batch, which a majority has agreed on.
     pub fn new(batch: BatchIndex, hash: Hash) -> Self {
-        let (chain, held) = (VecDeque::from([hash]), VecDeque::new());
-        Self { first: batch, chain, released: batch, held, answers_held: 0 }
+        let (chain, held) = (VecDeque::from([(hash, xxh3_64(&hash.0))]), VecDeque::new());
+        Self {
+            first: batch,
+            chain,
+            is_damaged: Cell::new(false),
+            released: batch,
+            held,
+            answers_held: 0,
+        }
     }
 
     /// The last batch that has come back from the kernel.
@@ -71,9 +82,24 @@ impl Gate {
         self.answers_held
     }
 
-    /// Our hash of a batch, released or not.
+    /// Our hash of a batch, released or not, unless it has been damaged in memory.
     pub fn hash(&self, batch: BatchIndex) -> Option<Hash> {
-        self.chain.get(usize::try_from(batch.0.checked_sub(self.first.0)?).ok()?).copied()
+        let place = usize::try_from(batch.0.checked_sub(self.first.0)?).ok()?;
+        let &(hash, checksum) = self.chain.get(place)?;
+        let is_intact = xxh3_64(&hash.0) == checksum;
+        self.is_damaged.set(self.is_damaged.get() || !is_intact);
+        is_intact.then_some(hash)
+    }
+
+    /// Whether a hash that was asked for was damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.get()
+    }
+
+    /// As a drill, flips a bit of one of the last few hashes.
+    pub fn flip(&mut self, back: usize, bit: usize) {
+        let place = self.chain.len().saturating_sub(back + 1);
+        self.chain[place].0.0[bit / 8 % size_of::<Hash>()] ^= 1 << (bit % 8);
     }
 
     /// Our hashes after one batch and up to another, as far as we have them.
@@ -99,7 +125,7 @@ impl Gate {
     pub fn hold_batch(&mut self, outputs: Outputs, checkpoint: Option<Delta>) {
         let batch = outputs.batch;
         assert_eq!(batch, self.ran().next());
-        self.chain.push_back(outputs.hash);
+        self.chain.push_back((outputs.hash, xxh3_64(&outputs.hash.0)));
         self.held.push_back((batch, Held::Outputs(outputs)));
         self.held.extend(checkpoint.map(|delta| (batch, Held::Checkpoint(delta))));
     }

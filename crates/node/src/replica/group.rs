@@ -83,6 +83,8 @@ impl Replica {
                 }
             }
             Speech::LookAtTheTime => {}
+            Speech::WantEntry(at) => self.supply_entry(cx, from, at),
+            Speech::Entry(entry) => self.take_entry(cx, entry),
             Speech::Resigned { term } => {
                 cx.routes.ended(self.id, term);
                 if term == self.consensus.term() {
@@ -153,7 +155,9 @@ impl Replica {
 
     fn may_campaign(&self, cx: &Context) -> bool {
         let is_barred = cx.draining || self.is_left_out() || !self.members.is_known();
-        self.rejoin.may_campaign(self.consensus.last()) && !is_barred
+        self.rejoin.may_campaign(self.consensus.last())
+            && !is_barred
+            && self.damage.entry().is_none()
     }
 
     pub(super) fn campaign_if_due(&mut self, cx: &mut Context) {
@@ -262,8 +266,10 @@ impl Replica {
         }
         let mut spoken_to = Vec::new();
         for (to, message) in self.consensus.take_outgoing() {
-            spoken_to.push(to);
-            self.say(cx, to, Speech::Raft(message));
+            if message.entries().iter().all(|entry| self.damage.passes(entry)) {
+                spoken_to.push(to);
+                self.say(cx, to, Speech::Raft(message));
+            }
         }
         spoken_to
     }

@@ -113,7 +113,7 @@ impl Jury {
         self.reached_by_majority(ours, |juror| juror.said.history)
     }
 
-    /// Finds the checkpoints whose root a majority has computed. One that anyone has kept was among
+    /// Finds the checkpoints whose root and history a majority has computed. One that anyone has kept was among
     /// them under an earlier count.
     pub fn count_checkpoints(&mut self, kept: Option<Checkpoint>, sealed: &[Checkpoint]) {
         let said = || self.jurors.values().map(|juror| &juror.said);

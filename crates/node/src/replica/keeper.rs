@@ -61,15 +61,15 @@ pub struct Keeper {
     pub stored: BatchIndex,
 }
 
-/// What a majority's root means for ours.
+/// What a majority's checkpoint means for ours.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Agreement {
     /// Nothing new.
     Known,
     /// Ours is the same: tell the archive to keep it.
     Keep,
-    /// Ours is another.
-    Outvoted,
+    /// Ours differs in this.
+    Outvoted(&'static str),
 }
 
 impl Keeper {
@@ -177,7 +177,8 @@ impl Keeper {
 
     pub fn on_agreed(&mut self, agreed: Checkpoint) -> Agreement {
         match self.sealed.iter().find(|ours| ours.batch == agreed.batch) {
-            Some(ours) if ours.root != agreed.root => Agreement::Outvoted,
+            Some(ours) if ours.root != agreed.root => Agreement::Outvoted("state root"),
+            Some(ours) if *ours != agreed => Agreement::Outvoted("history"),
             Some(_) if agreed.batch > self.keeping => {
                 self.sealed.retain(|it| it.batch >= agreed.batch || it.batch == self.keeping);
                 self.keeping = agreed.batch;

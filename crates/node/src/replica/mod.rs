@@ -8,10 +8,11 @@
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
 //! `fences`, `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
-//! (towards its archive), `membership`, `retirement`, `outbound` and `vouch`.
+//! (towards its archive), `damage`, `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod clock;
+mod damage;
 mod executor;
 mod fences;
 mod follow;
@@ -44,6 +45,7 @@ use crank_kernel::{BatchIndex, Hash, KernelId};
 use rand_core::Rng;
 
 use self::clock::Clock;
+use self::damage::Damage;
 use self::executor::Executor;
 use self::gate::Gate;
 use self::group::Mark;
@@ -83,6 +85,7 @@ pub struct Replica {
     /// The mark that `rejoin` last asked for.
     mark: Mark,
     consensus: Consensus,
+    damage: Damage,
     office: Office,
     clock: Clock,
     executor: Executor,
@@ -131,6 +134,7 @@ impl Replica {
             rejoin: Rejoin::new(me, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
             consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
+            damage: Damage::default(),
             office: Office::new(cx, &label.members),
             members: Arc::default(),
             peers: Vec::new(),
@@ -157,6 +161,9 @@ impl Replica {
             vouched_at: None,
         };
         replica.follow_members(cx);
+        if !replica.check_log() {
+            replica.discard_damaged(cx);
+        }
         replica.placed(cx);
         replica.recall_halt(cx);
         if replica.is_retired() {
@@ -167,6 +174,7 @@ impl Replica {
 
     /// Acts on all that has happened since the last call.
     pub fn poll(&mut self, cx: &mut Context) {
+        self.heed_damage(cx);
         // First what is furthest along, for that is what clients wait for, and it makes room.
         self.count_votes(cx);
         self.pass_gate(cx);
@@ -205,6 +213,7 @@ impl Replica {
             return;
         }
         self.ask_if_needed(cx);
+        self.ask_for_damaged(cx);
         self.rejoin.tick(&self.log_summary());
         self.obey_rejoin(cx);
         let standing = self.rejoin.standing();
@@ -242,7 +251,10 @@ impl Replica {
                 }
             }
             Err((reason, askers)) => {
-                self.halt(cx, reason, None);
+                match self.check_log() {
+                    true => self.halt(cx, reason, None),
+                    false => self.discard_damaged(cx),
+                }
                 self.disappoint(cx, askers);
             }
         }
@@ -254,6 +266,7 @@ impl Replica {
             Intervention::Repair => self.repair(cx),
             Intervention::Vouch => self.vouch(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
+            Intervention::Flip(flip) => self.flip(flip),
             Intervention::Panic => self.executor.panic_in_next_run(),
         }
         self.obey_rejoin(cx);
@@ -317,7 +330,9 @@ impl Replica {
     }
 
     fn why_not_serving(&self) -> String {
-        if self.loading {
+        if let Some(Position { index, .. }) = self.damage.entry() {
+            format!("its copy of batch {index} is damaged, and it waits for an intact one")
+        } else if self.loading {
             let loading =
                 format!("loading a checkpoint of batch {} or later", self.consensus.base());
             match self.rejoin.is_caught_up() {
@@ -338,9 +353,10 @@ impl Replica {
         }
     }
 
+    /// The last released batch and its hash, or none if that hash is damaged.
     fn released(&self) -> (BatchIndex, Hash) {
         let batch = self.gate.released();
-        (batch, self.gate.hash(batch).expect("the released batch's hash is kept"))
+        self.gate.hash(batch).map(|hash| (batch, hash)).unwrap_or_default()
     }
 
     fn lend_kernel(&mut self, cx: &mut Context) {

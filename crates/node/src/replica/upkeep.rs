@@ -10,7 +10,7 @@ use super::keeper::Agreement;
 use crate::archive::{Checkpoint, Evidence, Order, Recorded, Report};
 use crate::context::Context;
 use crate::message::Body;
-use crate::{Effect, Position, Remark};
+use crate::{Effect, Entry, Position, Remark};
 
 /// Why a replica has stopped running its kernel. It is saved, and only repair removes it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ impl Replica {
             self.drop_kernel(cx);
         }
         let is_busy = self.loading || self.erasing || !self.executor.is_empty();
-        if !is_busy && self.label.halt.is_none() && self.wants_kernel(cx) {
+        if !is_busy && !self.is_stopped() && self.wants_kernel(cx) {
             self.loading = true;
             // Our own checkpoint may do for the log, but to replay from far back is to seal many that
             // nobody can confirm any more, and the archive gives up on those.
@@ -106,27 +106,29 @@ impl Replica {
     /// Hands a released checkpoint to the archive, with the batches that led to it.
     pub(super) fn seal(&mut self, cx: &mut Context, delta: Delta) {
         let previous = self.keeper.hand_over(delta.batch(), cx.now.steady);
-        let batches = self.recorded(previous, delta.batch());
-        self.order(cx, Order::Seal { delta, batches });
+        match self.recorded(previous, delta.batch()) {
+            Some(batches) => self.order(cx, Order::Seal { delta, batches }),
+            None => self.discard_damaged(cx),
+        }
     }
 
     pub(super) fn checkpoint_agreed(&mut self, cx: &mut Context, agreed: Checkpoint) {
         match self.keeper.on_agreed(agreed) {
             Agreement::Known => {}
             Agreement::Keep => self.order(cx, Order::Keep(agreed.batch)),
-            Agreement::Outvoted => {
+            Agreement::Outvoted(part) => {
                 let reason =
-                    format!("its state root at batch {} differs from the majority's", agreed.batch);
+                    format!("its {part} at batch {} differs from the majority's", agreed.batch);
                 self.halt(cx, reason, Some(agreed.batch));
             }
         }
     }
 
     pub(super) fn cut_log(&mut self, cx: &Context) {
-        // A halted replica takes no checkpoints, and will need a peer's when it is repaired. So will one
+        // A stopped replica takes no checkpoints, and will need a peer's when it goes on. So will one
         // whose archive is so far behind that the log has outgrown its limit.
         let is_too_long = self.consensus.log_bytes() > self.keeper.log_bytes_max(&cx.config.limits);
-        self.consensus.cut(if self.label.halt.is_some() || is_too_long {
+        self.consensus.cut(if self.is_stopped() || is_too_long {
             self.archived
         } else {
             self.keeper.expendable(self.archived)
@@ -134,22 +136,28 @@ impl Replica {
         self.gate.forget_before(self.consensus.base());
     }
 
-    /// The released batches since the kept checkpoint.
-    pub fn tail(&self) -> Vec<Recorded> {
+    /// Whether it may have no kernel, until it is repaired or its log is mended.
+    fn is_stopped(&self) -> bool {
+        self.label.halt.is_some() || self.damage.entry().is_some()
+    }
+
+    /// The released batches since the kept checkpoint, unless its memory of them is damaged.
+    pub fn tail(&self) -> Option<Vec<Recorded>> {
         match self.executor.has_kernel() {
             true => self.recorded(self.keeper.kept_batch(), self.gate.released()),
-            false => Vec::new(),
+            false => self.damage.entry().is_none().then(Vec::new),
         }
     }
 
-    fn recorded(&self, after: BatchIndex, through: BatchIndex) -> Vec<Recorded> {
-        let entries = self.consensus.entries(after, through);
-        let recorded = entries.map(|entry| Recorded {
-            index: entry.position.index,
-            batch: entry.batch.clone(),
-            hash: self.gate.hash(entry.position.index).expect("hashes outlast their entries"),
-        });
-        recorded.collect()
+    /// All history leaves the replica through here. A majority agreed on these batches when they ran, and
+    /// their checksums show that they are still the same.
+    fn recorded(&self, after: BatchIndex, through: BatchIndex) -> Option<Vec<Recorded>> {
+        let recorded = |entry: &Entry| {
+            let (index, batch) = (entry.position.index, entry.batch.clone());
+            let hash = self.gate.hash(index)?;
+            self.damage.passes(entry).then_some(Recorded { index, batch, hash })
+        };
+        self.consensus.entries(after, through).map(recorded).collect()
     }
 
     pub(super) fn outvoted(&mut self, cx: &mut Context, batch: BatchIndex) {

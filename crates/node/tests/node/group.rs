@@ -6,11 +6,11 @@ use std::time::Duration;
 use crank_kernel::{
     ActorId, BatchIndex, Hash, Kernel, KernelId, Key, Optimize, Request, Sandbox, Settings, Time,
 };
-use crank_node::archive::{Checkpoint, Order, Report};
+use crank_node::archive::{Checkpoint, Order, Recorded, Report};
 use crank_node::sizes::FRAME_BYTES_MAX;
 use crank_node::{
     Config, Effect, Event, Instant, Limits, Node, NodeId, Now, Operation, Placement, Remark,
-    ReplicaState, ReplicaStatus, Reply, Shard, Ticket, Timing, Until,
+    ReplicaState, ReplicaStatus, Reply, Run, Shard, Ticket, Timing, Until,
 };
 
 pub const KERNEL: KernelId = KernelId(0);
@@ -22,8 +22,17 @@ pub struct Group {
     pub largest_message_bytes: usize,
     /// This node's kernel never comes back from a run.
     pub frozen: Option<NodeId>,
+    /// This node's runs wait in `waiting` for as long as it is named here.
+    pub slow: Option<NodeId>,
+    waiting: Vec<(NodeId, Run)>,
+    /// Each node's archive says this of its history when it seals a checkpoint, and zeros if it is not named.
+    pub histories: BTreeMap<NodeId, Hash>,
+    /// The checkpoints that archives were told to keep.
+    pub kept: Vec<(NodeId, BatchIndex)>,
     /// Every load on this node panics.
     pub unloadable: Option<NodeId>,
+    /// One message of each kind and size that was sent, encoded.
+    pub samples: BTreeMap<(u8, usize), Vec<u8>>,
     pub replies: Vec<Reply>,
     pub remarks: Vec<(NodeId, Remark)>,
     nodes: BTreeMap<NodeId, Node>,
@@ -36,11 +45,20 @@ pub struct Group {
 impl Group {
     /// A group that serves, led by node 1.
     pub fn start() -> Self {
+        Self::with_limits(Limits::default())
+    }
+
+    pub fn with_limits(limits: Limits) -> Self {
         let mut group = Self {
             frame_bytes: FRAME_BYTES_MAX,
             largest_message_bytes: 0,
             frozen: None,
+            slow: None,
+            waiting: Vec::new(),
+            histories: BTreeMap::new(),
+            kept: Vec::new(),
             unloadable: None,
+            samples: BTreeMap::new(),
             replies: Vec::new(),
             remarks: Vec::new(),
             nodes: BTreeMap::new(),
@@ -56,7 +74,7 @@ impl Group {
                 placement: Placement::spread(&NODES, 1, 3),
                 shard: Shard::whole(),
                 timing: Timing::default(),
-                limits: Limits::default(),
+                limits,
             };
             group.nodes.insert(me, Node::new(config, BTreeMap::new(), group.now()));
         }
@@ -66,6 +84,10 @@ impl Group {
 
     pub fn status(&self, node: NodeId) -> ReplicaStatus {
         self.nodes[&node].status().remove(0)
+    }
+
+    pub fn tail(&self, node: NodeId) -> Option<Vec<Recorded>> {
+        self.nodes[&node].tail(KERNEL)
     }
 
     /// Whether every replica serves under this leader.
@@ -113,6 +135,9 @@ impl Group {
 
     fn settle(&mut self) {
         let now = self.now();
+        for (node, run) in std::mem::take(&mut self.waiting) {
+            self.carry_out(node, Effect::Run(run));
+        }
         loop {
             for (node, event) in self.events.drain(..) {
                 self.nodes.get_mut(&node).unwrap().handle(now, event);
@@ -131,14 +156,16 @@ impl Group {
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Send(to, message) => {
-                let size = postcard::ser_flavors::Size::default();
-                let bytes = postcard::serialize_with_flavor(&message, size).unwrap();
+                let encoded = postcard::to_allocvec(&message).unwrap();
+                let bytes = encoded.len();
+                self.samples.entry((encoded[1], bytes)).or_insert(encoded);
                 self.largest_message_bytes = self.largest_message_bytes.max(bytes);
                 if bytes <= self.frame_bytes {
                     self.post(to, Event::Message(node, message));
                 }
             }
             Effect::Write(write) => self.post(node, Event::Written(write.id)),
+            Effect::Run(run) if self.slow == Some(node) => self.waiting.push((node, run)),
             Effect::Run(run) if self.frozen != Some(node) => {
                 self.post(node, Event::Ran(run.perform()));
             }
@@ -148,9 +175,17 @@ impl Group {
             // No checkpoint is ever kept, so every load starts from the first batch.
             Effect::Archive(_, Order::Load { .. }) => {
                 let kernel = Box::new(Kernel::new(KERNEL, Settings::new(1), self.sandbox.clone()));
-                let checkpoint = Checkpoint { batch: BatchIndex(0), root: Hash::default() };
+                let (batch, root, history) = Default::default();
+                let checkpoint = Checkpoint { batch, root, history };
                 self.post(node, Event::Archive(KERNEL, Report::Loaded { kernel, checkpoint }));
             }
+            Effect::Archive(_, Order::Seal { delta, .. }) => {
+                let history = self.histories.get(&node).copied().unwrap_or_default();
+                let checkpoint =
+                    Checkpoint { batch: delta.batch(), root: Hash::default(), history };
+                self.post(node, Event::Archive(KERNEL, Report::Sealed(checkpoint)));
+            }
+            Effect::Archive(_, Order::Keep(batch)) => self.kept.push((node, batch)),
             Effect::Reply(_, reply) => self.replies.push(reply),
             Effect::Remark(_, remark) => self.remarks.push((node, remark)),
             _ => {}

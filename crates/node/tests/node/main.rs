@@ -1,5 +1,6 @@
 //! Three nodes and one kernel, for what needs a frame limit, a kernel or an archive that a test controls.
 
+mod flips;
 mod group;
 mod panics;
 mod progress;

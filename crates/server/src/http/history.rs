@@ -7,6 +7,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId, Time};
+use crank_node::archive::Recorded;
 use crank_storage::{Reader, Statement};
 use crank_trust::Need;
 use serde_json::{Value, json};
@@ -64,7 +65,7 @@ async fn inventory(
     let kernel = KernelId(kernel?.0);
     let history = history_of(&door, kernel)?;
     // The tail comes first: batches move from it to the files, never back.
-    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
+    let tail = tail_of(&door, kernel).await?;
     on_disk(move || history.inventory(tail)).await
 }
 
@@ -91,7 +92,7 @@ async fn endorse(
     // One that has halted or fallen behind cannot tell what an export leaves out.
     let replicas = door.inbox.status().await;
     let answers = replicas.iter().any(|replica| replica.kernel == kernel && replica.answers);
-    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
+    let tail = tail_of(&door, kernel).await?;
     match on_disk(move || history.cut_statement(tail, (batch, cut), now)).await? {
         Some(statement @ Statement::Cut { as_of, .. }) if answers => {
             let signature = door.custody.signer.sign(&statement).to_string();
@@ -103,6 +104,12 @@ async fn endorse(
 
 async fn key(State(door): Shared) -> Json<Value> {
     Json(json!({"node": door.custody.node, "key": door.custody.signer.key().to_string()}))
+}
+
+async fn tail_of(door: &Door, kernel: KernelId) -> Result<Vec<Recorded>, ApiError> {
+    let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
+    let words = "ask another replica: this one's latest batches are damaged in memory";
+    tail.ok_or_else(|| ApiError::unavailable(words.to_owned()))
 }
 
 fn history_of(door: &Door, kernel: KernelId) -> Result<Reader, ApiError> {

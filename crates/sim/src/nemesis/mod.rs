@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::KernelId;
-use crank_node::{Event, Intervention, NodeId, ReplicaState};
+use crank_node::{Event, Flip, Intervention, NodeId, ReplicaState};
 
 use crate::agenda::Agenda;
 use crate::shape::ms;
@@ -353,6 +353,12 @@ impl Nemesis {
             {
                 self.wounds.diverge(world, kernel, node);
                 world.intervene(node, kernel, Intervention::Diverge);
+            }
+            // The disk has an intact copy, so this is no wound.
+            Fault::Flip => {
+                let (back, in_hash) = (self.chance.scale(1..=40) as u16 - 1, self.chance.one_in(3));
+                let flip = Flip { back, in_hash, bit: self.chance.scale(1..=100_000) as u32 };
+                world.intervene(node, kernel, Intervention::Flip(flip));
             }
             Fault::ClockJump | Fault::Diverge => {}
         }

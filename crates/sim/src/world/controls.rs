@@ -181,7 +181,7 @@ impl World {
         match intervention {
             Intervention::Diverge => self.judge.replicas.may_halt(node, kernel),
             Intervention::Repair => self.judge.replicas.may_unhalt(node, kernel),
-            Intervention::Vouch | Intervention::Panic => {}
+            Intervention::Vouch | Intervention::Panic | Intervention::Flip(_) => {}
         }
         self.post(node, Event::Intervene(kernel, intervention));
     }
@@ -199,7 +199,7 @@ impl World {
     pub(crate) fn echo(&mut self) {
         if let Some(letter) = self.network.echo() {
             self.probes.reach(Probe::EchoDelivered);
-            self.agenda.add(self.now, Step::Arrive(letter));
+            self.agenda.add(self.now, Step::Arrive(Box::new(letter)));
         }
     }
 }

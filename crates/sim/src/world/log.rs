@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 
-use crank_kernel::KernelId;
+use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{Entry, SavedLog, Write};
 
 /// The log of all of a node's replicas.
@@ -19,6 +19,11 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    /// An entry that is synced.
+    pub fn read(&self, kernel: KernelId, index: BatchIndex) -> Option<Entry> {
+        self.synced.get(&kernel)?.entries.iter().find(|it| it.position.index == index).cloned()
+    }
+
     /// Makes the oldest unsynced write durable, and returns it.
     pub fn sync_one(&mut self) -> Option<Write> {
         let write = self.unsynced.pop_front()?;

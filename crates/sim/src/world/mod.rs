@@ -70,7 +70,7 @@ pub struct World {
 }
 
 enum Step {
-    Arrive(Letter),
+    Arrive(Box<Letter>),
     Alarm {
         dead: NodeId,
         peer: NodeId,
@@ -192,7 +192,8 @@ impl World {
 
     fn step(&mut self, step: Step) {
         match step {
-            Step::Arrive(Letter { from, to, message }) => {
+            Step::Arrive(letter) => {
+                let Letter { from, to, message } = *letter;
                 self.post(to, Event::Message(from, message));
             }
             Step::Alarm { dead, peer } => self.post(peer, Event::PeerLost(dead)),
@@ -317,6 +318,11 @@ impl World {
                     self.begin_sync(node);
                 }
             }
+            Effect::Read(kernel, index) => {
+                if let Some(entry) = self.machines[&node].log.read(kernel, index) {
+                    self.post(node, Event::Read(kernel, entry));
+                }
+            }
             Effect::Run(run) => {
                 let time = self.chance.about(self.machines[&node].pace.run);
                 self.later(node, time, Chore::Run(Box::new(run)));
@@ -353,10 +359,10 @@ impl World {
         }
         let [arrival, again] = self.network.arrivals(self.now, &letter);
         if let Some(again) = again {
-            self.agenda.add(again, Step::Arrive(letter.clone()));
+            self.agenda.add(again, Step::Arrive(Box::new(letter.clone())));
         }
         if let Some(arrival) = arrival {
-            self.agenda.add(arrival, Step::Arrive(letter));
+            self.agenda.add(arrival, Step::Arrive(Box::new(letter)));
         }
     }
 

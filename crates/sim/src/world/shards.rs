@@ -38,6 +38,7 @@ impl Sharded {
         let shard = match &event {
             Event::Client { kernel, .. }
             | Event::Archive(kernel, _)
+            | Event::Read(kernel, _)
             | Event::Fetched { kernel, .. }
             | Event::Intervene(kernel, _) => self.shards.of_kernel(*kernel),
             Event::Ran(ran) => self.shards.of_kernel(ran.kernel()),

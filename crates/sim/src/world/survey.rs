@@ -24,6 +24,7 @@ impl World {
                 && statuses.iter().all(|(node, status)| {
                     status.batch == self.judge.frontier(kernel)
                         && status.history >= status.checkpoint
+                        && self.has_intact_tail(*node, kernel)
                         && (statuses.len() == 1
                             || self.machines[node].stores[&kernel]
                                 .folder()
@@ -102,6 +103,12 @@ impl World {
         }
     }
 
+    /// Asks as an export would. A replica may not notice a flipped bit until then.
+    fn has_intact_tail(&self, node: NodeId, kernel: KernelId) -> bool {
+        let process = self.machines[&node].process.as_ref();
+        process.is_some_and(|process| process.node.of(kernel).tail(kernel).is_some())
+    }
+
     /// Every batch that a replica can produce.
     fn history(&self, node: NodeId, kernel: KernelId) -> Vec<Recorded> {
         let machine = &self.machines[&node];
@@ -114,7 +121,7 @@ impl World {
                 .and_then(|found| found.batches_within(self.shape.tuning.segment_bytes));
             history.extend(batches.unwrap_or_else(|damage| panic!("{name}: {damage}")));
         }
-        history.extend(process.node.of(kernel).tail(kernel));
+        history.extend(process.node.of(kernel).tail(kernel).expect("its memory has been mended"));
         history.sort_by_key(|recorded| recorded.index);
         history.dedup();
         history

@@ -1,11 +1,12 @@
 //! From `Seal` to `Kept`.
 //!
-//! Sealing touches no disk, so a replica whose disk is full or slow still gives its vote on the root.
+//! Sealing touches no disk, so a replica whose disk is full or slow still gives its vote on the root and the
+//! history. What waits in memory for that vote is checked again before it is built on or written.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Delta, RootSum};
+use crank_kernel::{BatchIndex, Delta, Hash, RootSum};
 use crank_node::archive::{Checkpoint, Recorded, Report};
 
 use super::{Archive, ArchiveError, Phase, Remark, Result};
@@ -26,11 +27,15 @@ const SEALED_ANYWAY: usize = 8;
 /// and the order to keep the first of them queues behind the last.
 const VOTE_TICKS: u64 = 2;
 
+const DAMAGED_IN_MEMORY: &str = "a checkpoint's history was damaged in memory";
+
 /// The state of an archive whose kernel is loaded.
 pub(super) struct Keeping {
     /// Of the last checkpoint that was sealed or loaded.
     sum: RootSum,
     summary: Summary,
+    /// That summary's fingerprint.
+    history: Hash,
     /// Oldest first. Each builds on the one before it, and the first on the kept checkpoint.
     sealed: VecDeque<Sealed>,
     merge_from_tick: u64,
@@ -45,21 +50,27 @@ struct Sealed {
     /// The files of its pieces that are not yet written.
     files: Vec<Bytes>,
     summary: Summary,
-    /// None once it is written.
-    segment: Option<Segment>,
+    /// The file of its segment, as yet without an attestation. None once it is written.
+    segment: Option<Bytes>,
 }
 
 impl Keeping {
-    pub fn new(sum: RootSum, summary: Summary) -> Self {
-        Self { sum, summary, sealed: VecDeque::new(), merge_from_tick: 0, over_since_tick: None }
+    pub fn new(sum: RootSum, kept: &Manifest) -> Self {
+        let (summary, history) = (kept.summary.clone(), kept.checkpoint.history);
+        Self {
+            sum,
+            summary,
+            history,
+            sealed: VecDeque::new(),
+            merge_from_tick: 0,
+            over_since_tick: None,
+        }
     }
 
     fn bytes(&self) -> usize {
-        let bytes = |sealed: &Sealed| {
-            let segment = sealed.segment.iter().map(Segment::bytes);
-            segment.chain(sealed.files.iter().map(Bytes::len)).sum::<usize>()
-        };
-        self.sealed.iter().map(bytes).sum()
+        let files =
+            self.sealed.iter().flat_map(|sealed| sealed.segment.iter().chain(&sealed.files));
+        files.map(Bytes::len).sum()
     }
 }
 
@@ -72,6 +83,9 @@ impl Archive {
         if keeping.over_since_tick.is_some_and(|since| self.ticks >= since + VOTE_TICKS) {
             return self.give_up("too many checkpoints wait for a majority, or for room".into());
         }
+        if keeping.summary.fingerprint() != keeping.history {
+            return self.give_up(DAMAGED_IN_MEMORY.into());
+        }
         let batch = delta.batch();
         // The node's limits rule this out. If they fail to, the batches at least stay in the log.
         if !Segment::fits(&batches, self.config.tuning.segment_bytes) {
@@ -79,9 +93,10 @@ impl Archive {
         }
         let (layer, files) =
             Layer::draft(delta.seal(&mut keeping.sum), self.config.tuning.piece_bytes);
-        let checkpoint = Checkpoint { batch, root: keeping.sum.root() };
         let segment = Segment::new(self.config.kernel, &mut keeping.summary, &batches);
-        let summary = keeping.summary.clone();
+        let (segment, summary) = (segment.map(|it| it.encode()), keeping.summary.clone());
+        keeping.history = summary.fingerprint();
+        let checkpoint = Checkpoint { batch, root: keeping.sum.root(), history: keeping.history };
         let sealed =
             Sealed { checkpoint, agreed: false, layer, files, summary: summary.clone(), segment };
         keeping.sealed.push_back(sealed);
@@ -118,16 +133,22 @@ impl Archive {
         self.collect_garbage()
     }
 
-    /// Says whether there was room. If not, a later call goes on where this one stopped.
+    /// Says whether it is done. If there was no room, a later call goes on where this one stopped.
     fn write(&mut self, run: &mut [Sealed]) -> Result<bool> {
         for sealed in &mut *run {
+            let segment = sealed.segment.as_ref().map(|it| Segment::decode(self.config.kernel, it));
+            let is_as_sealed = sealed.summary.fingerprint() == sealed.checkpoint.history;
+            let (Ok(segment), true) = (segment.transpose(), is_as_sealed) else {
+                self.give_up(DAMAGED_IN_MEMORY.into());
+                return Ok(false);
+            };
             while let Some(file) = sealed.files.last() {
                 if !self.put(&PieceId::of(file).name(), file.clone())? {
                     return Ok(false);
                 }
                 sealed.files.pop();
             }
-            if let Some(mut segment) = sealed.segment.clone() {
+            if let Some(mut segment) = segment {
                 if sealed.agreed {
                     let root = sealed.checkpoint.root;
                     segment = segment.attested(root, self.signatures(&sealed.summary, root));

@@ -199,7 +199,7 @@ impl Archive {
 
     /// Rebuilds the newest checkpoint that the history leads to and holds the agreed root of.
     fn replay_history(&mut self, at_least: BatchIndex) -> Result {
-        let Some(checkpoint) = self.newest_in_history(at_least)? else {
+        let Some((checkpoint, summary)) = self.newest_in_history(at_least)? else {
             self.remark(Remark::Stranded(at_least));
             self.report(Report::Stranded);
             return Ok(());
@@ -208,7 +208,7 @@ impl Archive {
         let mut kernel = self.newborn();
         let mut sum = RootSum::default();
         let mut records = BTreeMap::new();
-        let (shared, mut summary) = (self.shared_spans(), Summary::default());
+        let shared = self.shared_spans();
         while kernel.batch() < end {
             let next = kernel.batch().next();
             let here =
@@ -217,9 +217,6 @@ impl Archive {
             let Some(segment) = here.flatten().map(|(_, it)| it).or_else(pruned) else {
                 return Ok(());
             };
-            if segment.span().last == end {
-                summary = segment.summary(end).unwrap_or_default();
-            }
             match segment.replay(&mut kernel, &mut sum, end) {
                 Ok(changes) => changes.into_iter().for_each(|Record { key, value }| match value {
                     Some(value) => drop(records.insert(key, value)),
@@ -250,15 +247,18 @@ impl Archive {
         Ok(())
     }
 
-    fn newest_in_history(&mut self, at_least: BatchIndex) -> Result<Option<Checkpoint>> {
+    fn newest_in_history(&mut self, at_least: BatchIndex) -> Result<Option<(Checkpoint, Summary)>> {
         let mut batch = self.history.complete_until();
         // A forced recovery may have given up what lies beyond a checkpoint.
         if self.kept.checkpoint.batch > BatchIndex(0) {
             batch = batch.min(self.kept.checkpoint.batch);
         }
         while let Some(span) = self.history.holding(batch).filter(|_| batch >= at_least) {
-            if let Some(root) = self.read_segment(span)?.and_then(|(_, segment)| segment.root()) {
-                return Ok(Some(Checkpoint { batch: span.last, root }));
+            if let Some((_, segment)) = self.read_segment(span)?
+                && let (Some(root), Ok(summary)) = (segment.root(), segment.summary(span.last))
+            {
+                let history = summary.fingerprint();
+                return Ok(Some((Checkpoint { batch: span.last, root, history }, summary)));
             }
             batch = BatchIndex(span.first.0 - 1);
         }
@@ -283,7 +283,7 @@ impl Archive {
     }
 
     fn loaded(&mut self, kernel: Kernel, sum: RootSum) -> Result {
-        self.phase = Phase::Keeping(Box::new(Keeping::new(sum, self.kept.summary.clone())));
+        self.phase = Phase::Keeping(Box::new(Keeping::new(sum, &self.kept)));
         self.doubt_stored()?;
         self.damaged.clear();
         self.reported = None;

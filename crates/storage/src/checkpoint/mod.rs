@@ -35,7 +35,7 @@ pub type Pieces<'a> = &'a dyn Fn(PieceId) -> Result<Option<Bytes>, StoreError>;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub(crate) kernel: KernelId,
-    /// Its batch and root.
+    /// What a majority agreed on.
     pub checkpoint: Checkpoint,
     /// Of the history that led to it.
     pub summary: Summary,
@@ -64,8 +64,9 @@ impl Manifest {
     /// The state before the first batch.
     pub fn genesis(kernel: KernelId) -> Self {
         let root: Hash = RootSum::default().root();
-        let checkpoint = Checkpoint { batch: BatchIndex(0), root };
-        Self { kernel, checkpoint, summary: Summary::default(), layers: Vec::new() }
+        let summary = Summary::default();
+        let checkpoint = Checkpoint { batch: BatchIndex(0), root, history: summary.fingerprint() };
+        Self { kernel, checkpoint, summary, layers: Vec::new() }
     }
 
     /// Its file.
@@ -160,6 +161,8 @@ impl Manifest {
         })?;
         Damage::unless(sum.root() == self.checkpoint.root, "its records do not match its root")?;
         Damage::unless(kernel.batch() == self.checkpoint.batch, "it is of another batch")?;
+        let is_agreed = self.summary.fingerprint() == self.checkpoint.history;
+        Damage::unless(is_agreed, "its summary is not the one that was agreed on")?;
         Ok((kernel, sum))
     }
 }

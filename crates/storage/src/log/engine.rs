@@ -100,13 +100,20 @@ pub(super) fn entries(
     kernel: KernelId,
     head: &Head,
 ) -> raft_engine::Result<Vec<Entry>> {
-    let entry = |index| {
-        let entry = engine.get_entry::<Entries>(kernel.0.into(), index)?;
-        let entry = entry.ok_or(raft_engine::Error::EntryNotFound)?;
-        let position = Position { term: entry.term, index: BatchIndex(index) };
-        Ok(Entry { position, batch: entry.data })
-    };
-    (head.first..head.first + head.count).map(entry).collect()
+    (head.first..head.first + head.count).map(|index| entry(engine, kernel, index)).collect()
+}
+
+pub(super) fn entry(
+    engine: &Engine<impl FileSystem>,
+    kernel: KernelId,
+    index: u64,
+) -> raft_engine::Result<Entry> {
+    let entry = engine.get_entry::<Entries>(kernel.0.into(), index)?;
+    let entry = entry.ok_or(raft_engine::Error::EntryNotFound)?;
+    Ok(Entry {
+        position: Position { term: entry.term, index: BatchIndex(index) },
+        batch: entry.data,
+    })
 }
 
 thread_local! {

@@ -15,8 +15,8 @@ mod stamp;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crank_kernel::KernelId;
-use crank_node::Write;
+use crank_kernel::{BatchIndex, KernelId};
+use crank_node::{Entry, Write};
 use raft_engine::Engine;
 
 pub use engine::{LogSizes, catches_panics};
@@ -101,6 +101,11 @@ impl Log {
         let fresh = &writes[std::mem::replace(&mut self.writes_taken, writes.len())..];
         self.unwritten.extend(fresh.iter().map(|write| self.ledger.apply(write)));
         if self.unwritten.is_empty() { Ok(()) } else { self.flush() }
+    }
+
+    /// Reads one entry back, if it has been written and can be read.
+    pub fn read(&self, kernel: KernelId, index: BatchIndex) -> Option<Entry> {
+        engine::guard(|| engine::entry(&self.engine, kernel, index.0)).ok()?.ok()
     }
 
     /// Closes the log with one more stamp, so that damage to the last write cannot pass for a torn tail.

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Kernel, KernelId};
 use crank_node::NodeId;
-use crank_node::archive::{Order, Recorded, Report};
+use crank_node::archive::{Checkpoint, Order, Recorded, Report};
 use crank_storage::{Archive, ArchiveConfig, MemoryStore, Signer, Store, StoreError, Tuning};
 
 use crate::script::{SANDBOX, SPAN, script, settings};
@@ -77,6 +77,7 @@ pub struct Member {
     archive: Option<Archive>,
     pub disk: Arc<Disk>,
     pub kernel: Option<Box<Kernel>>,
+    pub sealed: Option<Checkpoint>,
     pub kept: u64,
     pub history: u64,
     pub lacking: Option<u64>,
@@ -105,6 +106,7 @@ impl Group {
                 archive: None,
                 disk: Arc::default(),
                 kernel: None,
+                sealed: None,
                 kept: 0,
                 history: 0,
                 lacking: None,
@@ -185,7 +187,8 @@ impl Group {
                             || member.remarks.contains("history_lost")
                     );
                 }
-                Report::Sealed(_) | Report::Beyond(_) | Report::Stored(_) | Report::Stranded => {}
+                Report::Sealed(checkpoint) => member.sealed = Some(checkpoint),
+                Report::Beyond(_) | Report::Stored(_) | Report::Stranded => {}
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),

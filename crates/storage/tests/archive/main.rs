@@ -1,5 +1,6 @@
 //! The archive, with a real kernel, through crashes, damage, full disks and a bad network.
 
+mod flips;
 mod given_up;
 mod group;
 mod script;

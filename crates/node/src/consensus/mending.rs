@@ -1,0 +1,38 @@
+//! Single entries of the log in memory: finding one, and putting an intact copy in its place.
+
+use std::sync::Arc;
+
+use super::Consensus;
+use super::roll::{self, Roll};
+use crate::{Entry, Position};
+
+impl Consensus {
+    /// The entry at a position, as of the last [`advance`](Self::advance).
+    pub fn entry(&self, at: Position) -> Option<&Entry> {
+        self.raw.store().after(self.base()).find(|entry| entry.position == at)
+    }
+
+    /// Replaces a damaged entry with an intact copy.
+    pub fn mend(&mut self, entry: Entry) {
+        // The roll is made again from the store, which must have every entry. If not, it is asked for again.
+        let log = &self.raw.raft.raft_log;
+        let is_stored = log.unstable_entries().is_empty() && log.unstable_snapshot().is_none();
+        if is_stored && self.raw.mut_store().replace(entry) {
+            // An entry that was damaged when the log was read has named no members until now.
+            let named = roll::named_in(self.raw.store().after(self.base()));
+            self.roll = Roll::new(Arc::clone(self.roll.base()));
+            self.roll.follow(named, |_| true);
+            self.track_members();
+        }
+    }
+
+    /// As a drill, flips a bit of one of the last few batches.
+    pub fn flip(&mut self, back: usize, bit: usize) {
+        let entries: Vec<_> = self.raw.store().after(self.base()).collect();
+        let mut full = entries.into_iter().rev().filter(|entry| !entry.batch.is_empty());
+        let Some(Entry { position, batch }) = full.nth(back).cloned() else { return };
+        let mut bytes = batch.to_vec();
+        bytes[bit / 8 % batch.len()] ^= 1 << (bit % 8);
+        self.raw.mut_store().replace(Entry { position, batch: bytes.into() });
+    }
+}

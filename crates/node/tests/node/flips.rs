@@ -1,0 +1,85 @@
+//! A bit that flips in one replica's memory never becomes history.
+
+use crank_kernel::{Hash, Key};
+use crank_node::{Event, Flip, Intervention, Limits, NodeId, Remark, ReplicaState};
+
+use crate::group::{Group, KERNEL, NODES, call};
+
+fn log_a_call(group: &mut Group, key: &str) {
+    group.ask(NODES[0], call(|request| request.key = Key::Text(key.into())));
+    let before = group.status(NODES[0]).committed;
+    group.wait_until("it is committed", |group| group.status(NODES[0]).committed > before);
+}
+
+fn wait_until_level(group: &mut Group) {
+    group.wait_until("all serve at one batch", |group| {
+        let statuses = NODES.map(|node| group.status(node));
+        let last = statuses.iter().map(|it| it.committed).max();
+        statuses.iter().all(|it| it.state == ReplicaState::Serving && Some(it.batch) == last)
+    });
+}
+
+/// Returns how many bytes the batch has.
+fn flip_is_mended(node: NodeId, has_run: bool, flip: Flip) -> usize {
+    let mut group = Group::start();
+    wait_until_level(&mut group);
+    if !has_run {
+        // The kernel is kept busy with an earlier batch.
+        group.slow = Some(node);
+        log_a_call(&mut group, "earlier");
+    }
+    log_a_call(&mut group, "flipped");
+    let batch = group.status(NODES[0]).committed;
+    if has_run {
+        wait_until_level(&mut group);
+    }
+    group.post(node, Event::Intervene(KERNEL, Intervention::Flip(flip)));
+    group.slow = None;
+
+    let has_noticed = |group: &Group| {
+        let mut remarks = group.remarks.iter();
+        remarks.any(|(by, remark)| *by == node && matches!(remark, Remark::MemoryDamaged(_)))
+    };
+    let seen = std::cell::RefCell::new(Vec::new());
+    group.wait_until("it notices", |group| {
+        seen.borrow_mut().extend(group.tail(node).into_iter().flatten());
+        has_noticed(group)
+    });
+    wait_until_level(&mut group);
+    let tails = NODES.map(|node| group.tail(node).unwrap());
+    assert!(tails.iter().all(|tail| *tail == tails[0]), "{flip:?}");
+    assert!(seen.take().iter().all(|recorded| tails[0].contains(recorded)), "{flip:?}");
+    assert!(!group.remarks.iter().any(|(_, remark)| matches!(remark, Remark::Halted(_))));
+    tails[0][batch.0 as usize - 1].batch.len()
+}
+
+#[test]
+fn a_flip_in_any_byte_of_a_batch_is_mended_from_a_peer_before_or_after_it_has_run() {
+    for (node, has_run) in [(0, true), (0, false), (1, true), (1, false)] {
+        let (mut byte, mut bytes) = (0, 1);
+        while byte < bytes {
+            let flip = Flip { back: 0, in_hash: false, bit: byte * 8 + byte % 8 };
+            (byte, bytes) = (byte + 1, flip_is_mended(NODES[node], has_run, flip) as u32);
+        }
+    }
+}
+
+#[test]
+fn a_flip_in_a_hash_is_computed_again() {
+    for (node, back) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        flip_is_mended(NODES[node], true, Flip { back, in_hash: true, bit: 77 });
+    }
+}
+
+#[test]
+fn a_replica_with_the_majoritys_root_and_another_history_keeps_nothing_and_halts() {
+    for node in [NODES[0], NODES[1]] {
+        let mut group = Group::with_limits(Limits { checkpoint_bytes: 1, ..Limits::default() });
+        group.histories.insert(node, Hash([1; 32]));
+        log_a_call(&mut group, "key");
+        group.wait_until("it halts", |group| group.status(node).state == ReplicaState::Halted);
+        assert!(group.status(node).reason.unwrap().contains("its history at batch"));
+        group.wait_until("the others keep theirs", |group| group.kept.len() >= 2);
+        assert!(group.kept.iter().all(|(keeper, _)| *keeper != node));
+    }
+}
