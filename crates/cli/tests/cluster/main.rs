@@ -20,6 +20,7 @@ mod divergence;
 mod events;
 mod examples;
 mod failing_disks;
+mod formats;
 mod full_size;
 mod http;
 mod incidents;

@@ -2,6 +2,7 @@
 
 mod flips;
 mod group;
+mod messages;
 mod panics;
 mod progress;
 mod sizes;
