@@ -51,6 +51,9 @@ pub struct Delta {
 }
 
 impl Map {
+    /// Begins the names of notes that are never struck out, and whose bytes never sort lower than before.
+    pub const REVOKED: &str = "revoked/";
+
     pub(crate) fn empty(charter: Charter) -> Self {
         let (version, nodes, groups, policy, notes) = Default::default();
         Self { charter, version, nodes, groups, policy, notes }
@@ -150,7 +153,7 @@ impl Map {
         (delta.after..delta.version()).contains(&self.version)
     }
 
-    /// Takes in a delta, if it [has news](Self::is_moved_by).
+    /// Takes in a delta, if it [has news](Self::is_moved_by). No delta undoes a removal or a revocation.
     pub fn apply(&mut self, delta: Delta) {
         if !self.is_moved_by(&delta) {
             return;
@@ -158,10 +161,17 @@ impl Map {
         self.version = delta.version();
         for (version, fact) in delta.facts {
             match fact {
-                Fact::Node(node, member) => drop(self.nodes.insert(node, (version, member))),
+                Fact::Node(node, member) => {
+                    let removed = self.node(node).filter(|it| it.standing == Standing::Removed);
+                    self.nodes.insert(node, (version, removed.cloned().unwrap_or(member)));
+                }
                 Fact::Group(kernel, group) => drop(self.groups.insert(kernel, (version, group))),
                 Fact::Policy(policy) => self.policy = (version, policy),
-                Fact::Note(name, value) => drop(self.notes.insert(name, (version, value))),
+                Fact::Note(name, value) => {
+                    let floor =
+                        self.note(&name).filter(|_| name.starts_with(Self::REVOKED)).cloned();
+                    self.notes.insert(name, (version, value.max(floor)));
+                }
             }
         }
     }
@@ -189,6 +199,14 @@ impl Delta {
     /// The version that it leads to.
     pub fn version(&self) -> Version {
         self.facts.iter().map(|(version, _)| *version).fold(self.after, Version::max)
+    }
+
+    /// The nodes that it says were removed.
+    pub fn removed(&self) -> impl Iterator<Item = NodeId> {
+        self.facts.iter().filter_map(|(_, fact)| match fact {
+            Fact::Node(node, member) if member.standing == Standing::Removed => Some(*node),
+            _ => None,
+        })
     }
 
     /// The same, as the registry takes it.

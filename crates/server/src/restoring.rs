@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Custody;
+use crate::trust::Revoked;
 use crate::{Settings, StartError};
 
 const NOTE: &str = "origin";
@@ -31,7 +32,9 @@ pub fn note_origin(settings: &Settings, mut map: Map) -> Result<Map, StartError>
     let Some(location) = settings.archiving.restore.clone() else { return Ok(map) };
     let origin = Origin { fingerprint: open(&location, settings)?.fingerprint(), location };
     let note = serde_json::to_vec(&origin).expect("it is plain data");
-    map.apply(map.propose(vec![Fact::Note(NOTE.into(), Some(note.into()))]));
+    // No export says which of the old cluster's tokens were revoked, least of all after it was made.
+    let old_tokens = Revoked::everything(crank_trust::now_ms());
+    map.apply(map.propose(vec![Fact::Note(NOTE.into(), Some(note.into())), old_tokens]));
     Ok(map)
 }
 

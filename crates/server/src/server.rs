@@ -208,7 +208,7 @@ fn start(
     let counted = Arc::clone(&metrics);
     tokio::spawn(async move { counted.pulse.beat().await });
     let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
-    trust.iter().for_each(|trust| trust.follow(control.watch()));
+    trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
     let port = (peer_listener, greetings, trust.clone());
     let peers = Peers::start(&settings, (address, boot), port, desk, counters);
 
@@ -239,7 +239,7 @@ fn start(
     };
     let guard = match &trust {
         Some(trust) => {
-            let vigil = Vigil::start(Arc::clone(&control), Arc::clone(&peers), me);
+            let vigil = Vigil::start(Arc::clone(&control), Arc::clone(trust.witnesses()));
             Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings.security)
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),

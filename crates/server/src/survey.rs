@@ -125,11 +125,12 @@ impl Surveyor {
         }
     }
 
-    /// Fetches what a node knows beyond this one, if it does. One fetch at a time is enough.
+    /// Fetches what a node knows beyond this one, if it does and is surely a member. One fetch at a time is enough.
     pub async fn catch_up(&self, peers: &Arc<Peers>, node: NodeId, theirs: Version) {
         let ours = self.control.map().version();
         if theirs > ours
             && let Ok(_fetching) = self.fetching.try_lock()
+            && peers.believes(node).await
             && let Some(Response::News(delta)) =
                 peers.ask(node, Question::News(ours), FETCH_PATIENCE).await
         {

@@ -143,7 +143,12 @@ impl Authority {
 
     /// Makes a token. Nothing is recorded: the token itself is the only proof that it exists.
     pub fn grant(&self, terms: Terms) -> Result<(String, Grant), TrustError> {
-        let grant = Grant::new(terms, now_ms())?;
+        self.grant_at(terms, now_ms())
+    }
+
+    /// The same, by another clock than this machine's.
+    pub fn grant_at(&self, terms: Terms, now_ms: u64) -> Result<(String, Grant), TrustError> {
+        let grant = Grant::new(terms, now_ms)?;
         Ok((grant.sign(&self.tokens)?, grant))
     }
 

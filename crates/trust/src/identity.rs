@@ -60,6 +60,13 @@ impl Holder {
         }
     }
 
+    /// Whether a certificate names this holder, first or not. This does not check who signed it.
+    pub fn is_named_in(self, certificate: &CertificateDer<'_>) -> bool {
+        let (certificate, name) = (parse(certificate).ok(), self.name());
+        let names = certificate.as_ref().and_then(|it| it.subject_alternative_name().ok()?);
+        names.is_some_and(|it| it.value.general_names.contains(&GeneralName::DNSName(&name)))
+    }
+
     /// The first that a certificate names. This does not check who signed it.
     pub fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
         let certificate = parse(certificate).ok()?;
@@ -123,6 +130,12 @@ impl Identity {
     /// From when it is refused, in seconds since 1970.
     pub fn expires_s(&self) -> u64 {
         self.validity().1
+    }
+
+    /// Whether it is accepted at this time, in seconds since 1970.
+    pub fn is_valid_at(&self, now_s: u64) -> bool {
+        let (from_s, until_s) = self.validity();
+        (from_s..until_s).contains(&now_s)
     }
 
     /// When a third of its life has passed. The rest is how long all issuers may be away.

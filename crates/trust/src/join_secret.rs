@@ -54,7 +54,8 @@ impl JoinSecret {
             .write(path, 0o644)
     }
 
-    pub(crate) fn authority(&self) -> &CertificateDer<'static> {
+    /// The certificate of the authority that made it.
+    pub fn authority(&self) -> &CertificateDer<'static> {
         &self.applicant.chain[1]
     }
 

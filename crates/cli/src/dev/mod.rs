@@ -86,11 +86,13 @@ impl Options {
         let launches = plan.launches(&dir, &self)?;
         let admin = if plan.secure { keys::prepare(&dir)? } else { CredentialFlags::default() };
 
+        let restored = (plan.secure && self.tuning.restore.is_some()).then_some(&*dir);
+
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut children = Children::default();
         let ended = tokio::select! {
-            failed = live(&mut children, (launches, admin), module, reload, &description, report) => failed,
+            failed = live(&mut children, (launches, admin, restored), module, reload, &description, report) => failed,
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         };
@@ -103,7 +105,7 @@ impl Options {
 /// Starts the cluster and watches it. Returns only if it cannot be started.
 async fn live(
     children: &mut Children,
-    (mut launches, admin): (Vec<Launch>, CredentialFlags),
+    (mut launches, mut admin, restored): (Vec<Launch>, CredentialFlags, Option<&Path>),
     module: Option<Vec<u8>>,
     mut reload: Option<Reload>,
     description: &Path,
@@ -113,8 +115,18 @@ async fn live(
         launch.pid = children.start(launch)?;
     }
     let url = &launches[0].url;
+    let ready = async {
+        // A restored cluster takes no token from before its founding.
+        if let Some(dir) = restored {
+            while admin.config(url)?.nodes[0].get("/healthz").await.is_err() {
+                sleep(POLL_PAUSE).await;
+            }
+            admin = keys::prepare(dir)?;
+        }
+        prepare(admin.config(url)?, module, reload.as_mut()).await
+    };
     let client = tokio::select! {
-        ready = prepare(admin.config(url)?, module, reload.as_mut()) => ready?,
+        ready = ready => ready?,
         exit = children.next_exit() => bail!("{exit}"),
     };
     let cluster = json!({"token": admin.token, "ca_cert": admin.ca_cert, "nodes": launches});

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use crank_trust::{Grant, Need, now_ms};
+use crank_trust::{Grant, Need};
 use serde_json::{Value, json};
 
 use super::error::ApiError;
@@ -69,12 +69,12 @@ async fn list(State(door): Shared) -> Json<Value> {
 
 async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Value>, ApiError> {
     let revoked: Revoked = door.read_json(body).await?;
-    trust_of(&door)?;
+    let trust = trust_of(&door)?;
     if let Revoked::Principal(principal) = &revoked {
         crank_trust::check_principal(principal)
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
     }
-    let at_ms = now_ms();
+    let at_ms = trust.witnesses().now_ms().await;
     by.check()?;
     door.control.amend(|map| Ok(Vec::from_iter(revoked.fact(map, at_ms)))).await?;
     door.control.until_kept().await;

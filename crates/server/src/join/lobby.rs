@@ -118,7 +118,7 @@ impl Lobby {
                 let reception = self.seat(&mut stream, number, knock).await;
                 knock::answer(&mut stream, &reception).await;
             }
-            Greeting::Peer(_) => {}
+            Greeting::Peer(_) | Greeting::Inquiry(_) => {}
         }
     }
 

@@ -9,9 +9,9 @@
 //! The third step is for a node that was paused. It wakes to a backlog of connections whose callers
 //! gave up long ago, and must not take any of them for a live one.
 //!
-//! A node that has yet to join begins with a [`Knock`] instead.
+//! A node that has yet to join begins with a [`Knock`] instead, and one that checks its map with an [`Inquiry`].
 //!
-//! Nothing in this is secret. In a secure cluster TLS comes first, and a caller can only claim to be what
+//! In a secure cluster TLS comes first, and a caller can only claim to be what
 //! its certificate says.
 
 use std::io;
@@ -27,7 +27,7 @@ use tokio::net::TcpStream;
 use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
 use crate::join::knock::{Knock, Reception};
-use crate::trust::{self, Trust};
+use crate::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
 const CONFIRM: u8 = b'!';
@@ -38,6 +38,7 @@ const GREETING_BYTES_MAX: usize = 64 << 10;
 pub enum Greeting {
     Peer(Hello),
     Knock(Knock),
+    Inquiry(Inquiry),
 }
 
 /// What a node says of itself.
@@ -49,13 +50,15 @@ pub struct Hello {
     pub address: String,
     /// Differs at every start.
     pub boot: u64,
+    /// Random, and neither saved nor passed on. It tells this process from one that has a copy of its disk.
+    pub secret: u64,
     /// What the caller wants the connection for.
     pub channel: Channel,
     /// In an answer: the caller has been removed from the cluster.
     pub dismisses: bool,
 }
 
-/// Greets the node that was dialled, which should be `peer`.
+/// Greets the node that was dialled, which should be `peer`. The caller must heed a dismissal.
 pub async fn call(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ours: &Hello,
@@ -67,11 +70,10 @@ pub async fn call(
     if theirs.node != peer {
         return Err(PeerError::Stranger(format!("it is node {}", theirs.node)));
     }
-    if theirs.dismisses {
-        return Err(PeerError::Dismissed);
+    if !theirs.dismisses {
+        stream.write_u8(CONFIRM).await?;
+        stream.flush().await?;
     }
-    stream.write_u8(CONFIRM).await?;
-    stream.flush().await?;
     Ok(theirs)
 }
 
@@ -82,7 +84,9 @@ pub async fn open(
 ) -> Result<Option<(Socket, Greeting)>, PeerError> {
     let Some((mut stream, caller)) = trust::answer(trust, tcp).await? else { return Ok(None) };
     match (greeting(&mut stream).await?, caller.bar_to_joining()) {
-        (Greeting::Peer(Hello { node, .. }), _) if !caller.may_be(node) => {
+        (Greeting::Peer(Hello { node, .. }) | Greeting::Inquiry(Inquiry { node, .. }), _)
+            if !caller.may_be(node) =>
+        {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
         }
         // A node may say where it has moved to, which admits nobody.

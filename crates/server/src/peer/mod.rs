@@ -11,7 +11,7 @@ mod link;
 mod socket;
 mod table;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -104,6 +104,8 @@ pub enum PeerError {
     Idle,
     #[error("it has been removed from the cluster")]
     Removed,
+    #[error("no other node has confirmed that it is still a member")]
+    Unconfirmed,
     #[error("it says that this node has been removed from the cluster")]
     Dismissed,
 }
@@ -133,7 +135,7 @@ pub struct Peers {
     metrics: Arc<Metrics>,
     runtime: Handle,
     /// Our own questions that are still open. Bounded by the HTTP requests that wait for them.
-    asked: Mutex<BTreeMap<u64, oneshot::Sender<Response>>>,
+    asked: Mutex<BTreeMap<(NodeId, u64), oneshot::Sender<Response>>>,
     next_question: AtomicU64,
     /// How many connections there are.
     open: AtomicU64,
@@ -142,7 +144,7 @@ pub struct Peers {
 }
 
 /// A question's place in [`Peers::asked`], given up however the asker stops waiting.
-struct Asked<'a>(&'a Peers, u64);
+struct Asked<'a>(&'a Peers, (NodeId, u64));
 
 impl Peers {
     /// Starts taking calls on `listener`, and greets the callers on `greetings`. Dials no one yet.
@@ -156,7 +158,15 @@ impl Peers {
         let (charter, node) = (desk.control.map().charter().clone(), desk.me);
         let channel = Channel::Urgent;
         let peers = Arc::new(Self {
-            hello: Hello { charter, node, address, boot, channel, dismisses: false },
+            hello: Hello {
+                charter,
+                node,
+                address,
+                boot,
+                secret: rand::random(),
+                channel,
+                dismisses: false,
+            },
             links: Table::new(),
             settings: settings.clone(),
             trust,
@@ -197,12 +207,13 @@ impl Peers {
         if node == self.hello.node {
             return Some(self.desk.respond(self, node, question).await);
         }
-        let asked = Asked(self, self.next_question.fetch_add(1, Relaxed));
+        let id = self.next_question.fetch_add(1, Relaxed);
+        let asked = Asked(self, (node, id));
         let (respond, response) = oneshot::channel();
         self.asked.lock().insert(asked.1, respond);
         let channel =
             if let Question::Compile(_) = question { Channel::Bulk } else { Channel::Urgent };
-        self.push(node, channel, &Frame::Question(asked.1, question));
+        self.push(node, channel, &Frame::Question(id, question));
         self.flush(node, channel);
         timeout(patience, response).await.ok()?.ok()
     }
@@ -226,6 +237,19 @@ impl Peers {
     pub async fn dismissal(&self) -> String {
         self.dismissed.notified().await;
         format!("node {} was removed from the cluster", self.hello.node)
+    }
+
+    /// Whether to take a peer's news of the map.
+    pub async fn believes(&self, peer: NodeId) -> bool {
+        let Some(trust) = &self.trust else { return true };
+        trust.witnesses().believe(peer).await
+    }
+
+    /// This node's map may be too old to say that the peer was removed.
+    async fn check_membership(&self, stream: &Socket, theirs: &Hello) -> Result<(), PeerError> {
+        let Some(trust) = &self.trust else { return Ok(()) };
+        let is_admitted = trust.witnesses().admit(theirs.node, theirs.secret, stream.is_issuers());
+        if is_admitted.await { Ok(()) } else { Err(PeerError::Unconfirmed) }
     }
 
     fn link(&self, peer: NodeId, channel: Channel) -> &Link {
@@ -262,7 +286,11 @@ impl Peers {
             let mut stream = within(HANDSHAKE_LIMIT, secured).await?;
             let ours = Hello { channel, ..self.hello.clone() };
             let theirs = within(HANDSHAKE_LIMIT, handshake::call(&mut stream, &ours, peer)).await?;
-            Ok::<_, PeerError>((stream, theirs.boot))
+            self.check_membership(&stream, &theirs).await?;
+            if theirs.dismisses {
+                return Err(PeerError::Dismissed);
+            }
+            Ok((stream, theirs.boot))
         };
         match call.await {
             Ok((stream, boot)) => {
@@ -324,11 +352,20 @@ impl Peers {
                 knock::answer(&mut stream, &knock::receive(&self.desk.control, &knock).await).await;
                 Ok(None)
             }
+            Greeting::Inquiry(inquiry) => {
+                within(HANDSHAKE_LIMIT, inquiry.answer(&mut stream, &self.desk.control.map()))
+                    .await?;
+                Ok(None)
+            }
             Greeting::Peer(theirs) if self.links.link(theirs.node, theirs.channel).is_none() => {
                 Err(PeerError::Stranger(format!("no cluster has a node {}", theirs.node)))
             }
             Greeting::Peer(theirs) => {
+                let checked = self.check_membership(&stream, &theirs).await;
                 let dismisses = is_removed(&self.desk.control.map(), theirs.node);
+                if !dismisses {
+                    checked?;
+                }
                 let ours = Hello { dismisses, ..self.hello.clone() };
                 within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &ours, &theirs)).await?;
                 Ok(Some((stream, theirs)))
@@ -405,7 +442,7 @@ impl Peers {
                 Frame::Ping | Frame::Goodbye => {}
                 Frame::Question(id, question) => self.respond(from, id, question),
                 Frame::Response(id, response) => {
-                    if let Some(asker) = self.asked.lock().remove(&id) {
+                    if let Some(asker) = self.asked.lock().remove(&(from, id)) {
                         let _ = asker.send(response);
                     }
                 }

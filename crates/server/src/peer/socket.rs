@@ -50,6 +50,11 @@ impl Socket {
         stream.get_ref().1.peer_certificates()?.first()
     }
 
+    /// Whether the other end has the authority's key.
+    pub fn is_issuers(&self) -> bool {
+        self.certificate().is_some_and(|shown| crank_trust::Holder::Issuer.is_named_in(shown))
+    }
+
     pub fn into_split(self) -> (Reading, Writing) {
         fn parts(
             (tcp, session): (TcpStream, impl Into<rustls::Connection>),

@@ -18,10 +18,10 @@ use crate::survey::Surveyor;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The network side of a node, with a runtime of its own so that it can die.
-struct Member {
-    peers: Arc<Peers>,
+pub struct Member {
+    pub peers: Arc<Peers>,
     lost: mpsc::Receiver<NodeId>,
-    runtime: tokio::runtime::Runtime,
+    pub runtime: tokio::runtime::Runtime,
 }
 
 fn charter(name: &str) -> Charter {
@@ -30,7 +30,36 @@ fn charter(name: &str) -> Charter {
 
 fn hello(name: &str, node: u64) -> Hello {
     let (charter, address, channel) = (charter(name), String::new(), Channel::Urgent);
-    Hello { charter, node: NodeId(node), address, boot: node, channel, dismisses: false }
+    Hello { charter, node: NodeId(node), address, boot: node, secret: 0, channel, dismisses: false }
+}
+
+pub fn settings() -> Settings {
+    let Charter { name, kernel, .. } = charter("test");
+    let (seeds, advertise, via, url, zone) = Default::default();
+    Settings {
+        cluster: name,
+        seeds,
+        founders: 3,
+        advertise,
+        via,
+        url,
+        zone,
+        peer_listen: String::new(),
+        http_listen: String::new(),
+        data_dir: Default::default(),
+        replicas: 1,
+        kernel,
+        timing: Default::default(),
+        limits: Default::default(),
+        request_timeout: PATIENCE,
+        threads: Threads::for_cores(2),
+        trial: Default::default(),
+        archiving: Default::default(),
+        explaining: Default::default(),
+        outbound: crate::Allowed::default(),
+        allow_faults: false,
+        security: Default::default(),
+    }
 }
 
 /// Nodes 2 and 3 of a cluster whose only kernel is on node 1.
@@ -43,7 +72,7 @@ fn pair() -> [Member; 2] {
     };
     let founders = [String::new()].into_iter().chain(addresses).map(profile);
     let map = Map::found(charter("test"), founders.collect(), 1);
-    listeners.map(|(id, listener)| Member::start(NodeId(id), map.clone(), listener))
+    listeners.map(|(id, listener)| Member::start(NodeId(id), map.clone(), listener, None))
 }
 
 /// The called node's side of a handshake.
@@ -53,33 +82,13 @@ async fn answer(socket: &mut TcpStream, ours: &Hello) -> Result<(), PeerError> {
 }
 
 impl Member {
-    fn start(me: NodeId, map: Map, listener: std::net::TcpListener) -> Self {
-        let Charter { name, kernel, .. } = charter("test");
-        let (seeds, advertise, via, url, zone) = Default::default();
-        let settings = Settings {
-            cluster: name,
-            seeds,
-            founders: 3,
-            advertise,
-            via,
-            url,
-            zone,
-            peer_listen: String::new(),
-            http_listen: String::new(),
-            data_dir: Default::default(),
-            replicas: 1,
-            kernel,
-            timing: Default::default(),
-            limits: Default::default(),
-            request_timeout: PATIENCE,
-            threads: Threads::for_cores(2),
-            trial: Default::default(),
-            archiving: Default::default(),
-            explaining: Default::default(),
-            outbound: crate::Allowed::default(),
-            allow_faults: false,
-            security: Default::default(),
-        };
+    pub fn start(
+        me: NodeId,
+        map: Map,
+        listener: std::net::TcpListener,
+        trust: Option<Arc<Trust>>,
+    ) -> Self {
+        let settings = settings();
         let (boot, placement) = (rand::random(), crate::control::placement(&map));
         let shard = crank_node::Shard::whole();
         let config = Config {
@@ -112,6 +121,7 @@ impl Member {
             listener.set_nonblocking(true).unwrap();
             let listener = TcpListener::from_std(listener).unwrap();
             let control = Arc::new(Control::new(map, inbox.clone(), PATIENCE));
+            trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
@@ -119,7 +129,7 @@ impl Member {
             Peers::start(
                 &settings,
                 (String::new(), boot),
-                (listener, Handle::current(), None),
+                (listener, Handle::current(), trust),
                 desk,
                 Arc::default(),
             )

@@ -1,6 +1,7 @@
 //! What only an issuer can do, and how other nodes ask for it: one petition on a connection of its own.
 //!
-//! None of it needs the control plane. An issuer judges by its own copy of the map, and records nothing.
+//! An issuer records nothing. It signs for a node or an admin only on a map that it has just had
+//! [confirmed](super::Witnesses). The join secret needs no such map, since it would make a new node anyway.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use crank_control::Map;
 use crank_kernel::{Code, Problem};
 use crank_node::NodeId;
-use crank_trust::{Application, Authority, Holder, Role, Terms, Tls, now_ms};
+use crank_trust::{Application, Authority, Holder, Role, Terms, Tls};
 use rand::seq::SliceRandom;
 use rustls::ClientConfig;
 use serde::de::DeserializeOwned;
@@ -18,7 +19,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::{Caller, Triggers, Trust, secure};
+use super::witnesses::Confirmed;
+use super::{Caller, Triggers, Trust, Witnesses, secure};
 use crate::peer::Socket;
 
 /// For one seed to answer. Several must fit in the time that a client's request may take.
@@ -45,7 +47,7 @@ impl Trust {
     /// Has a token made, here or by a seed.
     pub async fn grant(&self, admin: &str, terms: Terms) -> Result<String, Problem> {
         if let Some(authority) = &self.authority {
-            return self.grant_here(authority, admin, terms);
+            return self.grant_here(authority, self.confirm(None).await?, admin, terms);
         }
         let petition = Petition::Token { admin: admin.to_owned(), terms };
         match self.petition(&self.tls.as_node, &petition).await? {
@@ -85,14 +87,13 @@ impl Trust {
 
     /// Answers one petition.
     pub(super) async fn hear(&self, socket: &mut Socket, caller: Caller) -> io::Result<()> {
-        let verdict = self.judge(read(socket).await?, caller);
+        let verdict = self.judge(read(socket).await?, caller).await;
         write(socket, &verdict).await
     }
 
-    fn judge(&self, petition: Petition, caller: Caller) -> Result<Issued, Problem> {
+    async fn judge(&self, petition: Petition, caller: Caller) -> Result<Issued, Problem> {
         let authority = self.authority.as_ref().ok_or_else(|| unavailable("it has no key"))?;
-        let map = self.map()?;
-        let must_belong = |node| match map.nodes().any(|(member, _)| member == node) {
+        let must_belong = |map: &Map, node| match map.nodes().any(|(member, _)| member == node) {
             true => Ok(()),
             // Another seed may have heard of it sooner.
             false => Err(unavailable(&format!("the cluster has no node {node}"))),
@@ -101,17 +102,20 @@ impl Trust {
             (_, Caller::Unwelcome(why)) => Err(Problem::new(Code::Forbidden, why)),
             (Petition::Certificate(application), _) => {
                 let node = NodeId(application.node);
-                if caller != Caller::Applicant && caller != Caller::Node(node) {
-                    return Err(Problem::new(Code::Forbidden, "a node renews only itself"));
-                }
-                must_belong(node)?;
+                let map = match caller {
+                    Caller::Applicant => self.joined()?.map(),
+                    _ if caller == Caller::Node(node) => self.confirm(Some(node)).await?.map,
+                    _ => return Err(Problem::new(Code::Forbidden, "a node renews only itself")),
+                };
+                must_belong(&map, node)?;
                 let chain = authority.certify(&application, self.lifetime).map_err(unfit)?;
                 tracing::info!("certified node {node}, as {:?}", application.hosts);
                 Ok(Issued::Certificate(chain))
             }
             (Petition::Token { admin, terms }, Caller::Node(node)) => {
-                must_belong(node)?;
-                self.grant_here(authority, &admin, terms).map(Issued::Token)
+                let confirmed = self.confirm(None).await?;
+                must_belong(&confirmed.map, node)?;
+                self.grant_here(authority, confirmed, &admin, terms).map(Issued::Token)
             }
             (Petition::Token { .. }, _) => Err(Problem::new(Code::Forbidden, "join first")),
         }
@@ -120,24 +124,29 @@ impl Trust {
     fn grant_here(
         &self,
         authority: &Authority,
+        Confirmed { map, now_ms }: Confirmed,
         admin: &str,
         terms: Terms,
     ) -> Result<String, Problem> {
-        let map = self.map()?;
         let admin = self.secret.tokens().check(admin).filter(|grant| {
-            let is_good = now_ms() / 1000 < grant.expires_s && !Triggers::of(grant).are_in(&map);
+            let is_good = now_ms / 1000 < grant.expires_s && !Triggers::of(grant).are_in(&map);
             is_good && grant.role == Role::Admin
         });
         let admin = admin.ok_or_else(|| Problem::new(Code::Forbidden, "this needs an admin"))?;
-        let (token, grant) = authority.grant(terms).map_err(unfit)?;
+        let (token, grant) = authority.grant_at(terms, now_ms).map_err(unfit)?;
         let (id, role, principal) = (grant.id, grant.role, &grant.principal);
         tracing::info!("{} made token {id} for {principal}, as {role}", admin.principal);
         Ok(token)
     }
 
-    fn map(&self) -> Result<Arc<Map>, Problem> {
-        let maps = self.maps.get().ok_or_else(|| unavailable("it has yet to join"))?;
-        Ok(Arc::clone(&maps.borrow()))
+    async fn confirm(&self, left_out: Option<NodeId>) -> Result<Confirmed, Problem> {
+        let why =
+            "too few of the control kernel's nodes have said what was removed or revoked lately";
+        self.joined()?.confirm(left_out).await.ok_or_else(|| unavailable(why))
+    }
+
+    fn joined(&self) -> Result<&Arc<Witnesses>, Problem> {
+        self.witnesses.get().ok_or_else(|| unavailable("it has yet to join"))
     }
 }
 

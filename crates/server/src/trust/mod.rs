@@ -10,8 +10,12 @@ mod renewal;
 mod revocation;
 mod security;
 #[cfg(test)]
+mod stale_maps;
+mod testimony;
+#[cfg(test)]
 mod tests;
 mod vigil;
+mod witnesses;
 
 use std::io;
 use std::path::PathBuf;
@@ -19,18 +23,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crank_control::Map;
 use crank_node::NodeId;
 use crank_trust::{AUTHORITY_KEY_FILE, Authority, Holder, Identity, JoinSecret, Tls, TrustError};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
 pub use self::vigil::Vigil;
+pub use self::witnesses::{Inquiry, Witnesses};
+use crate::Settings;
+use crate::control::Control;
 use crate::peer::Socket;
 
 /// All that a node of a secure cluster knows of who belongs.
@@ -44,7 +49,7 @@ pub struct Trust {
     hosts: Vec<String>,
     lifetime: Duration,
     /// From when the node has joined.
-    maps: OnceLock<watch::Receiver<Arc<Map>>>,
+    witnesses: OnceLock<Arc<Witnesses>>,
     expires_s: AtomicU64,
     lifetime_s: AtomicU64,
 }
@@ -83,7 +88,7 @@ impl Trust {
             seeds,
             hosts: security.hosts_with(url),
             lifetime: security.certificate_lifetime,
-            maps: OnceLock::new(),
+            witnesses: OnceLock::new(),
             expires_s: AtomicU64::new(0),
             lifetime_s: AtomicU64::new(0),
         };
@@ -110,8 +115,27 @@ impl Trust {
     }
 
     /// From now on it knows which nodes belong, and which tokens are revoked.
-    pub fn follow(&self, maps: watch::Receiver<Arc<Map>>) {
-        let _ = self.maps.set(maps);
+    pub fn follow(&self, me: NodeId, control: &Arc<Control>, settings: &Settings) {
+        let (control, tls) = (Arc::clone(control), Arc::clone(&self.tls.as_node));
+        let _ = self.witnesses.set(Arc::new(Witnesses::new(me, control, settings.clone(), tls)));
+    }
+
+    /// Whom it asks about its peers and its map.
+    ///
+    /// # Panics
+    /// Before [`follow`](Self::follow).
+    pub fn witnesses(&self) -> &Arc<Witnesses> {
+        self.witnesses.get().expect("the node has joined")
+    }
+
+    /// Dials with the join secret that is in its file now, so that a new one takes no restart.
+    fn as_applicant(&self) -> Result<Arc<ClientConfig>, TrustError> {
+        match JoinSecret::load(&self.secret_path) {
+            Ok(secret) if secret.authority() == self.secret.authority() => {
+                Ok(Tls::new(&secret)?.as_applicant)
+            }
+            _ => Ok(Arc::clone(&self.tls.as_applicant)),
+        }
     }
 
     fn show(&self, identity: &Identity) {
@@ -166,7 +190,10 @@ pub async fn apply(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Socket> 
     match trust {
         None => Ok(Socket::Plain(tcp)),
         Some(it) if it.is_issuer() => secure(&it.tls.as_node, tcp, Tls::name_of_any()).await,
-        Some(it) => secure(&it.tls.as_applicant, tcp, Tls::name_of(Holder::Issuer)).await,
+        Some(it) => {
+            secure(&it.as_applicant().map_err(io::Error::other)?, tcp, Tls::name_of(Holder::Issuer))
+                .await
+        }
     }
 }
 

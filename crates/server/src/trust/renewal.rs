@@ -28,7 +28,7 @@ impl Trust {
         let saved = Identity::load(&path).ok().filter(|saved| {
             let is_ours =
                 saved.holder() == Some(Holder::Node(me.0)) && self.secret.is_kin_of(saved);
-            is_ours && !self.is_issuer() && now_ms() / 1000 < saved.expires_s()
+            is_ours && !self.is_issuer() && saved.is_valid_at(now_ms() / 1000)
         });
         let identity = match saved {
             Some(saved) => saved,
@@ -41,7 +41,9 @@ impl Trust {
     async fn keep_fresh(self: Arc<Self>, me: NodeId, path: PathBuf, mut identity: Identity) {
         loop {
             let has_moved = !self.hosts.iter().all(|host| identity.covers(host));
-            let due = Duration::from_secs(if has_moved { 0 } else { identity.renew_at_s() });
+            // An issuer may have made its own while its clock was ahead.
+            let is_useless = has_moved || !identity.is_valid_at(now_ms() / 1000);
+            let due = Duration::from_secs(if is_useless { 0 } else { identity.renew_at_s() });
             let wait = due.saturating_sub(Duration::from_millis(now_ms()));
             // Never at once: where an issuer's clock is far behind, every certificate comes due.
             sleep(wait.clamp(Duration::from_millis(500), PAUSE_MAX)).await;
@@ -74,13 +76,25 @@ impl Trust {
         if let Some(authority) = &self.authority {
             return Ok(authority.own_identity(Some(me.0), &self.hosts, self.lifetime)?);
         }
-        let is_valid = now_ms() / 1000 < self.expires_s();
-        let shown = if is_valid { &self.tls.as_node } else { &self.tls.as_applicant };
         let key = NewKey::generate()?;
         let petition = Petition::Certificate(key.apply(me.0, self.hosts.clone()));
-        let issued = self.petition(shown, &petition).await.map_err(|problem| problem.detail)?;
+        // The secret needs no control plane, but may have been replaced. The certificate may have expired.
+        let issued = match self.petition(&*self.as_applicant()?, &petition).await {
+            Err(first) if now_ms() / 1000 < self.expires_s() => {
+                let renewed = self.petition(&self.tls.as_node, &petition).await;
+                renewed.map_err(|second| {
+                    format!("{}; and as a node: {}", first.detail, second.detail)
+                })?
+            }
+            applied => applied.map_err(|problem| problem.detail)?,
+        };
         let Issued::Certificate(chain) = issued else { return Err("a seed misunderstood".into()) };
         let identity = key.certified(chain)?;
+        if !identity.is_valid_at(now_ms() / 1000) {
+            return Err(
+                "a seed made one that is not valid now; its clock or this node's is wrong".into()
+            );
+        }
         let (copy, path) = (identity.clone(), path.to_owned());
         // A full disk is no reason to let a certificate expire.
         if let Err(error) = tokio::task::spawn_blocking(move || copy.save(&path)).await? {

@@ -21,13 +21,20 @@ pub struct Triggers {
     issued_ms: u64,
 }
 
-const PREFIX: &str = "revoked/";
+const PREFIX: &str = Map::REVOKED;
+/// The note that revokes the tokens of every principal.
+const EVERYONE: &str = "revoked/everyone";
 
 impl Revoked {
     /// What revokes it as of now, unless the map says so already, or names a later time.
     pub fn fact(&self, map: &Map, now_ms: u64) -> Option<Fact> {
         let is_news = map.note(&self.note()).is_none_or(|note| time_in(note) < now_ms);
-        is_news.then(|| Fact::Note(self.note(), Some(now_ms.to_le_bytes().to_vec().into())))
+        is_news.then(|| Fact::Note(self.note(), Some(now_ms.to_be_bytes().to_vec().into())))
+    }
+
+    /// What revokes every token that was made until now.
+    pub fn everything(now_ms: u64) -> Fact {
+        Fact::Note(EVERYONE.to_owned(), Some(now_ms.to_be_bytes().to_vec().into()))
     }
 
     /// All that a map has, each with its time.
@@ -56,12 +63,12 @@ impl Triggers {
     }
 
     pub fn are_in(&self, map: &Map) -> bool {
-        map.note(&self.by_id).is_some()
-            || map.note(&self.by_principal).is_some_and(|note| self.issued_ms <= time_in(note))
+        let is_later = |name| map.note(name).is_some_and(|note| self.issued_ms <= time_in(note));
+        map.note(&self.by_id).is_some() || is_later(&self.by_principal) || is_later(EVERYONE)
     }
 }
 
 /// A note that cannot be read revokes for good.
 fn time_in(note: &[u8]) -> u64 {
-    note.try_into().map_or(u64::MAX, u64::from_le_bytes)
+    note.try_into().map_or(u64::MAX, u64::from_be_bytes)
 }

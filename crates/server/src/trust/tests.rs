@@ -1,7 +1,7 @@
 //! What the holder of a good certificate still cannot do.
 
 use bytes::BytesMut;
-use crank_control::{Charter, Fact, Member, Profile, Standing};
+use crank_control::{Charter, Fact, Map, Member, Profile, Standing};
 use crank_kernel::Code;
 use crank_node::Shards;
 use crank_trust::{JOIN_SECRET_FILE, NewKey, Role, Terms};
@@ -45,10 +45,14 @@ impl Seed {
 
         let charter =
             Charter { name: String::new(), id: 7, kernel: crank_kernel::Settings::new(1) };
-        let mut map = Map::found(charter, (1..=3).map(profile).collect(), 1);
-        let removed = Member { profile: profile(3), standing: Standing::Removed };
-        map.apply(map.propose(vec![Fact::Node(NodeId(3), removed)]));
-        trust.follow(watch::channel(Arc::new(map.clone())).1);
+        // It founded the cluster alone, so it needs nobody to confirm its map.
+        let mut map = Map::found(charter, vec![profile(1)], 1);
+        let member =
+            |node, standing| Fact::Node(NodeId(node), Member { profile: profile(node), standing });
+        map.apply(map.propose(vec![member(2, Standing::Active), member(3, Standing::Removed)]));
+        let shards = Shards::new(&placement(&map), NodeId(1), 1);
+        let control = Arc::new(Control::new(map.clone(), Inbox::new(shards).0, DAY));
+        trust.follow(NodeId(1), &control, &crate::peer::tests::settings());
         Self { trust, listener, map, _folder: folder }
     }
 
@@ -87,7 +91,15 @@ impl Seed {
     fn hello(&self, node: u64) -> Greeting {
         let (charter, node, address) = (self.map.charter().clone(), NodeId(node), String::new());
         let channel = Channel::Bulk;
-        Greeting::Peer(Hello { charter, node, address, boot: 0, channel, dismisses: false })
+        Greeting::Peer(Hello {
+            charter,
+            node,
+            address,
+            boot: 0,
+            secret: 0,
+            channel,
+            dismisses: false,
+        })
     }
 }
 

@@ -1,57 +1,49 @@
 //! Keeps a node that has been away from honouring a token that was revoked meanwhile.
 //!
-//! News of a revocation takes about a second to reach a node that runs. One that was down or paused would
-//! answer from its old map for that second, however long it had been gone. So such a node holds back all
-//! tokens until it has asked around. If nobody answers it goes on regardless: trading must not stop because
+//! News of a revocation takes about a second to reach a node that runs. One that was down, paused or suspended
+//! would answer from its old map for that second, however long it had been gone. So such a node holds back all
+//! tokens until it has asked around. If too few answer it goes on regardless: trading must not stop because
 //! the control plane has.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use crank_node::NodeId;
-use futures_util::stream::{FuturesUnordered, StreamExt};
-use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
+use parking_lot::RwLock;
+use tokio::time::sleep;
 
+use super::Witnesses;
+use crate::absence::{Mark, Moment};
 use crate::control::Control;
-use crate::desk::{Question, Response};
-use crate::peer::Peers;
 
 const BEAT: Duration = Duration::from_millis(500);
 /// A node that has missed its beats for this long has been away.
 const ABSENCE: Duration = Duration::from_secs(2);
-/// Besides the control kernel's replicas, which may all have moved.
-const BYSTANDERS: usize = 3;
-/// The first may be a node that has been away too.
-const ANSWERS_WANTED: usize = 2;
-/// A question is lost if it goes into a connection that died meanwhile, so it is asked several times.
-const TRIES: usize = 4;
-const PATIENCE: Duration = Duration::from_millis(500);
+/// How long it goes on asking. The others may be starting too, or waking from the same pause.
+const ASKING_LIMIT: Duration = Duration::from_secs(2);
+const ASKING_PAUSE: Duration = Duration::from_millis(100);
 const LOOK_PAUSE: Duration = Duration::from_millis(5);
 
-/// Knows until when this node can be taken to have been present.
-pub struct Vigil {
-    started: Instant,
-    present_until_ms: AtomicU64,
-}
+/// Knows when this node was last present.
+pub struct Vigil(RwLock<Option<Moment>>);
 
 impl Vigil {
     /// A node that starts has been away.
-    pub fn start(control: Arc<Control>, peers: Arc<Peers>, me: NodeId) -> Arc<Self> {
-        let vigil = Arc::new(Self { started: Instant::now(), present_until_ms: AtomicU64::new(0) });
+    pub fn start(control: Arc<Control>, witnesses: Arc<Witnesses>) -> Arc<Self> {
+        let vigil = Arc::new(Self(RwLock::default()));
         let kept = Arc::clone(&vigil);
         tokio::spawn(async move {
             loop {
-                // Read first, so that a pause between here and the store is not taken for presence.
-                let mut now_ms = kept.now_ms();
-                if now_ms >= kept.present_until_ms.load(Relaxed) {
-                    ask_around(&control, &peers, me).await;
+                let mark = Mark::now();
+                if !kept.is_present() {
+                    ask_around(&witnesses).await;
                     control.until_kept().await;
-                    now_ms = kept.now_ms();
                 }
-                kept.present_until_ms.store(now_ms + ABSENCE.as_millis() as u64, Relaxed);
-                sleep(BEAT).await;
+                // In this order, so that no pause since the mark is taken for presence.
+                let now = Moment::now();
+                if mark.absent() < ABSENCE {
+                    *kept.0.write() = Some(now);
+                    sleep(BEAT).await;
+                }
             }
         });
         vigil
@@ -59,40 +51,24 @@ impl Vigil {
 
     /// Returns at once, unless the node has just been away.
     pub async fn caught_up(&self) {
-        while self.now_ms() >= self.present_until_ms.load(Relaxed) {
+        while !self.is_present() {
             sleep(LOOK_PAUSE).await;
         }
     }
 
-    fn now_ms(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
+    fn is_present(&self) -> bool {
+        self.0.read().is_some_and(|beat| beat.elapsed() < ABSENCE)
     }
 }
 
-async fn ask_around(control: &Control, peers: &Arc<Peers>, me: NodeId) {
-    let map = control.map();
-    let mut silent = map.nodes().map(|(node, _)| node).sample(&mut rand::rng(), BYSTANDERS);
-    silent.extend(map.group(map.control()).into_iter().flat_map(|group| group.holders()));
-    silent.sort();
-    silent.dedup();
-    silent.retain(|&node| node != me);
-    let enough = silent.len().saturating_sub(ANSWERS_WANTED);
-    for _ in 0..TRIES {
-        let news = Question::News(control.map().version());
-        let ask = async |node| (node, peers.ask(node, news.clone(), PATIENCE).await);
-        let mut asked: FuturesUnordered<_> = silent.iter().copied().map(ask).collect();
-        let before = silent.len();
-        while silent.len() > enough
-            && let Some((node, response)) = asked.next().await
-        {
-            if let Some(Response::News(delta)) = response {
-                control.learn(delta);
-                silent.retain(|&other| other != node);
-            }
+async fn ask_around(witnesses: &Witnesses) {
+    let began = tokio::time::Instant::now();
+    while witnesses.confirm(None).await.is_none() {
+        if began.elapsed() >= ASKING_LIMIT {
+            return tracing::warn!(
+                "too few nodes have said what was revoked lately; going by the map as it is"
+            );
         }
-        if silent.len() <= enough || silent.len() < before {
-            return;
-        }
+        sleep(ASKING_PAUSE).await;
     }
-    tracing::warn!("no other node has said what was revoked lately; going by the map as it is");
 }

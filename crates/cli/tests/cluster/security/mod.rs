@@ -3,9 +3,11 @@
 mod branches;
 mod break_in;
 mod browsers;
+mod clocks;
 mod events;
 mod limits;
 mod peers;
+mod restores;
 mod routes;
 mod schema;
 mod strangers;

@@ -195,3 +195,19 @@ fn an_existing_authority_can_be_used() {
     assert!(show(cluster.credentials().token.as_ref().unwrap()).status.success());
     assert!(String::from_utf8_lossy(&show(&old_token).stderr).contains("bad_token"));
 }
+
+#[test]
+fn a_node_whose_certificate_has_expired_shows_the_join_secret_that_it_has_now() {
+    let mut cluster = start(4, &["--certificate-lifetime", "9s"]);
+    let keys = cluster.folder().join("authority");
+    cluster.kill(&[1, 2, 3]).unwrap();
+    authority(&cluster, "rotate-secret", &keys);
+    fs::copy(keys.join("join.secret"), cluster.folder().join("join.secret")).unwrap();
+    let has_expired = |cluster: &Cluster| {
+        let mut door = super::connect(cluster, 4);
+        door.conn.complete_io(&mut door.sock).err().filter(|it| it.to_string().contains("expired"))
+    };
+    cluster.wait_for("its certificate to expire", has_expired).unwrap();
+    cluster.restart(&[1, 2, 3]).unwrap();
+    cluster.wait_for("a new certificate", |cluster| cluster.get(4, "/healthz").ok()).unwrap();
+}

@@ -119,12 +119,12 @@ fn tokens_are_judged_by_a_node_that_restarts_all_alone() {
     assert_eq!(body(&good.get(&cluster, 4, "/v1/token"), 200)["principal"], "firm/a");
     assert_eq!(refusal(&revoked.get(&cluster, 4, "/v1/token"), 401), "token_revoked");
 
-    // Node 4 cannot sign. With one seed back it has tokens made, though the control plane is still down.
+    // Node 4 cannot sign. Nor does a seed, until most of the control kernel's nodes have said what was revoked.
     let terms = r#"{"principal": "night-shift", "role": "operator", "lifetime_s": 1000}"#;
     let make =
         |cluster: &Cluster| cluster.http(4, (Method::POST, "/v1/tokens"), &[], terms).unwrap();
     assert_eq!(refusal(&make(&cluster), 503), "unavailable");
-    cluster.restart(&[1]).unwrap();
+    cluster.restart(&[1, 2]).unwrap();
     let made = cluster.wait_for("a token", |cluster| make(cluster).json().ok()).unwrap();
     assert_eq!(Token::from(made).get(&cluster, 4, "/metrics").status, 200);
 }
@@ -152,7 +152,7 @@ fn a_node_that_was_away_during_a_revocation_never_honours_the_token() {
             cluster.http(4, (Method::GET, "/v1/token"), &[("authorization", &bearer)], "").ok()
         };
         let first = cluster.wait_for("its first answer", ask).unwrap();
-        let is_excused = cluster.log(4).unwrap().contains("no other node has said");
+        let is_excused = cluster.log(4).unwrap().contains("too few nodes have said");
         assert!(is_excused || refusal(&first, 401) == "token_revoked");
     }
 }

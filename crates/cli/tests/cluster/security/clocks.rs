@@ -1,0 +1,76 @@
+//! One wrong clock shuts out no healthy node or principal, and keeps no revoked token alive.
+
+use std::fs;
+
+use crank_client::Method;
+use crank_harness::Cluster;
+use serde_json::json;
+
+use super::{Token, refusal, start};
+use crate::mishaps::{Mishap, Mishaps};
+
+const HOUR: i64 = 3600;
+
+fn revoke(cluster: &mut Cluster, node: u64, principal: &str) {
+    let revoked = json!({"principal": principal}).to_string();
+    let revoke = |cluster: &Cluster| {
+        let response = cluster.http(node, (Method::POST, "/v1/revocations"), &[], &*revoked);
+        (response.ok()?.status == 200).then_some(())
+    };
+    cluster.wait_for("the revocation", revoke).unwrap();
+}
+
+fn grant(cluster: &mut Cluster, node: u64) -> Token {
+    let terms = r#"{"principal": "bob", "role": "operator", "lifetime_s": 86400}"#;
+    let grant = |cluster: &Cluster| {
+        cluster.http(node, (Method::POST, "/v1/tokens"), &[], terms).ok()?.json().ok()
+    };
+    Token::from(cluster.wait_for("a token", grant).unwrap())
+}
+
+#[test]
+fn a_wrong_clock_dates_neither_a_revocation_nor_a_token() {
+    let mut cluster = start(3, &[]);
+    let mishaps = Mishaps::of(&mut cluster, 1);
+    mishaps.set(Mishap::ClockAheadSeconds, 3 * HOUR);
+    for (granting, revoking) in [(2, 1), (1, 2)] {
+        let old = grant(&mut cluster, granting);
+        revoke(&mut cluster, revoking, "bob");
+        assert_eq!(refusal(&old.get(&cluster, revoking, "/v1/token"), 401), "token_revoked");
+        assert_eq!(grant(&mut cluster, granting).get(&cluster, revoking, "/v1/token").status, 200);
+    }
+}
+
+#[test]
+fn a_node_keeps_its_certificate_rather_than_take_one_that_is_not_valid_yet() {
+    let mut cluster = start(4, &[]);
+    let mishaps = Mishaps::of(&mut cluster, 1);
+    mishaps.set(Mishap::ClockAheadSeconds, 48 * HOUR);
+    let file = cluster.node(4).data_dir.join("identity.pem");
+    let good = fs::read(&file).unwrap();
+
+    // A new name makes it renew at once, and only the seed with the wrong clock is up.
+    cluster.terminate(&[2, 3, 4]).unwrap();
+    cluster.set_flag(4, "--hosts", "another").and_then(|()| cluster.restart(&[4])).unwrap();
+    let has_asked_again =
+        |cluster: &Cluster| (cluster.log(1).ok()?.matches("another").count() > 1).then_some(());
+    cluster.wait_for("node 4 to ask again", has_asked_again).unwrap();
+    assert_eq!(fs::read(&file).unwrap(), good);
+    assert_eq!(cluster.get(4, "/healthz").unwrap().status, 200);
+}
+
+/// To a process, a suspend is a leap of the wall clock while the steady clock stands still.
+#[test]
+fn a_node_that_wakes_from_a_suspend_asks_what_was_revoked_before_it_judges_a_token() {
+    let mut cluster = start(4, &[]);
+    let mishaps = Mishaps::of(&mut cluster, 4);
+    assert_eq!(cluster.get(4, "/v1/token").unwrap().status, 200);
+    // With nobody left to answer, its log shows that it has asked.
+    cluster.kill(&[1, 2, 3]).unwrap();
+    let asked =
+        |cluster: &Cluster| cluster.log(4).unwrap().matches("what was revoked lately").count();
+    let before = asked(&cluster);
+    mishaps.set(Mishap::ClockAheadSeconds, HOUR);
+    cluster.wait_for("an answer", |cluster| cluster.get(4, "/v1/token").ok()).unwrap();
+    assert!(asked(&cluster) > before);
+}

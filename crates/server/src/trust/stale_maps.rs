@@ -1,0 +1,168 @@
+//! Tests of a node that has missed a removal, and meets the thief of the removed node's disk before anybody else.
+
+use std::net::TcpListener;
+
+use crank_control::{Charter, Fact, Map, Member as Entry, Profile, Standing};
+use crank_kernel::Code;
+use crank_trust::{JOIN_SECRET_FILE, NewKey, Role, Terms, now_ms};
+use tempfile::TempDir;
+
+use super::issuing::Petition;
+use super::*;
+use crate::desk::Question;
+use crate::peer::tests::Member;
+
+const THIEF: u64 = 4;
+const STALE: u64 = 5;
+/// Longer than a peer's handshake may take.
+const A_WHILE: Duration = Duration::from_secs(4);
+
+/// Five nodes, which all hold the control kernel. Only the stale one is an issuer.
+struct Cluster {
+    /// Those of the nodes that have not started. They answer nothing, like a paused machine's.
+    ports: Vec<Option<TcpListener>>,
+    old: Map,
+    /// The thief's node was removed, and the admin's token revoked.
+    current: Map,
+    admin: String,
+    folder: TempDir,
+}
+
+struct Node {
+    member: Member,
+    trust: Arc<Trust>,
+}
+
+fn terms() -> Terms {
+    let (principal, scopes) = ("bob".to_owned(), Vec::new());
+    Terms { principal, role: Role::Admin, scopes, lifetime_s: 9999, rate: None }
+}
+
+fn removal(map: &Map, node: u64) -> Fact {
+    let profile = map.node(NodeId(node)).unwrap().profile.clone();
+    Fact::Node(NodeId(node), Entry { profile, standing: Standing::Removed })
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let authority = Authority::create(&folder.path().join("keys")).unwrap();
+        let secret = folder.path().join("keys").join(JOIN_SECRET_FILE);
+        std::fs::copy(secret, folder.path().join(JOIN_SECRET_FILE)).unwrap();
+        let ports = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let profile = |port: &TcpListener| {
+            let (url, zone, release) = Default::default();
+            Profile { peer: port.local_addr().unwrap().to_string(), url, zone, release, rules: 1 }
+        };
+        let charter =
+            Charter { name: "test".into(), id: 7, kernel: crank_kernel::Settings::new(1) };
+        let old = Map::found(charter, ports.iter().map(profile).collect(), 1);
+        let (mut current, (admin, _)) = (old.clone(), authority.grant(terms()).unwrap());
+        let revocation = Revoked::Principal("bob".into()).fact(&old, now_ms()).unwrap();
+        current.apply(old.propose(vec![removal(&old, THIEF), revocation]));
+        Self { ports: ports.map(Some).into(), old, current, admin, folder }
+    }
+
+    fn start(&mut self, node: u64, map: Map) -> Node {
+        let keys = self.folder.path().join("keys");
+        let beside = if node == STALE { &keys } else { self.folder.path() };
+        let security =
+            Security { join_secret: Some(beside.join(JOIN_SECRET_FILE)), ..Security::default() };
+        let seeds = vec![self.old.node(NodeId(STALE)).unwrap().profile.peer.clone()];
+        let trust = Trust::load(&security, "https://node", seeds).unwrap().unwrap();
+        let (authority, key) = (Authority::load(&keys).unwrap(), NewKey::generate().unwrap());
+        let identity = match authority.certify(&key.apply(node, Vec::new()), trust.lifetime) {
+            _ if node == STALE => authority.own_identity(Some(node), &[], trust.lifetime),
+            chain => key.certified(chain.unwrap()),
+        };
+        trust.show(&identity.unwrap());
+        let port = self.ports[node as usize - 1].take().unwrap();
+        Node { member: Member::start(NodeId(node), map, port, Some(Arc::clone(&trust))), trust }
+    }
+
+    /// Its map outranks the cluster's, and has all who could contradict it removed.
+    fn start_thief(&mut self) -> Node {
+        let mut forged = self.old.clone();
+        (1..=3).for_each(|node| forged.apply(forged.propose(vec![removal(&forged, node)])));
+        self.start(THIEF, forged)
+    }
+}
+
+impl Node {
+    fn map(&self) -> Map {
+        Map::clone(&self.trust.witnesses().map())
+    }
+
+    /// Whether the other answers a survey, which also tells it the version of this one's map.
+    fn is_heard_by(&self, other: u64) -> bool {
+        let Member { peers, runtime, .. } = &self.member;
+        let question = Question::Status(self.map().version());
+        runtime.block_on(peers.ask(NodeId(other), question, A_WHILE)).is_some()
+    }
+
+    fn petitions(&self, petition: Petition) -> Result<(), Code> {
+        let verdict = self.trust.petition(&self.trust.tls.as_node, &petition);
+        self.member.runtime.block_on(verdict).map(drop).map_err(|problem| problem.code)
+    }
+
+    fn confirms(&self) -> bool {
+        self.member.runtime.block_on(self.trust.witnesses().confirm(None)).is_some()
+    }
+}
+
+#[test]
+fn a_removed_node_is_not_heard_by_one_that_missed_the_removal_however_late_the_others_answer() {
+    let mut cluster = Cluster::new();
+    let (stale, thief) = (cluster.start(STALE, cluster.old.clone()), cluster.start_thief());
+    assert!(!thief.is_heard_by(STALE) && !stale.is_heard_by(THIEF) && !stale.confirms());
+    assert_eq!(stale.map(), cluster.old);
+
+    let _others = [1, 2, 3].map(|node| cluster.start(node, cluster.current.clone()));
+    assert!((0..50).any(|_| stale.confirms()));
+    assert!(!thief.is_heard_by(STALE));
+    assert_eq!(stale.map(), cluster.current);
+}
+
+#[test]
+fn a_seed_signs_nothing_on_a_map_that_it_has_not_confirmed() {
+    let mut cluster = Cluster::new();
+    let (stale, thief) = (cluster.start(STALE, cluster.old.clone()), cluster.start_thief());
+    let application = NewKey::generate().unwrap().apply(THIEF, vec!["alpha.example".into()]);
+    assert_eq!(thief.petitions(Petition::Certificate(application)), Err(Code::Unavailable));
+    let admin = cluster.admin.clone();
+    assert_eq!(thief.petitions(Petition::Token { admin, terms: terms() }), Err(Code::Unavailable));
+    let granted = stale.member.runtime.block_on(stale.trust.grant(&cluster.admin, terms()));
+    assert_eq!(granted.unwrap_err().code, Code::Unavailable);
+}
+
+#[test]
+fn without_the_control_plane_peers_are_heard_on_one_witness_but_not_believed() {
+    let mut cluster = Cluster::new();
+    // A sixth node holds no replica of the control kernel, and has missed the removal too.
+    let port = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut profile = cluster.old.node(NodeId(1)).unwrap().profile.clone();
+    profile.peer = port.local_addr().unwrap().to_string();
+    cluster.old.apply(cluster.old.propose(cluster.old.admit(&profile).unwrap()));
+    cluster.ports.push(Some(port));
+
+    let [stale, _witness] = [STALE, 6].map(|node| cluster.start(node, cluster.old.clone()));
+    let mut forged = cluster.old.clone();
+    forged.apply(forged.propose(vec![Fact::Note("forged".into(), None)]));
+    let thief = cluster.start(THIEF, forged);
+    assert!((0..15).any(|_| thief.is_heard_by(STALE)));
+    assert!(!stale.member.runtime.block_on(stale.member.peers.believes(NodeId(THIEF))));
+    assert_eq!(stale.map(), cluster.old);
+}
+
+#[test]
+fn no_news_undoes_a_removal_or_a_revocation() {
+    let Cluster { old, mut current, .. } = Cluster::new();
+    let revoked = |map: &Map| Revoked::all(map).map(|(_, at_ms)| at_ms).collect::<Vec<_>>();
+    let (before, note) = (revoked(&current), format!("{}principal/bob", Map::REVOKED));
+    let back = Fact::Node(NodeId(THIEF), old.node(NodeId(THIEF)).unwrap().clone());
+    let earlier = Revoked::Principal("bob".into()).fact(&old, 255).unwrap();
+    for fact in [back, earlier, Fact::Note(note, None)] {
+        current.apply(current.propose(vec![fact]));
+        assert_eq!((current.nodes().count(), &revoked(&current)), (4, &before));
+    }
+}

@@ -1,0 +1,228 @@
+//! Asking other nodes whether this node's map is current, before anything is granted on it.
+//!
+//! A node that was down, paused or cut off may have missed a removal, and a certificate alone then proves
+//! nothing. So it asks the control kernel's replicas, the seeds and a few others, and weighs their
+//! [`Testimony`]. It does so before it hears a new process of a peer, before it takes a peer's news of the map,
+//! and before it signs anything. The questions have connections of their own, which grant nothing, so nodes
+//! that all start at once can ask each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crank_control::{Delta, Map, Version};
+use crank_node::NodeId;
+use crank_trust::{Holder, now_ms};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use rustls::ClientConfig;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use super::testimony::{Statement, Testimony};
+use crate::Settings;
+use crate::absence::Moment;
+use crate::control::Control;
+use crate::peer::handshake::{self, Greeting};
+use crate::peer::{PeerError, Socket, connect, is_removed};
+
+/// For one round of questions. Two fit in the time that a peer gives a handshake.
+const PATIENCE: Duration = Duration::from_millis(1200);
+/// How long testimony serves for peers. News of a removal takes about as long to spread.
+const FRESH: Duration = Duration::from_secs(2);
+/// Besides the control kernel's replicas and the seeds, which may all be down.
+const BYSTANDERS: usize = 5;
+const NEWS_BYTES_MAX: usize = 32 << 20;
+
+/// What does your map say that mine does not?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub cluster: u64,
+    pub node: NodeId,
+    pub version: Version,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    /// None for a node that was removed.
+    news: Option<Delta>,
+    clock_ms: u64,
+}
+
+/// A map that has just been confirmed, and the time by most of the clocks.
+pub struct Confirmed {
+    pub map: Arc<Map>,
+    pub now_ms: u64,
+}
+
+/// Decides which peers a node of a secure cluster hears, and which it believes.
+pub struct Witnesses {
+    me: NodeId,
+    control: Arc<Control>,
+    settings: Settings,
+    tls: Arc<ClientConfig>,
+    /// Locked while a round is under way, so that all who wait share the next.
+    latest: tokio::sync::Mutex<Option<Round>>,
+    processes: Mutex<BTreeMap<NodeId, Process>>,
+}
+
+struct Round {
+    began: Instant,
+    dated: Moment,
+    testimony: Arc<Testimony>,
+}
+
+/// The process of a peer that was last admitted.
+#[derive(Clone, Copy)]
+struct Process {
+    /// It is on no disk, so a thief's process has another.
+    secret: u64,
+    /// It is an issuer, or has been seen to be a member on a confirmed map.
+    is_believed: bool,
+}
+
+impl Inquiry {
+    /// Tells the caller, which has proved to be that node.
+    pub async fn answer(&self, stream: &mut Socket, map: &Map) -> Result<(), PeerError> {
+        if self.cluster != map.charter().id {
+            return Err(PeerError::Stranger("it belongs to another cluster".to_owned()));
+        }
+        let news = (!is_removed(map, self.node)).then(|| map.since(self.version));
+        handshake::say(stream, &Answer { news, clock_ms: now_ms() }).await
+    }
+}
+
+impl Witnesses {
+    pub fn new(
+        me: NodeId,
+        control: Arc<Control>,
+        settings: Settings,
+        tls: Arc<ClientConfig>,
+    ) -> Self {
+        Self { me, control, settings, tls, latest: Default::default(), processes: Mutex::default() }
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.control.map()
+    }
+
+    /// Asks now, and returns the map if that confirms it. The word of the node that is left out does not count.
+    pub async fn confirm(&self, left_out: Option<NodeId>) -> Option<Confirmed> {
+        let testimony = self.consult(Duration::ZERO).await;
+        let map = self.map();
+        let now_ms = testimony.time_ms(&map, now_ms());
+        testimony.confirms(&map, left_out).then_some(Confirmed { map, now_ms })
+    }
+
+    /// The time by most of the clocks, so that one wrong clock dates no revocation.
+    pub async fn now_ms(&self) -> u64 {
+        self.consult(Duration::ZERO).await.time_ms(&self.map(), now_ms())
+    }
+
+    /// Whether to hear the process at the other end of a connection, which has proved to be this peer.
+    pub async fn admit(&self, peer: NodeId, secret: u64, is_issuer: bool) -> bool {
+        if is_removed(&self.map(), peer) {
+            return false;
+        }
+        if self.processes.lock().get(&peer).is_some_and(|known| known.secret == secret) {
+            return true;
+        }
+        let mut is_believed = is_issuer;
+        if !is_issuer {
+            let Some(testimony) = self.find(|it, map| it.admits(map, peer)).await else {
+                return false;
+            };
+            is_believed = testimony.confirms(&self.map(), None);
+        }
+        self.processes.lock().insert(peer, Process { secret, is_believed });
+        true
+    }
+
+    /// Whether to take news of the map from a peer that has been admitted.
+    pub async fn believe(&self, peer: NodeId) -> bool {
+        let process = self.processes.lock().get(&peer).copied();
+        let Some(Process { secret, is_believed }) = process else { return false };
+        if is_believed {
+            return true;
+        }
+        let is_member = |it: &Testimony, map: &Map| it.confirms(map, None) && it.admits(map, peer);
+        if self.find(is_member).await.is_none() {
+            return false;
+        }
+        let mut processes = self.processes.lock();
+        let same = processes.get_mut(&peer).filter(|it| it.secret == secret);
+        same.map(|it| it.is_believed = true).is_some()
+    }
+
+    /// Testimony that passes a test: the last, if it is fresh, or else the next.
+    async fn find(&self, test: impl Fn(&Testimony, &Map) -> bool) -> Option<Arc<Testimony>> {
+        let asked = Instant::now();
+        let last = self.consult(FRESH).await;
+        if test(&last, &self.map()) {
+            return Some(last);
+        }
+        Some(self.consult(asked.elapsed()).await).filter(|next| test(next, &self.map()))
+    }
+
+    /// The testimony of a round that began no longer than this before the call.
+    async fn consult(&self, age_max: Duration) -> Arc<Testimony> {
+        let called = Instant::now();
+        let mut latest = self.latest.lock().await;
+        let serves = |round: &&Round| round.began >= called || round.dated.elapsed() < age_max;
+        if let Some(round) = latest.as_ref().filter(serves) {
+            return Arc::clone(&round.testimony);
+        }
+        let (began, dated) = (Instant::now(), Moment::now());
+        let testimony = Arc::new(self.ask_around(began + PATIENCE).await);
+        Arc::clone(&latest.insert(Round { began, dated, testimony }).testimony)
+    }
+
+    /// Also takes in the news of those that it believes.
+    async fn ask_around(&self, deadline: Instant) -> Testimony {
+        let (map, mut testimony, mut news) = (self.map(), Testimony::new(self.me), Vec::new());
+        let ask = async |node| (node, self.ask(&map, node).await);
+        let mut awaited = self.choose(&map);
+        let mut asked: FuturesUnordered<_> = awaited.iter().copied().map(ask).collect();
+        // A thief may be the one who makes up a majority, so every replica gets its time to contradict it.
+        awaited.retain(|&node| map.group(map.control()).is_some_and(|group| group.holds(node)));
+        while !(awaited.is_empty() && testimony.confirms(&map, None))
+            && let Ok(Some((node, answer))) = timeout_at(deadline, asked.next()).await
+        {
+            awaited.remove(&node);
+            let Some((is_issuer, Answer { news: delta, clock_ms })) = answer else { continue };
+            let removed = delta.as_ref().map_or([self.me].into(), |it| it.removed().collect());
+            testimony.add(node, Statement { is_issuer, clock_ms, removed });
+            news.extend(delta.map(|delta| (is_issuer, node, delta)));
+        }
+        // What issuers say may show others to be no members.
+        news.sort_by_key(|(is_issuer, ..)| !is_issuer);
+        for (_, node, delta) in news {
+            if testimony.believes(&self.map(), node) {
+                self.control.learn(delta);
+            }
+        }
+        testimony
+    }
+
+    fn choose(&self, map: &Map) -> BTreeSet<NodeId> {
+        let others = map.nodes().map(|(node, _)| node).filter(|&node| node != self.me);
+        let bystanders = others.sample(&mut rand::rng(), BYSTANDERS);
+        let replicas = map.group(map.control()).into_iter().flat_map(|group| group.holders());
+        let seeds = self.settings.seeds.iter().filter_map(|seed| map.node_at(seed));
+        let all = replicas.chain(seeds).chain(bystanders);
+        all.filter(|&node| node != self.me && !is_removed(map, node)).collect()
+    }
+
+    /// Whether that node is an issuer, and what it says.
+    async fn ask(&self, map: &Map, node: NodeId) -> Option<(bool, Answer)> {
+        let address = self.control.moves.address(map, node)?;
+        let tcp = connect(self.settings.dial(&address)).await.ok()?;
+        let name = crank_trust::Tls::name_of(Holder::Node(node.0));
+        let mut stream = super::secure(&self.tls, tcp, name).await.ok()?;
+        let inquiry = Inquiry { cluster: map.charter().id, node: self.me, version: map.version() };
+        handshake::say(&mut stream, &Greeting::Inquiry(inquiry)).await.ok()?;
+        let answer = handshake::hear(&mut stream, NEWS_BYTES_MAX).await.ok()?;
+        Some((stream.is_issuers(), answer))
+    }
+}

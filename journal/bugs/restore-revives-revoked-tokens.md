@@ -1,0 +1,24 @@
+# A restore brought revoked tokens back
+
+Reproduction: `restore-revives-revoked-tokens`
+
+## How it showed
+
+After a restore with the same authority, a token that had been revoked read a firm's cash again.
+
+## Cause
+
+Revocations are in the control plane, which no export has, and tokens are good wherever their authority is.
+
+## Fix
+
+The founder of a restored cluster notes that every token made until then is revoked, as storage.md always said. Carrying the revocations in the export would miss
+those that came after it. `crank dev` makes its admin's token after the founding.
+
+## Test
+
+`a_restore_revives_no_token_even_if_it_was_revoked_after_the_export`. It failed with the note taken out.
+
+## Cost
+
+Every principal needs a new token after a restore, the first admin included. The note has the date of the founder's clock, which must be right. Each request looks up one more note.
