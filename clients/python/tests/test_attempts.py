@@ -1,6 +1,7 @@
 """Against a stand-in for a node, which fails at exactly the worst moments."""
 
 import json
+import pickle
 import threading
 import unittest
 import uuid
@@ -13,8 +14,8 @@ HANG_UP = (0, "")
 CALL = Call("t", "i", "m")
 
 
-def problem(status: int, outcome: str = "refused") -> tuple[int, str]:
-    return status, json.dumps({"status": status, "code": "c", "outcome": outcome, "detail": ""})
+def problem(status: int, outcome: str = "refused", code: str = "c") -> tuple[int, str]:
+    return status, json.dumps({"status": status, "code": code, "outcome": outcome, "detail": ""})
 
 
 def line(index: int) -> str:
@@ -66,6 +67,25 @@ class Attempts(unittest.TestCase):
         self.assertEqual(self.outcome(CALL, HANG_UP, problem(422, "failed")), "failed")
         self.assertEqual(self.outcome(CALL, problem(500, "stalled")), "stalled")
         self.assertEqual(self.outcome(Read("t", "i", "v"), HANG_UP, problem(401)), "refused")
+
+    def test_a_refusal_says_nothing_of_another_send(self) -> None:
+        call, expired = Call("t", "i", "m"), problem(409, code="key_expired")
+        for _ in range(2):
+            self.assertEqual(self.outcome(call, expired), "refused")
+        stored = pickle.dumps(call)
+        self.assertEqual(self.outcome(call, HANG_UP, problem(401)), "unknown")
+        answered = Call("t", "i", "m")
+        self.serve((200, line(0))).send(answered)
+        given = Call("t", "i", "m", key="from an earlier process")
+        for again in call, pickle.loads(stored), Call("t", "i", "m", key=call.key), answered, given:
+            self.assertEqual(self.outcome(again, expired), "unknown")
+            self.assertEqual(self.outcome(again, problem(503), problem(401)), "unknown")
+            [end] = self.serve(problem(401)).batch([again])
+            self.assertEqual(isinstance(end, Error) and end.outcome, "unknown")
+            with self.assertRaises(Error) as caught:
+                self.serve(expired).submit(again)
+            self.assertEqual(caught.exception.outcome, "unknown")
+        self.assertEqual(self.outcome(given, problem(400, code="bad_argument")), "refused")
 
     def test_a_refused_poll_says_nothing_of_the_call(self) -> None:
         with self.assertRaises(Error) as caught:

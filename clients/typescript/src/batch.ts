@@ -18,11 +18,11 @@ interface Line<T> {
 
 export async function sendAll<T>(nodes: Nodes, requests: Keyed[], timeoutMs: number) {
   // All are written first, so that an argument that is not JSON throws before any has been sent.
-  const written = requests.map((request) => ({ text: asLine(request), key: request.key }));
+  const written = requests.map((request) => ({ text: asLine(request), request }));
   const ends: (Answer<T> | CrankError)[] = [];
   for (let start = 0; start < written.length; start += LINES_MAX) {
     const group = written.slice(start, start + LINES_MAX);
-    const lines: Line<T>[] = group.map((it) => ({ ...it, effort: new Effort(timeoutMs, it.key) }));
+    const lines: Line<T>[] = group.map((it) => ({ ...it, effort: new Effort(timeoutMs, it.request) }));
     for (let unsettled = lines; unsettled.length > 0;) {
       const pauseMs = await attempt(nodes, unsettled);
       unsettled = unsettled.filter((line) => !line.end);

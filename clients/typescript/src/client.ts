@@ -6,7 +6,7 @@ import { sendAll } from "./batch.js";
 import { Effort } from "./effort.js";
 import { type EventOptions, Events } from "./events.js";
 import { type Message, Nodes } from "./nodes.js";
-import { asMessage, type Call, keyed, path, type Read } from "./request.js";
+import { asMessage, type Call, keyed, path, type Read, type Sent } from "./request.js";
 
 const STILL_RUNNING = {
   status: 202,
@@ -78,14 +78,14 @@ export class Client {
   /** Sends a call or a read. A call with the same key again gets its first answer. */
   async send<T = unknown>(request: Call | Read): Promise<Answer<T>> {
     const settled = keyed(request);
-    return this.#retry<Answer<T>>(asMessage(settled), "result", this.#effort(settled.key));
+    return this.#retry<Answer<T>>(asMessage(settled), "result", this.#effort(settled));
   }
 
   /** Returns as soon as a call is saved, after which it is never lost. See {@link wait}. */
   async submit(call: Call): Promise<Receipt> {
     const settled = keyed(call);
     const message = asMessage(settled, { prefer: "respond-async" });
-    return this.#retry<Receipt>(message, "request", this.#effort(settled.key));
+    return this.#retry<Receipt>(message, "request", this.#effort(settled));
   }
 
   /** Polls until a saved call has ended. If it runs on, the error is `unknown` (`running`). */
@@ -124,8 +124,8 @@ export class Client {
     return [...Array(kernels).keys()];
   }
 
-  #effort(key?: string): Effort {
-    return new Effort(this.#timeoutMs, key);
+  #effort(sent?: Sent): Effort {
+    return new Effort(this.#timeoutMs, sent);
   }
 
   async #retry<T>(message: Message, member: keyof T & string, effort = this.#effort()): Promise<T> {

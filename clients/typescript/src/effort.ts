@@ -2,9 +2,15 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { CrankError, type Problem, willPass } from "./answer.js";
+import type { Sent } from "./request.js";
 
 /** Nodes answer everything within ten seconds by default, so an attempt this old has been lost. */
 const ATTEMPT_LIMIT_MS = 15_000;
+/**
+ * The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
+ * before it reads the argument, so a request that it had saved would have got its first answer.
+ */
+const REFUSED_ALWAYS = ["bad_json", "bad_argument", "key_conflict"];
 
 export class Effort {
   readonly #deadlineMs: number;
@@ -13,7 +19,7 @@ export class Effort {
   /** A request with no key changes nothing, and so is never unknown. */
   constructor(
     timeoutMs: number,
-    private readonly key?: string,
+    private readonly sent: Sent = {},
     private mayBeSaved = false,
   ) {
     this.#deadlineMs = performance.now() + timeoutMs;
@@ -25,16 +31,18 @@ export class Effort {
 
   /** How many milliseconds to wait before the next attempt, or the error if there is to be none. */
   after(problem: Problem): number | CrankError {
-    this.mayBeSaved ||= problem.outcome === "unknown" && this.key !== undefined;
+    const { key, mayHaveOthers } = this.sent;
+    this.mayBeSaved ||= problem.outcome === "unknown" && key !== undefined;
     // An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
     const [firstMs, lastMs] = problem.status === 429 ? [400, 4000] : [8, 1000];
     const pauseMs = (Math.min(lastMs, firstMs * 1.5 ** this.#attempts++) * (1 + Math.random())) / 2;
     if (willPass(problem) && performance.now() + pauseMs < this.#deadlineMs) return pauseMs;
     if (problem.outcome === "failed" || problem.outcome === "stalled") {
-      return new CrankError(problem.outcome, problem, this.key);
+      return new CrankError(problem.outcome, problem, key);
     }
     // A refusal speaks only for its own attempt.
-    return new CrankError(this.mayBeSaved ? "unknown" : "refused", problem, this.key);
+    const isUnknown = this.mayBeSaved || (mayHaveOthers && !REFUSED_ALWAYS.includes(problem.code));
+    return new CrankError(isUnknown ? "unknown" : "refused", problem, key);
   }
 
   /** Waits until the next attempt is due, or throws. */

@@ -10,7 +10,10 @@ export interface Call {
   id: string;
   method: string;
   args?: unknown;
-  /** By default, a new UUIDv7 each time that the call is given to the client. */
+  /**
+   * By default, a new UUIDv7 each time that the call is given to the client. One that you give may
+   * have been sent before, so most refusals then leave the call's outcome `unknown`.
+   */
   key?: string;
 }
 
@@ -24,7 +27,14 @@ export interface Read {
 }
 
 /** A request whose key, if it is to have one, is settled for all its attempts. */
-export type Keyed = (Call & { key: string }) | (Read & { key?: undefined });
+export type Keyed = Sent & ((Call & { key: string }) | (Read & { key?: undefined }));
+
+/** All that decides what a refusal says of a request. */
+export interface Sent {
+  key?: string;
+  /** Whether attempts that this client cannot know of may have been made under the key. */
+  mayHaveOthers?: boolean;
+}
 
 /** A UUIDv7. It carries its age, so once it is forgotten it is refused, never applied again. */
 export function newKey(): string {
@@ -33,13 +43,13 @@ export function newKey(): string {
 }
 
 export function keyed(request: Call | Read): Keyed {
-  if ("view" in request) return { ...request, key: undefined };
+  if ("view" in request) return { ...request, key: undefined, mayHaveOthers: false };
   const key = request.key ?? newKey();
   // A header would not carry these as they are, and a key that changes is another key.
   if (/^$|^ | $|[\p{Cc}\p{Cs}]/u.test(key)) {
     throw new TypeError("a key must be printable text with no space at either end");
   }
-  return { ...request, key };
+  return { ...request, key, mayHaveOthers: key === request.key };
 }
 
 export function asMessage(request: Keyed, headers: Record<string, string> = {}): Message {

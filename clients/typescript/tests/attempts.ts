@@ -6,7 +6,7 @@ import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { type Call, Client, CrankError, type Read } from "crankworks-client";
+import { type Call, Client, CrankError, newKey, type Read } from "crankworks-client";
 
 type Reply = [status: number, body: string];
 
@@ -56,6 +56,18 @@ test("a call is refused only if every attempt was", async () => {
   await expect("failed", CALL, HANG_UP, problem(422, "failed"));
   await expect("stalled", CALL, problem(500, "stalled"));
   await expect("refused", { type: "t", id: "i", view: "v" }, HANG_UP, problem(401));
+});
+
+test("a refusal says nothing of another send with the same key", async () => {
+  const again = { ...CALL, key: newKey() };
+  const expired = problem(409, "refused", { code: "key_expired" });
+  await expect("refused", CALL, expired);
+  await expect("unknown", again, expired);
+  await expect("unknown", again, problem(503), problem(401));
+  await assert.rejects((await serve([expired])).client.submit(again), { outcome: "unknown" });
+  const ends = await (await serve([problem(401)])).client.batch([CALL, again]);
+  assert.deepEqual(ends.map((end) => (end as CrankError).outcome), ["refused", "unknown"]);
+  await expect("refused", again, problem(400, "refused", { code: "bad_argument" }));
 });
 
 test("a silent node is given up on, and a closed client makes no more attempts", async () => {

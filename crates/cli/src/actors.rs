@@ -1,8 +1,8 @@
 //! `crank call` and `crank read`.
 
 use anyhow::Result;
-use crank_client::Request;
 use crank_client::api::Outcome;
+use crank_client::{Error, Request};
 use crank_kernel::ActorId;
 use serde_json::value::RawValue;
 
@@ -18,7 +18,7 @@ pub struct Call {
     /// The argument [default: null]
     #[arg(value_name = "JSON", value_parser = json, allow_negative_numbers = true)]
     argument: Option<Box<RawValue>>,
-    /// The idempotency key [default: a fresh one]
+    /// The idempotency key. It may have been sent before, so most refusals then leave the outcome unknown [default: a fresh one]
     #[arg(long)]
     key: Option<String>,
     /// Return once the call is saved, with its request id in place of its result
@@ -68,15 +68,24 @@ impl Read {
 }
 
 async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
-    let answer = remote.client().await?.send(&request).await.map_err(|error| {
-        match request.idempotency_key().filter(|_| error.outcome() == Outcome::Unknown) {
-            Some(key) => anyhow::Error::new(error).context(format!("call again with --key {key}")),
-            None => error.into(),
-        }
-    })?;
+    let sent = async { anyhow::Ok(remote.client().await?.send(&request).await?) };
+    let answer = sent.await.map_err(|error| advise(error, &request))?;
     let words = answer.result.as_deref().map(RawValue::get).or(answer.request.as_deref());
     report.result(&answer, words.unwrap_or_default());
     Ok(())
+}
+
+/// Says what to do about a call that may have been saved. Under `--key`, that is so even if no node was reached.
+fn advise(mut error: anyhow::Error, request: &Request) -> anyhow::Error {
+    let (Some(ended), Some(key)) = (error.downcast_mut::<Error>(), request.idempotency_key())
+    else {
+        return error;
+    };
+    ended.may_have_others = request.may_be_saved();
+    if ended.outcome() != Outcome::Unknown || ended.problem.code == "key_expired" {
+        return error;
+    }
+    error.context(format!("call again with --key {key}"))
 }
 
 pub fn actor(text: &str) -> Result<ActorId, &'static str> {

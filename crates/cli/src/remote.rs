@@ -63,13 +63,16 @@ impl Remote {
         path: &str,
         body: &str,
     ) -> Result<T> {
-        let (began, key) = (Instant::now(), fresh_key());
+        let (began, key, mut may_be_saved) = (Instant::now(), fresh_key(), false);
         loop {
-            let answer = self.exchange(method.clone(), path, (&key, body)).await;
-            let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
-            if problem.is_none_or(|it| !it.problem.is_transient())
-                || began.elapsed() > self.timeout()
-            {
+            let mut answer = self.exchange(method.clone(), path, (&key, body)).await;
+            let Some(error) = answer.as_mut().err().and_then(|it| it.downcast_mut::<Error>())
+            else {
+                return answer;
+            };
+            error.may_have_others = may_be_saved;
+            may_be_saved |= error.problem.outcome == Outcome::Unknown;
+            if !error.problem.is_transient() || began.elapsed() > self.timeout() {
                 return answer;
             }
             tokio::time::sleep(RETRY_PAUSE).await;

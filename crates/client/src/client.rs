@@ -12,7 +12,8 @@ use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::api::{Cluster, Deployed, Problem, Route};
+use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
+use crate::pipeline::Told;
 use crate::routes::Routes;
 use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
 
@@ -100,21 +101,29 @@ impl Client {
 
     /// Calls or reads an actor. Send many at once: they share a stream to each node.
     ///
-    /// If this ends [unknown](crate::api::Outcome::Unknown), or is dropped, send the same request
+    /// If this ends [unknown](Outcome::Unknown), or is dropped, send the same request
     /// again to learn what became of it.
     pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
-        let (answer, attempts) = self
-            .retry(ATTEMPT_LIMIT, |retries, deadline| async move {
-                self.routes.choose(request.actor(), retries).attempt(request, deadline).await
-            })
-            .await?;
-        Ok(Answer { attempts, ..answer })
+        let attempt = |retries, deadline| self.attempt(request, retries, deadline);
+        match self.retry(ATTEMPT_LIMIT, attempt).await {
+            Ok((answer, attempts)) => Ok(Answer { attempts, ..answer }),
+            Err(error) => Err(Error { may_have_others: request.may_be_saved(), ..error }),
+        }
     }
 
     /// Makes one attempt, for a caller that decides by itself whether and when to make another.
     pub async fn send_once(&self, request: &Request) -> Result<Answer, Problem> {
         let deadline = Instant::now() + self.timeout.min(ATTEMPT_LIMIT);
-        self.routes.choose(request.actor(), 0).attempt(request, deadline).await
+        self.attempt(request, 0, deadline).await
+    }
+
+    async fn attempt(&self, request: &Request, retries: u32, deadline: Instant) -> Told {
+        request.begin_attempt();
+        let told = self.routes.choose(request.actor(), retries).attempt(request, deadline).await;
+        if told.as_ref().is_err_and(|problem| problem.outcome == Outcome::Refused) {
+            request.forget_attempt();
+        }
+        told
     }
 
     /// The kernel that hosts an actor, if the cluster has listed its type. This costs one hash.
@@ -169,7 +178,7 @@ impl Client {
         let (method, body, key) = (&method, &body.into(), &fresh_key());
         let attempt = |_, deadline| async move {
             match self.exchange(method, path, (key, body), deadline).await {
-                Err(problem) if problem.outcome == crate::api::Outcome::Refused => Err(problem),
+                Err(problem) if problem.outcome == Outcome::Refused => Err(problem),
                 sent => Ok(sent),
             }
         };
@@ -232,7 +241,7 @@ impl Client {
                 // With every link down, nothing above has waited. A caller that loops would then
                 // keep the links' own tasks from ever bringing them up again.
                 tokio::task::yield_now().await;
-                return Err(Error { problem, attempts });
+                return Err(Error { problem, attempts, may_have_others: false });
             }
             if problem.status != 429 {
                 self.routes.doubt();
@@ -243,13 +252,13 @@ impl Client {
     }
 }
 
-/// The longest pause after that many attempts in vain.
-///
 /// An `Idempotency-Key` for all tries of one command. It has no age, so a wrong clock cannot spoil it.
 pub fn fresh_key() -> String {
     uuid::Uuid::now_v7().simple().to_string()
 }
 
+/// The longest pause after that many attempts in vain.
+///
 /// An election takes a few hundred milliseconds, and `Retry-After` cannot say less than a second.
 /// So pauses start short and grow by half: a request is late by at most about half of what it had
 /// to wait anyway. Overload starts and ends higher, since retries are what would keep it going.

@@ -2,6 +2,10 @@
 
 use crate::api::{Outcome, Problem};
 
+/// The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up before it reads the
+/// argument, so a request that it had saved would have got its first answer instead.
+const REFUSED_ALWAYS: [&str; 3] = ["bad_json", "bad_argument", "key_conflict"];
+
 /// The attempts of one request that were in vain.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Attempts {
@@ -19,6 +23,8 @@ pub struct Error {
     pub problem: Problem,
     /// The attempts that were refused or went unanswered, the last one included.
     pub attempts: Attempts,
+    /// Whether attempts other than these may have been saved: see [`Request::key`](crate::Request::key).
+    pub may_have_others: bool,
 }
 
 impl Attempts {
@@ -37,11 +43,12 @@ impl Attempts {
 }
 
 impl Error {
-    /// What became of the request. A refusal speaks only for its own attempt, so after an attempt
-    /// that went unanswered it leaves the request [`Outcome::Unknown`].
+    /// What became of the request. A refusal speaks only for its own attempt, so if any other may
+    /// have been saved it leaves the request [`Outcome::Unknown`].
     pub fn outcome(&self) -> Outcome {
+        let others = self.may_have_others && !REFUSED_ALWAYS.contains(&&*self.problem.code);
         match self.problem.outcome {
-            Outcome::Refused if self.attempts.unknown > 0 => Outcome::Unknown,
+            Outcome::Refused if self.attempts.unknown > 0 || others => Outcome::Unknown,
             outcome => outcome,
         }
     }
@@ -52,6 +59,6 @@ impl From<Problem> for Error {
     fn from(problem: Problem) -> Self {
         let mut attempts = Attempts::default();
         attempts.count(&problem);
-        Self { problem, attempts }
+        Self { problem, attempts, may_have_others: false }
     }
 }

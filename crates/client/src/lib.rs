@@ -14,7 +14,8 @@
 //! A [`Request`] gets its idempotency key when it is made, and every attempt carries that key, so
 //! the client may retry freely: through refusals that pass, unknown outcomes, and nodes that die or
 //! fall silent. When it gives up, [`Error::outcome`] speaks for all attempts together. It says
-//! `refused` only if none of them can have been saved.
+//! `refused` only if none of them can have been saved, counting those of earlier sends, and those that
+//! another process may have made with a [key of your own](Request::key).
 //!
 //! For a cluster with TLS and tokens, give the [`Config`] its [`Credentials`].
 //!

@@ -1,5 +1,8 @@
 //! A call or a read and its answer, each one line of `/v1/batch`.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
 use crank_abi::Address;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -24,6 +27,9 @@ pub struct Request {
     until_saved: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     min_batch: Option<u64>,
+    /// How many attempts of it and of its clones may have been saved. Nobody knows that of a caller's own key.
+    #[serde(skip)]
+    unrefused: Option<Arc<AtomicU64>>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -72,7 +78,8 @@ impl Request {
     /// A call of a method, with a fresh UUIDv7 as its idempotency key.
     pub fn call(actor_type: &str, id: impl Into<String>, method: &str) -> Self {
         let key = Uuid::now_v7().hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned();
-        Self::new(actor_type, id.into(), Action::Method(method.to_owned())).key(key)
+        let call = Self::new(actor_type, id.into(), Action::Method(method.to_owned()));
+        Self { key: Some(key), unrefused: Some(Arc::default()), ..call }
     }
 
     /// A linearizable read of a view.
@@ -82,7 +89,8 @@ impl Request {
 
     fn new(actor_type: &str, id: String, action: Action) -> Self {
         let actor_type = actor_type.to_owned();
-        Self { actor_type, id, action, args: None, key: None, until_saved: false, min_batch: None }
+        let (args, key, until_saved, min_batch, unrefused) = Default::default();
+        Self { actor_type, id, action, args, key, until_saved, min_batch, unrefused }
     }
 
     /// Gives the argument.
@@ -97,8 +105,11 @@ impl Request {
     }
 
     /// Replaces a call's key with one of the caller's own, which can outlive this process.
+    ///
+    /// It may have been sent before, so a refusal leaves the call [unknown](crate::api::Outcome::Unknown),
+    /// unless the refusal is of the request itself: `bad_json`, `bad_argument` or `key_conflict`.
     pub fn key(mut self, key: impl Into<String>) -> Self {
-        self.key = Some(key.into());
+        (self.key, self.unrefused) = (Some(key.into()), None);
         self
     }
 
@@ -122,6 +133,21 @@ impl Request {
     /// A call's idempotency key.
     pub fn idempotency_key(&self) -> Option<&str> {
         self.key.as_deref()
+    }
+
+    /// Whether an attempt of this call may have been saved, here or in another process.
+    pub fn may_be_saved(&self) -> bool {
+        self.unrefused.as_ref().map_or(self.key.is_some(), |count| count.load(SeqCst) > 0)
+    }
+
+    /// Counts an attempt from before it leaves, so that one that is dropped stays counted.
+    pub(crate) fn begin_attempt(&self) {
+        self.unrefused.iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
+    }
+
+    /// Forgets an attempt that was refused.
+    pub(crate) fn forget_attempt(&self) {
+        self.unrefused.iter().for_each(|count| _ = count.fetch_sub(1, SeqCst));
     }
 
     pub(crate) fn write_line(&self, lines: &mut Vec<u8>) {

@@ -25,6 +25,7 @@ def send_all(
     nodes: Nodes, requests: Iterable[Call | Read], timeout_s: float
 ) -> list[Answer | Error]:
     # All are written first, so that an argument that is not JSON raises before any has been sent.
+    requests = list(requests)  # A `Call` knows of its own sends only while it lives.
     written = [(as_line(request), key_of(request)) for request in requests]
     ends: list[Answer | Error] = []
     for group in _groups(written):

@@ -10,7 +10,7 @@ from ._batch import send_all
 from ._effort import Effort
 from ._events import Events
 from ._nodes import Message, Nodes
-from ._request import Call, Read, as_message, key_of, new_key, path, query
+from ._request import Call, Read, as_message, key_of, path, query
 
 T = TypeVar("T")
 STILL_RUNNING = Problem(status=202, code="running", outcome="unknown", detail="it has not ended")
@@ -59,7 +59,8 @@ class Client:
         self, type: str, id: str, method: str, args: Any = None, *, key: str | None = None
     ) -> Answer:
         """Calls a method, at most once for each key, and waits for its end."""
-        return self.send(Call(type, id, method, args, new_key() if key is None else key))
+        call = Call(type, id, method, args) if key is None else Call(type, id, method, args, key)
+        return self.send(call)
 
     def read(
         self, type: str, id: str, view: str, args: Any = None, *, min_batch: int | None = None

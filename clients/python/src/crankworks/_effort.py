@@ -1,12 +1,39 @@
 """All the attempts of one request: whether to make another, and what they come to together."""
 
+import os
 import random
 import time
+from weakref import WeakValueDictionary
 
 from ._answer import Error, Problem
 
 # Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 ATTEMPT_LIMIT_S = 15.0
+# The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up
+# before it reads the argument, so a request that it had saved would have got its first answer.
+REFUSED_ALWAYS = ("bad_json", "bad_argument", "key_conflict")
+
+
+class Sends:
+    """The sends under one key that may have been saved, for as long as its `Call` lives.
+
+    Only a key that a `Call` has made has this record. Any other may have been sent by anyone.
+    """
+
+    by_key: "WeakValueDictionary[str, Sends]" = WeakValueDictionary()
+
+    def __init__(self) -> None:
+        self.unrefused: set[object] = set()
+
+    @classmethod
+    def begin_with(cls, key: str) -> "Sends":
+        sends = cls.by_key[key] = cls()
+        return sends
+
+
+# Parent and child would each take their own sends for all that there are.
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=Sends.by_key.clear)
 
 
 class Effort:
@@ -17,6 +44,10 @@ class Effort:
         self._key = key
         self._may_be_saved = is_saved
         self._attempts = 0
+        self._sends = None if key is None else Sends.by_key.get(key)
+        self._mark = object()
+        if self._sends is not None:
+            self._sends.unrefused.add(self._mark)
 
     def attempt_limit_s(self) -> float:
         return max(0.001, min(ATTEMPT_LIMIT_S, self._deadline - time.monotonic()))
@@ -34,4 +65,8 @@ class Effort:
         if problem.outcome in ("failed", "stalled"):
             raise Error(problem.outcome, problem, self._key) from None
         # A refusal speaks only for its own attempt.
-        raise Error("unknown" if self._may_be_saved else "refused", problem, self._key) from None
+        if self._sends is not None and not self._may_be_saved:
+            self._sends.unrefused.discard(self._mark)
+        has_others = self._key is not None if self._sends is None else bool(self._sends.unrefused)
+        is_unknown = self._may_be_saved or (has_others and problem.code not in REFUSED_ALWAYS)
+        raise Error("unknown" if is_unknown else "refused", problem, self._key) from None

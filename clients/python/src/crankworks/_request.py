@@ -4,10 +4,11 @@ import json
 import secrets
 import time
 import uuid
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from typing import Any
 from urllib.parse import quote
 
+from ._effort import Sends
 from ._nodes import Message
 
 
@@ -19,6 +20,10 @@ def new_key() -> str:
     return str(uuid.UUID(int=time_ms << 80 | version | variant | chance))
 
 
+class _Fresh(str):
+    """A key that a `Call` has just made for itself, and that nobody can have sent."""
+
+
 @dataclass(frozen=True)
 class Call:
     """A call, which takes effect at most once however often it is sent."""
@@ -27,9 +32,12 @@ class Call:
     id: str
     method: str
     args: Any = None
-    key: str = field(default_factory=new_key)
+    key: str = field(default_factory=lambda: _Fresh(new_key()))
 
     def __post_init__(self) -> None:
+        if isinstance(self.key, _Fresh):
+            object.__setattr__(self, "key", str(self.key))
+            object.__setattr__(self, "_sends", Sends.begin_with(self.key))
         # A header would not carry these as they are, and a key that changes is another key.
         if not self.key or self.key != self.key.strip(" ") or not self.key.isprintable():
             raise ValueError("a key must be printable text with no space at either end")
@@ -63,7 +71,8 @@ def as_message(request: Call | Read, *, until_saved: bool = False) -> Message:
 
 
 def as_line(request: Call | Read) -> bytes:
-    members = {name: value for name, value in vars(request).items() if value is not None}
+    given = {it.name: getattr(request, it.name) for it in fields(request)}
+    members = {name: value for name, value in given.items() if value is not None}
     return _json(members).encode() + b"\n"
 
 

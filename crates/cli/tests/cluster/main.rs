@@ -34,6 +34,7 @@ mod monitoring;
 mod operations;
 mod outbound;
 mod packaging;
+mod refusals;
 mod security;
 mod split_firms;
 mod stage;
