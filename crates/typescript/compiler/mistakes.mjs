@@ -14,6 +14,9 @@ export function findMistakes(checker, files, actors, complaints) {
   for (const statement of files.flatMap((file) => within(file, ts.isExpressionStatement, true))) {
     findDropped(checker, statement.expression, complaints);
   }
+  for (const callback of files.flatMap((file) => within(file, ts.isFunctionLike, true))) {
+    for (const result of ignoredResults(checker, callback)) findUnsent(checker, result, complaints);
+  }
   const marked = new Set(actors.flatMap((actor) => actor.methods.map((method) => method.node)));
   for (const call of files.flatMap((file) => within(file, ts.isCallExpression, true))) {
     findUnmarked(checker, call, marked, complaints);
@@ -69,16 +72,40 @@ function findDropped(checker, expression, complaints) {
   if (ts.isAwaitExpression(expression) && isOurs(checker.getTypeAtLocation(expression).symbol, "Hold")) {
     complaints.add(expression, "this hold would stay for ever: keep it, and `commit` or `release` it");
   }
-  if (!ts.isCallExpression(expression)) return;
-  const { symbol } = checker.getTypeAtLocation(expression);
-  if (isOurs(symbol, "Call")) {
+  if (ts.isCallExpression(expression) && checker.getTypeAtLocation(expression).symbol?.name === "Promise") {
+    complaints.add(expression, "the next line would run before this has ended: `await` it, or say so with `void`");
+  }
+  findUnsent(checker, expression, complaints);
+}
+
+/** What a callback returns to a function that takes no result, such as `forEach`. */
+function ignoredResults(checker, callback) {
+  if (!ts.isArrowFunction(callback) && !ts.isFunctionExpression(callback)) return [];
+  const [expected] = checker.getContextualType(callback)?.getNonNullableType().getCallSignatures() ?? [];
+  // An `async` function awaits what it returns.
+  const isAsync = ts.getCombinedModifierFlags(callback) & ts.ModifierFlags.Async;
+  if (isAsync || !(expected?.getReturnType().flags & ts.TypeFlags.Void)) return [];
+  return ts.isBlock(callback.body) ? within(callback.body, ts.isReturnStatement).flatMap((it) => it.expression ?? []) : [callback.body];
+}
+
+/** Looks at an expression whose value is thrown away, for what acts only if it is used. */
+function findUnsent(checker, expression, complaints) {
+  const look = (...parts) => parts.forEach((part) => findUnsent(checker, part, complaints));
+  if (ts.isVoidExpression(expression) || ts.isParenthesizedExpression(expression)) return look(expression.expression);
+  if (ts.isConditionalExpression(expression)) return look(expression.whenTrue, expression.whenFalse);
+  if (ts.isBinaryExpression(expression) && targetOf(expression) === undefined) return look(expression.left, expression.right);
+  if (![ts.isCallExpression, ts.isAwaitExpression, ts.isArrayLiteralExpression].some((is) => is(expression))) return;
+  // What `sort` or `splice` gives was there before.
+  if (["sort", "reverse", "splice", "pop", "shift"].includes(expression.expression?.name?.text)) return;
+  const type = checker.getTypeAtLocation(expression).getNonNullableType(), { symbol } = type;
+  if (checker.isArrayType(type) && isOurs(checker.getTypeArguments(type)[0].symbol, "Call")) {
+    complaints.add(expression, "these calls do nothing by themselves: write `await Promise.all(..)`, or `.send()` each");
+  } else if (isOurs(symbol, "Call")) {
     complaints.add(expression, "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`");
   } else if (isOurs(symbol, "Forward")) {
     complaints.add(expression, "a forward does nothing until it is returned");
   } else if (isOurs(symbol, "Undone")) {
     complaints.add(expression, "`ctx.undone` does nothing until it is returned");
-  } else if (symbol?.name === "Promise") {
-    complaints.add(expression, "this would be cut short when the handler ends: `await` it");
   }
 }
 

@@ -10,6 +10,16 @@ const DEPTH_MAX = 64;
 
 /** It is null in JSON. The title has the SDK read it as `undefined`. */
 export const UNDEFINED = { type: "null", title: "undefined" };
+const NULL_OR_UNDEFINED = { type: "null", title: "null or undefined" };
+/** The one comment that a schema may have. It has the SDK mark the `bigint`s within a union. */
+const MIXES_INTEGERS = "TypeScript keeps `number` and `bigint` apart here.";
+
+/** The names that JavaScript makes of numbers. Those of integers are as the Rust SDK describes them. */
+const NUMBER_KEYS = {
+  unsigned: "^\\d+$",
+  signed: "^-?\\d+$",
+  any: "^(-?\\d+(\\.\\d+)?(e[+-]\\d+)?|-?Infinity|NaN)$",
+};
 
 const INSTEAD = {
   Date: "keep `Date.now()`, a number",
@@ -41,6 +51,30 @@ export function keySchemaOf(checker, type) {
     `\`${checker.typeToString(type)}\` cannot be a table's key: use a string, a boolean, ` +
       "an integer with a range such as `u64` or `i32`, or a tuple of those",
   );
+}
+
+/** Whether one member of a union may have a `bigint` where another has a `number`. */
+function mayMixIntegers(parts) {
+  const texts = parts.filter((part) => part.type !== "null").map((part) => JSON.stringify(part));
+  const hasBigInt = /"type":"integer"(?!,"format":"u?int(8|16|32)")|"\$ref"/;
+  const hasNumber = /"type":"number"|"format":"u?int(8|16|32)"|(?<!"type":"string",)"enum"|"\$ref"|[:,[]true/;
+  return texts.some((one) => hasBigInt.test(one) && texts.some((other) => other !== one && hasNumber.test(other)));
+}
+
+function formatOf(type) {
+  return FORMATS.find((format) => type.getProperty(`__${format}`));
+}
+
+/** The regular expression that the names of a record with such keys match, unless any name will do. */
+function patternOf(key) {
+  if (key.isIntersection()) {
+    const format = formatOf(key);
+    if (format) return format.startsWith("u") ? NUMBER_KEYS.unsigned : NUMBER_KEYS.signed;
+    return key.types.map(patternOf).find(Boolean);
+  }
+  if (key.flags & TypeFlags.NumberLike) return NUMBER_KEYS.any;
+  if (!(key.flags & TypeFlags.TemplateLiteral)) return undefined;
+  return `^${key.texts.map((text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("[\\s\\S]*")}$`;
 }
 
 function withDefinitions(checker, write) {
@@ -81,6 +115,9 @@ class Writer {
   object(members) {
     const [properties, required] = [{}, []];
     for (const member of members) {
+      if (member.name === "__proto__" || member.escapedName.startsWith("__@")) {
+        throw new Mistake(`a member named \`${this.checker.symbolToString(member)}\` cannot be stored or sent: give it a plain name`);
+      }
       const type = this.checker.getTypeOfSymbol(member);
       const [schema, description] = [this.type(type), docsOf(this.checker, member)];
       properties[member.name] = description && schema !== true ? { description, ...schema } : schema;
@@ -102,7 +139,7 @@ class Writer {
     if (flags & TypeFlags.NumberLike) return { type: "number" };
     if (flags & TypeFlags.BigIntLike) return { type: "integer" };
     if (type.isIntersection()) {
-      const format = FORMATS.find((format) => type.getProperty(`__${format}`));
+      const format = formatOf(type);
       if (format) return { type: "integer", format, ...(format.startsWith("u") && { minimum: 0 }) };
       const branded = type.types.find((part) => !(part.flags & TypeFlags.Object));
       if (branded) return this.type(branded);
@@ -121,9 +158,23 @@ class Writer {
     if (isCode(type) || type.symbol?.flags & ts.SymbolFlags.Class || members.some((it) => isCode(checker.getTypeOfSymbol(it)))) {
       throw this.#refuse(type, INSTEAD[type.symbol?.name] ?? "use plain data: an `interface` with no functions in it");
     }
-    const rest = type.getStringIndexType() ?? type.getNumberIndexType();
-    if (rest && members.length > 0) throw this.#refuse(type, "give an object either named members or an index signature");
-    return rest ? { type: "object", additionalProperties: this.type(rest) } : this.object(members);
+    const signatures = checker.getIndexInfosOfType(type);
+    // A type with no members, such as that of `= {}`, takes any value.
+    if (signatures.length === 0) return members.length === 0 ? true : this.object(members);
+    if (members.length > 0) throw this.#refuse(type, "give an object either named members or an index signature");
+    return this.#record(type, signatures);
+  }
+
+  #record(type, signatures) {
+    const isSymbol = (key) => (key.isIntersection() ? key.types.some(isSymbol) : key.flags & TypeFlags.ESSymbolLike);
+    if (signatures.some(({ keyType }) => isSymbol(keyType))) throw this.#refuse(type, "use strings or numbers for its keys");
+    // One name may match several signatures, so each takes the values of all.
+    const value = this.anyOf([...new Set(signatures.map((signature) => signature.type))]);
+    const patterns = signatures.map(({ keyType }) => patternOf(keyType));
+    if (patterns.includes(undefined)) return { type: "object", additionalProperties: value };
+    const patternProperties = Object.fromEntries(patterns.sort().map((pattern) => [pattern, value]));
+    const { keyType } = signatures[0], hasRange = signatures.length === 1 && formatOf(keyType);
+    return { type: "object", additionalProperties: false, patternProperties, ...(hasRange && { "x-keys": this.type(keyType) }) };
   }
 
   /** Its parts are sorted, since TypeScript's own order changes with what else the program mentions. */
@@ -139,9 +190,11 @@ class Writer {
       const areStrings = [...values].every((value) => typeof value === "string");
       parts.push({ ...(areStrings && { type: "string" }), enum: [...values].sort() });
     }
-    if (types.some((type) => type.flags & TypeFlags.Null)) parts = parts.filter((part) => part !== UNDEFINED);
+    if (types.some((type) => type.flags & TypeFlags.Null) && parts.includes(UNDEFINED)) {
+      parts = [...parts.filter((part) => part.type !== "null"), NULL_OR_UNDEFINED];
+    }
     parts = [...new Set(parts.map((part) => JSON.stringify(part)))].sort().map((text) => JSON.parse(text));
-    return parts.length === 1 ? parts[0] : { anyOf: parts };
+    return parts.length === 1 ? parts[0] : { anyOf: parts, ...(mayMixIntegers(parts) && { $comment: MIXES_INTEGERS }) };
   }
 
   #literal(type) {

@@ -11,7 +11,7 @@ import { bytes } from "./runtime/engine.ts";
 import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
-import { awaitReply } from "./runtime/task.ts";
+import { awaitSleep } from "./runtime/task.ts";
 import { Ask, ask, begin, readByte, readVarint, seek, tell, VARIED, writeString, writeVarint } from "./runtime/wire.ts";
 
 /** Who sent a message. The kernel stamps it, so it cannot be forged. */
@@ -133,7 +133,7 @@ export const ctx = {
   sleep(durationMs: number): Promise<void> {
     const start = begin(Ask.Sleep);
     writeVarint(milliseconds(durationMs));
-    return awaitReply(start, undefined);
+    return awaitSleep(start);
   },
 
   /** Sends this actor a one-way message after a while: `ctx.after(5000, ctx.me(Auction).close())`. */

@@ -15,12 +15,20 @@ export const enum Major {
 
 /** First bytes that stand for themselves. */
 export const enum Marker {
+  BigUnsigned = 0xc2,
+  BigNegative = 0xc3,
+  /** Rust's `Some`, around what would otherwise be read as `None`. */
+  Some = 0xc6,
   False = 0xf4,
   True = 0xf5,
   Null = 0xf6,
+  Undefined = 0xf7,
   Float32 = 0xfa,
   Float64 = 0xfb,
 }
+
+/** The head of eight bytes. */
+const MARKED_LENGTH = 0x48;
 
 /** What is wrong with a value, and where in it. No `Error`, since unions throw many and need no stack. */
 export class Misfit {
@@ -38,8 +46,20 @@ export class Misfit {
 /** The misfit for an item that starts with this byte. */
 export function unexpected(first: number, expected: string): Misfit {
   const names = ["an integer", "a negative integer", "bytes", "a string", "an array", "an object", "a tagged value"];
-  const simple = first === Marker.Null ? "null" : first <= Marker.True ? "a boolean" : "a floating-point number";
+  const simple = isNothing(first) ? "null" : first <= Marker.True ? "a boolean" : "a floating-point number";
   return new Misfit(`expected ${expected}, found ${names[first >> 5] ?? simple}`);
+}
+
+/** Whether an item that starts with this byte is null in JSON. */
+export function isNothing(first: number): boolean {
+  return first === Marker.Null || first === Marker.Undefined || first === Marker.Some;
+}
+
+export function readNothing(): null | undefined {
+  let first = readByte();
+  while (first === Marker.Some) first = readByte();
+  if (!isNothing(first)) throw unexpected(first, "null");
+  return first === Marker.Null ? null : undefined;
 }
 
 /** The number that follows a first byte. Beyond 2^53 it is not exact. */
@@ -95,7 +115,7 @@ export function writeString(text: string): void {
 
 export function readBigInt(): bigint {
   const first = readByte();
-  if (first >= 0x40) throw unexpected(first, "an integer");
+  if (first >= 0x40) return readMarkedAfter(first, "an integer");
   const magnitude = (first & 0x1f) === 27 ? view.getBigUint64(skip(8)) : BigInt(readNumberAfter(first));
   return first < Major.Negative ? magnitude : -1n - magnitude;
 }
@@ -109,14 +129,32 @@ export function writeBigInt(value: bigint): void {
   view.setBigUint64(skip(8), magnitude);
 }
 
+/** Whether an item that starts with this byte is one of CBOR's big integers, which is how a small `bigint` is marked. */
+export function isMarked(first: number): boolean {
+  return first === Marker.BigUnsigned || first === Marker.BigNegative;
+}
+
+function readMarkedAfter(first: number, expected: string): bigint {
+  if (!isMarked(first) || readByte() !== MARKED_LENGTH) throw unexpected(first, expected);
+  const magnitude = view.getBigUint64(skip(8));
+  return first === Marker.BigUnsigned ? magnitude : -1n - magnitude;
+}
+
+/** The value is within 64 bits and a sign. */
+export function writeMarked(value: bigint): void {
+  writeByte(value < 0n ? Marker.BigNegative : Marker.BigUnsigned);
+  writeByte(MARKED_LENGTH);
+  view.setBigUint64(skip(8), value < 0n ? -1n - value : value);
+}
+
 /** Refuses an integer that a `number` would round. */
 export function readNumber(): number {
   const first = readByte();
   if (first < 24) return first;
   if (first === Marker.Float64) return view.getFloat64(skip(8));
   if (first === Marker.Float32) return view.getFloat32(skip(4));
-  if (first >= 0x40) throw unexpected(first, "a number");
-  const value = first < Major.Negative ? readNumberAfter(first) : -1 - readNumberAfter(first);
+  const value =
+    first >= 0x40 ? Number(readMarkedAfter(first, "a number")) : first < Major.Negative ? readNumberAfter(first) : -1 - readNumberAfter(first);
   if (!Number.isSafeInteger(value)) throw new Misfit("a `number` would round this integer: declare a `u64` or an `i64`");
   return value;
 }

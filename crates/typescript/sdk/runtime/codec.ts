@@ -12,6 +12,7 @@ import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MA
 export type Schema = true | {
   $defs?: Record<string, Schema>;
   $ref?: string;
+  $comment?: string;
   anyOf?: Schema[];
   enum?: unknown[];
   type?: "null" | "boolean" | "string" | "number" | "integer" | "array" | "object";
@@ -21,7 +22,9 @@ export type Schema = true | {
   prefixItems?: Schema[];
   properties?: Record<string, Schema>;
   required?: string[];
-  additionalProperties?: Schema;
+  additionalProperties?: Schema | false;
+  patternProperties?: Record<string, Schema>;
+  "x-keys"?: { format: string };
 };
 
 /** Reads and writes values of one type at the cursor, or throws a {@link Misfit}. */
@@ -71,19 +74,23 @@ export function compile(root: Schema): Codec {
   // They refer to each other, so each is there before any is filled in.
   const named = new Map(definitions.map(([name]) => [`#/$defs/${name}`, {} as Codec]));
   const build = (schema: Schema): Codec => {
-    if (schema === true) return ANYTHING;
+    if (schema === true) return UNKNOWN;
     if (schema.$ref) return named.get(schema.$ref)!;
     if (schema.enum) return oneOf(schema.enum);
-    if (schema.anyOf) return union(schema.anyOf.map(build));
+    if (schema.anyOf) return schema.$comment ? marking(union(schema.anyOf.map(build))) : union(schema.anyOf.map(build));
     if (schema.prefixItems) return tuple(schema.prefixItems.map(build));
     if (schema.items) return array(build(schema.items));
     if (schema.additionalProperties) return record(build(schema.additionalProperties));
+    if (schema.patternProperties) {
+      const patterns = Object.entries(schema.patternProperties);
+      return record(build(patterns[0][1]), keyCheck(patterns.map(([pattern]) => pattern), schema["x-keys"]?.format));
+    }
     if (schema.type === "object") {
       const member = ([name, type]: [string, Schema]) => ({ name, codec: build(type), isRequired: !!schema.required?.includes(name) });
       return object(Object.entries(schema.properties ?? {}).map(member));
     }
     if (schema.type === "integer") return integer(schema.format);
-    if (schema.type === "null") return schema.title === "undefined" ? UNDEFINED : NULL;
+    if (schema.type === "null") return schema.title === "undefined" ? UNDEFINED : schema.title ? NULL_OR_UNDEFINED : NULL;
     return schema.type === "string" ? STRING : schema.type === "number" ? NUMBER : BOOLEAN;
   };
   for (const [name, schema] of definitions) Object.assign(named.get(`#/$defs/${name}`)!, build(schema));
@@ -106,11 +113,7 @@ function deeper(depth: number): number {
 }
 
 const NULL: Codec = {
-  read() {
-    const first = readByte();
-    if (first !== Marker.Null) throw cbor.unexpected(first, "null");
-    return null;
-  },
+  read: () => cbor.readNothing() ?? null,
   write(value) {
     if (value != null) throw unfit(value, "nothing");
     writeByte(Marker.Null);
@@ -119,6 +122,49 @@ const NULL: Codec = {
 };
 
 const UNDEFINED: Codec = { read: () => void NULL.read(0), write: NULL.write };
+
+const NULL_OR_UNDEFINED: Codec = {
+  read: cbor.readNothing,
+  write: (value, depth) => (value === undefined ? writeByte(Marker.Undefined) : NULL.write(value, depth)),
+};
+
+/** Whether the type leaves open what JSON cannot say. A small `bigint` is then marked as one, and so is `undefined`. */
+let isMarking = false;
+
+function marking(codec: Codec): Codec {
+  const marked = (work: () => unknown) => {
+    const wasMarking = isMarking;
+    isMarking = true;
+    try {
+      return work();
+    } finally {
+      isMarking = wasMarking;
+    }
+  };
+  return { ...codec, read: (depth) => marked(() => codec.read(depth)), write: (value, depth) => marked(() => codec.write(value, depth)) };
+}
+
+/** An integer's encoding fits a `number` and a `bigint` alike, but only one of them exactly. */
+function checkKind(isBig: boolean, wantsBig: boolean): void {
+  if (isExact && isBig !== wantsBig) throw new Misfit(wantsBig ? "expected a `bigint`" : "expected a `number`");
+}
+
+function readNumber(): number {
+  if (isMarking) checkKind(cbor.isMarked(cbor.peek()), false);
+  return cbor.readNumber();
+}
+
+function readBigInt(): bigint {
+  if (!isMarking) return cbor.readBigInt();
+  const isMarked = cbor.isMarked(cbor.peek()), value = cbor.readBigInt();
+  checkKind(isMarked || !Number.isSafeInteger(Number(value)), true);
+  return value;
+}
+
+function writeBigInt(value: bigint): void {
+  if (isMarking && Number.isSafeInteger(Number(value))) cbor.writeMarked(value);
+  else cbor.writeBigInt(value);
+}
 
 const BOOLEAN: Codec = {
   read() {
@@ -141,7 +187,7 @@ const STRING: Codec = {
 };
 
 const NUMBER: Codec = {
-  read: cbor.readNumber,
+  read: readNumber,
   write(value) {
     if (typeof value !== "number") throw unfit(value, "a number");
     cbor.writeNumber(value);
@@ -165,7 +211,7 @@ export function rangeOf(format: string | undefined): { bits: number; least: bigi
 function integer(format: string | undefined): Codec {
   const { bits, check } = rangeOf(format);
   const [read, write]: [() => any, (value: any) => void] =
-    bits === 64 ? [cbor.readBigInt, cbor.writeBigInt] : [cbor.readNumber, cbor.writeNumber];
+    bits === 64 ? [readBigInt, writeBigInt] : [readNumber, cbor.writeNumber];
   return {
     read() {
       const value = read();
@@ -196,7 +242,7 @@ let kept = 0;
 
 /** Takes the first member that fits exactly, or else the one that keeps most. If none fits, it complains as the nearest did. */
 function union(all: Codec[]): Codec {
-  const nothing = all.find((member) => member === NULL || member === UNDEFINED);
+  const nothing = all.find((member) => member === NULL || member === UNDEFINED || member === NULL_OR_UNDEFINED);
   const members = all.filter((member) => member !== nothing);
   const nearness = (misfit: Misfit) => (misfit.isWrongTag ? -1 : misfit.path.length);
   const choose = (isRead: boolean, value: unknown, depth: number) => {
@@ -232,7 +278,7 @@ function union(all: Codec[]): Codec {
   const only = members.length === 1 ? members[0] : undefined;
   return {
     read(depth) {
-      if (nothing !== undefined && cbor.peek() === Marker.Null) return nothing.read(depth);
+      if (nothing !== undefined && cbor.isNothing(cbor.peek())) return nothing.read(depth);
       return only ? only.read(depth) : choose(true, undefined, depth);
     },
     write(value, depth) {
@@ -281,13 +327,22 @@ function tuple(items: Codec[]): Codec {
   return list((index) => items[index], items.length);
 }
 
-function record(member: Codec): Codec {
+function keyCheck(patterns: string[], format: string | undefined): (name: string) => void {
+  const pattern = new RegExp(patterns.join("|")), range = format === undefined ? undefined : rangeOf(format);
+  return (name) => {
+    if (!pattern.test(name)) throw new Misfit(`the key \`${name}\` does not match ${pattern.source}`);
+    range?.check(Number(name));
+  };
+}
+
+function record(member: Codec, checkName?: (name: string) => void): Codec {
   return {
     read(depth) {
       const inner = deeper(depth), into = {};
       for (let left = cbor.readLength(Major.Map, "an object"); left > 0; left--) {
         // Rust keeps an integer key as an integer.
         const name = cbor.peek() < 0x40 ? String(cbor.readBigInt()) : cbor.readString();
+        checkName?.(name);
         try {
           // Not an assignment, which would let a member named `__proto__` be lost.
           Object.defineProperty(into, name, { value: member.read(inner), writable: true, enumerable: true, configurable: true });
@@ -304,6 +359,7 @@ function record(member: Codec): Codec {
       cbor.writeHead(Major.Map, names.length);
       kept += names.length;
       for (const name of names) {
+        checkName?.(name);
         cbor.writeString(name);
         try {
           member.write(value[name], inner);
@@ -365,7 +421,7 @@ function object(members: { name: string; codec: Codec; isRequired: boolean }[]):
   };
 }
 
-/** Whatever JSON can say. An integer is a `bigint` only if a `number` would round it. */
+/** Whatever JSON can say. An integer is a `bigint` only if it is marked, or a `number` would round it. */
 export const ANYTHING: Codec = {
   read(depth) {
     const first = cbor.peek();
@@ -376,14 +432,16 @@ export const ANYTHING: Codec = {
     const major = first & Major.Mask;
     if (major === Major.Text) return cbor.readString();
     if (major === Major.Array || major === Major.Map) return (major === Major.Map ? ANY_OBJECT : ANY_ARRAY).read(depth);
-    return (first === Marker.Null ? NULL : first <= Marker.True ? BOOLEAN : NUMBER).read(depth);
+    if (cbor.isMarked(first)) return cbor.readBigInt();
+    return (cbor.isNothing(first) ? NULL_OR_UNDEFINED : first <= Marker.True ? BOOLEAN : NUMBER).read(depth);
   },
   write(value, depth) {
-    const codec = value == null ? NULL : Array.isArray(value) ? ANY_ARRAY : (BY_TYPE[typeof value] ?? ANY_OBJECT);
+    const codec = value == null ? (isMarking ? NULL_OR_UNDEFINED : NULL) : Array.isArray(value) ? ANY_ARRAY : (BY_TYPE[typeof value] ?? ANY_OBJECT);
     codec.write(value, depth);
   },
 };
 
+const UNKNOWN = marking(ANYTHING);
 const ANY_ARRAY = array(ANYTHING);
 const ANY_OBJECT = record(ANYTHING);
 const BY_TYPE: Record<string, Codec> = { boolean: BOOLEAN, string: STRING, number: NUMBER, bigint: integer(undefined) };

@@ -1,6 +1,6 @@
 // One crank: from the host's entry to a handler, and from its result to the host.
 
-import { Call, Ending } from "../call.ts";
+import { Call, Ending, Undone } from "../call.ts";
 import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readStored, readValue, writeValue } from "./codec.ts";
@@ -8,8 +8,8 @@ import { drain } from "./engine.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
-import { deliver, isWaiting } from "./task.ts";
-import { Ask, begin, ENTRY, readByte, readString, readVarint, seek, tell, view, wipe } from "./wire.ts";
+import { deliver, hasWorkLeft, isWaiting } from "./task.ts";
+import { Ask, begin, cut, ENTRY, paste, readByte, readString, readVarint, seek, tell, view, wipe } from "./wire.ts";
 
 const enum Entry {
   Deliver = 1,
@@ -24,6 +24,24 @@ const enum Status {
 let method: Method;
 let hasEnded = false;
 let result: unknown;
+
+/** A result that waits for the handler's other work. It is encoded at once, so that this work cannot change it. */
+class Held extends Ending {
+  private readonly encoded: Uint8Array;
+
+  constructor(value: unknown) {
+    super();
+    const start = begin();
+    writeValue(method.result, value, "result");
+    this.encoded = cut(start);
+  }
+
+  tell(): void {
+    const start = begin(Ask.Return);
+    paste(this.encoded);
+    tell(start);
+  }
+}
 
 /** Promises that were rejected with nobody to see it, and why. */
 const unhandled = new Map<object, unknown>();
@@ -108,8 +126,11 @@ function finish(): Status {
   // Work that failed unseen would leave the rest of this crank half done.
   if (unhandled.size > 0) failWith(unhandled.values().next().value);
   if (method.use !== "reads") state.save();
-  if (!hasEnded) {
+  // Whatever the handler began runs to its end, as it would anywhere else, and only then is the caller answered.
+  if (!hasEnded || hasWorkLeft()) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");
+    if (result instanceof Undone) fail("panic", "`ctx.undone` was returned while other work was under way: await that first");
+    if (hasEnded && !(result instanceof Ending)) result = new Held(result);
     state.release();
     wipe();
     return Status.Waiting;

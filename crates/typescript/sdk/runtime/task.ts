@@ -6,24 +6,71 @@
 import { Failure, FAILURE_KINDS } from "../failure.ts";
 import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
-import { ask, readByte, readString, readVarint, seek } from "./wire.ts";
+import { bytes } from "./engine.ts";
+import { ask, readByte, readString, readVarint, seek, VARIED } from "./wire.ts";
 
 interface Waiter {
   resolve(value: any): void;
   reject(failure: Failure): void;
   /** A sleep has none. */
   result: Codec | undefined;
+  /** False for a sleep that nothing listens to but a race. */
+  isNeeded: boolean;
 }
 
 /** By the id of the call or sleep. */
 const waiters = new Map<number, Waiter>();
+/** How many races with a sleep in them are undecided. */
+let openRaces = 0;
 
-/** Puts the ask that began there, for a call or a sleep. */
-export function awaitReply(start: number, result: Codec | undefined): Promise<any> {
+/** Puts the ask that began there, for a call. */
+export function awaitReply(start: number, result: Codec): Promise<any> {
+  const call = put(start);
+  return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result, isNeeded: true }));
+}
+
+/** The same for a sleep. */
+export function awaitSleep(start: number): Promise<void> {
+  const call = put(start);
+  const sleep = new Sleep((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: false }));
+  sleep.waiter = waiters.get(call)!;
+  return sleep;
+}
+
+function put(start: number): number {
+  // An actor whose first values wait for something is stored, or each reply would make it begin and wait again.
+  bytes[VARIED] = 1;
   ask(start);
   const call = readVarint();
   seek(start);
-  return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result }));
+  return call;
+}
+
+/** Notes whether anything listens to it. As it is no plain promise, even `await` goes through its `then`. */
+class Sleep extends Promise<void> {
+  declare waiter: Waiter;
+
+  static get [Symbol.species]() {
+    return Promise;
+  }
+
+  then<A = void, B = never>(woken?: ((value: void) => A | PromiseLike<A>) | null, failed?: ((reason: any) => B | PromiseLike<B>) | null) {
+    this.waiter.isNeeded = true;
+    return super.then(woken, failed);
+  }
+}
+
+// A sleep that has lost a race has nothing left to do, so it must not hold back the handler's answer.
+for (const name of ["race", "any"] as const) {
+  const decide: Function = Promise[name];
+  const quiet = (rival: unknown) => (rival instanceof Sleep ? Promise.prototype.then.call(rival) : rival);
+  Promise[name] = function (this: PromiseConstructor, rivals: Iterable<unknown>) {
+    const all = [...rivals];
+    const decided = decide.call(this, all.map(quiet));
+    if (!all.some((rival) => rival instanceof Sleep)) return decided;
+    openRaces++;
+    return decided.finally(() => openRaces--);
+  };
 }
 
 /** Hands the reply at the cursor to whoever awaits it, who runs only once the cursor has moved on. */
@@ -46,4 +93,10 @@ export function deliver(): void {
 
 export function isWaiting(): boolean {
   return waiters.size > 0;
+}
+
+/** Whether a reply is still to come that some of the app's code waits for. */
+export function hasWorkLeft(): boolean {
+  if (waiters.size === 0) return false;
+  return openRaces > 0 || waiters.values().some((waiter) => waiter.isNeeded);
 }

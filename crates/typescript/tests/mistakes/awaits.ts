@@ -33,6 +33,12 @@ export class Till {
   @method dropped(): void {
     ctx.me(Till).stale(); // error: a call does nothing by itself
     ctx.sleep(1); // error: `await` it
+    void ctx.me(Till).stale(); // error: a call does nothing by itself
+    this.cash > 0n && ctx.me(Till).stale(); // error: a call does nothing by itself
+    ["a"].forEach((id) => ctx.actor(Till, id).stale()); // error: a call does nothing by itself
+    ["a"].map((id) => ctx.actor(Till, id).stale()); // error: write `await Promise.all(..)`
+    ["a"].forEach((id) => ctx.actor(Till, id).stale().send());
+    ["a"].forEach(async (id) => ctx.actor(Till, id).stale());
   }
 
   helper(): void {}

@@ -18,6 +18,8 @@ export class Unborn { // error: nothing says how such an actor begins
 export class Odd {
   since = new Date(); // error: keep `Date.now()`, a number
   names = new Set<string>(); // error: use an array
+  bySymbol: Record<symbol, number> = {}; // error: use strings or numbers for its keys
+  tagged: { [Symbol.toStringTag]?: string } = {}; // error: give it a plain name
   #secret = 1; // error: use `private`
   accessor level = 1; // error: use a plain field
   byPrice = new Table<number, string>(); // error: cannot be a table's key

@@ -1,7 +1,10 @@
 //! The compiler's messages, and what it builds as the sandbox runs it. The same probe app meets a real
 //! cluster in `crates/cli/tests/cluster/typescript.rs`.
 
+mod actor;
 mod deliveries;
+mod errands;
 mod messages;
 mod rig;
 mod twins;
+mod values;

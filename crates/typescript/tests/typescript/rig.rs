@@ -7,7 +7,7 @@ use crank_sandbox::{End, Host, Image, Module, Run, Stop};
 use serde_json::Value;
 
 /// As much as a kernel gives.
-const FUEL: u64 = 500_000_000;
+pub const FUEL: u64 = 500_000_000;
 
 pub fn probe() -> Vec<u8> {
     let project = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/probe");
@@ -69,7 +69,7 @@ impl Outcome {
     }
 }
 
-fn encode(value: &Value) -> Vec<u8> {
+pub fn encode(value: &Value) -> Vec<u8> {
     serde_cbor_2::to_vec(value).unwrap()
 }
 

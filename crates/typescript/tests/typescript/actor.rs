@@ -1,0 +1,82 @@
+//! A host that keeps one actor's state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crank_abi::{Address, Ask, CallId, Caller, Cause, Entry, Scene};
+use crank_sandbox::{End, Host, Module, Stop};
+use serde_json::Value;
+
+use crate::rig::{FUEL, Outcome, encode};
+
+/// One actor, whose root and rows last from crank to crank. Its calls and sleeps are answered with null, shortest first.
+pub struct Actor<'a> {
+    module: &'a Module,
+    actor_type: &'a str,
+    root: Option<Vec<u8>>,
+    rows: BTreeMap<(String, Vec<u8>), Option<Vec<u8>>>,
+    asks: Vec<Vec<u8>>,
+    /// The open calls and sleeps, by how many milliseconds they take.
+    waits: BTreeSet<(u64, u32)>,
+    /// How many replies the latest handler was given.
+    pub replies: u32,
+}
+
+impl<'a> Actor<'a> {
+    pub fn new(module: &'a Module, actor_type: &'a str) -> Self {
+        let (root, rows, asks, waits, replies) = Default::default();
+        Self { module, actor_type, root, rows, asks, waits, replies }
+    }
+
+    pub fn root(&self) -> Value {
+        self.root.as_ref().map_or(Value::Null, |root| serde_cbor_2::from_slice(root).unwrap())
+    }
+
+    pub fn call(&mut self, method: &str, argument: &Value) -> Outcome {
+        self.call_encoded(method, &encode(argument))
+    }
+
+    /// Runs a handler to its end, and gives its last crank.
+    pub fn call_encoded(&mut self, method: &str, argument: &[u8]) -> Outcome {
+        let actor = Address { actor_type: self.actor_type, id: "one" };
+        let mut cause = Cause::Start { caller: Caller::Actor(actor), method, argument };
+        let mut task = None;
+        (self.waits, self.replies) = Default::default();
+        loop {
+            let scene = Scene { actor, now_ms: 0, root: self.root.as_deref() };
+            let entry = postcard::to_allocvec(&Entry::Deliver { scene, cause }).unwrap();
+            let run = self.module.run(&entry, task.as_ref(), FUEL, self).unwrap();
+            let asks = std::mem::take(&mut self.asks);
+            let End::Waiting(image) = run.end else { return Outcome { run, asks } };
+            let call = CallId(self.waits.pop_first().unwrap().1);
+            cause = Cause::Resume { call, reply: Ok(&[0xf6]) };
+            (task, self.replies) = (Some(image), self.replies + 1);
+        }
+    }
+
+    fn wait(&mut self, duration_ms: u64, answer: &mut Vec<u8>) {
+        let call = self.replies + self.waits.len() as u32;
+        self.waits.insert((duration_ms, call));
+        answer.extend(postcard::to_allocvec(&call).unwrap());
+    }
+}
+
+impl Host for Actor<'_> {
+    fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
+        self.asks.push(question.to_vec());
+        match postcard::from_bytes(question).unwrap() {
+            Ask::Fail(_) => return Err(Stop),
+            Ask::SetRoot(root) => self.root = Some(root.to_vec()),
+            Ask::Put { map, key, value } => {
+                self.rows.insert((map.into(), key.into()), value.map(<[u8]>::to_vec));
+            }
+            Ask::Get { map, key } => {
+                let row = self.rows.get(&(map.into(), key.into())).cloned().flatten();
+                answer.extend(postcard::to_allocvec(&row).unwrap());
+            }
+            Ask::Call { .. } => self.wait(10, answer),
+            Ask::Sleep { duration_ms } => self.wait(duration_ms, answer),
+            _ => {}
+        }
+        Ok(0)
+    }
+}

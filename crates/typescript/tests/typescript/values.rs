@@ -1,0 +1,189 @@
+//! Values of generated types come back as they were, from a field, from a row, and as a result that is then an argument.
+
+use std::fmt::Write;
+
+use crank_abi::{Ask, FailureKind};
+use crank_forge::lay;
+use crank_sandbox::{Module, Optimize, Sandbox};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::actor::Actor;
+
+/// Types with no parameter, each with the sources of some values.
+const LEAVES: &[(&str, &[&str])] = &[
+    ("u64", &["0n", "5n", "2n ** 53n", "2n ** 64n - 1n"]),
+    ("i64", &["-1n", "-(2n ** 63n)", "2n ** 32n"]),
+    ("bigint", &["0n", "-24n", "2n ** 63n"]),
+    ("u8", &["0", "255"]),
+    ("u16", &["65535"]),
+    ("u32", &["5", "2 ** 32 - 1"]),
+    ("i32", &["-(2 ** 31)", "5"]),
+    ("number", &["5", "-0.25", "2 ** 40", "2 ** 60", "1e300"]),
+    ("string", &["''", "'5'", r"'\0é🦀'"]),
+    ("Id", &["'ada' as Id"]),
+    ("`usd:${string}`", &["'usd:ada'"]),
+    ("boolean", &["true", "false"]),
+    ("null", &["null"]),
+    ("'a' | 'b' | 5 | true", &["'b'", "5", "true"]),
+    ("Colour", &["Colour.Red", "Colour.Blue"]),
+    ("number | bigint", &["5", "5n", "-5n", "2 ** 40", "2n ** 40n", "2n ** 60n"]),
+    ("(string | null | undefined)[]", &["['a', null, undefined]"]),
+    ("{ limit?: u64 | null }", &["{}", "{ limit: null }", "{ limit: 5n }"]),
+    ("unknown", &["5", "5n", "null", "[undefined, { a: -1n, b: 2 ** 40 }]"]),
+    ("{}", &["{}", "{ ada: 5n }", "'text'", "[1]"]),
+    ("Tree", &["{ size: 1n, parts: { 7: { size: 2, parts: {} } } as {} }"]),
+];
+
+/// The types of a record's keys, likewise.
+const KEYS: &[(&str, &[&str])] = &[
+    ("string", &["''", "'constructor '", "7"]),
+    ("number", &["7", "-1.5", "1e21"]),
+    ("u8", &["0", "255"]),
+    ("u32", &["7", "4294967295"]),
+    ("i32", &["-7", "7"]),
+    ("Id", &["'ada' as Id"]),
+    ("number & { brand: 1 }", &["7 as number & { brand: 1 }"]),
+    ("`usd:${string}`", &["'usd:'", r"'usd:a\nb'"]),
+    ("`$(${number}).`", &["'$(5).'"]),
+    ("Uppercase<string>", &["'ACME'"]),
+    ("u32 | `x${string}`", &["7", "'xy'"]),
+    ("string | number", &["7", "'a'"]),
+];
+
+/// Types around another, `T`, with `V` for a value of that.
+const WRAPPERS: &[(&str, &[&str])] = &[
+    ("(T)[]", &["[]", "[V, V]"]),
+    ("readonly [T, string]", &["[V, 'x']"]),
+    ("{ a: T; b?: string }", &["{ a: V }", "{ a: V, b: 'x' }"]),
+    ("{ a: T } & { c: boolean }", &["{ a: V, c: true }"]),
+    ("Partial<Record<'a' | 'b', [T]>>", &["{}", "{ b: [V] }"]),
+    ("[T] | undefined", &["[V]", "undefined"]),
+    ("[T] | null", &["[V]", "null"]),
+    (
+        "{ kind: 'a'; a: T } | { kind: 'b'; a: u32 }",
+        &["{ kind: 'a', a: V }", "{ kind: 'b', a: 5 }"],
+    ),
+    ("{ a: [T]; b: u64 } | { a: [T]; b: u32 }", &["{ a: [V], b: 5n }", "{ a: [V], b: 5 }"]),
+];
+
+const PRELUDE: &str = r#"
+import { actor, type i32, type i64, method, Table, type u16, type u32, type u64, type u8 } from "crankworks";
+type Id = string & { readonly brand: "id" };
+enum Colour { Red, Blue = "blue" }
+interface Tree { size: number | bigint; parts: Record<u32, Tree> }
+function show(it: any): string {
+  if (typeof it !== "object" || it === null) return `${typeof it} ${it}`;
+  return Array.isArray(it) ? `[${it.map(show)}]` : `{${Object.keys(it).sort().map((name) => `${name}: ${show(it[name])}`)}}`;
+}
+@actor export class Loose {
+  inferred = {};
+  @method set(): void { this.inferred = { ada: 5n }; }
+  @method get(): string { return show(this.inferred); }
+  @method count(given: Record<u32, u64>): number { return Object.keys(given).length; }
+}
+"#;
+
+/// A type's source, and those of its values.
+#[derive(Clone)]
+struct Kind(String, Vec<String>);
+
+impl Kind {
+    fn wrap(&self, (name, values): (&str, &[&str]), rng: &mut StdRng) -> Self {
+        let mut fill = |value: &str| value.replace('V', self.1.choose(rng).unwrap());
+        let values = values.iter().cycle().take(4).map(|value| fill(value)).collect();
+        Self(name.replace('T', &self.0), values)
+    }
+
+    fn under(&self, (key, names): (&str, &[&str]), rng: &mut StdRng) -> Self {
+        let entry = |name| format!("[{name}]: {}", self.1.choose(rng).unwrap());
+        let entries: Vec<_> = names.iter().map(entry).collect();
+        let name = format!("Record<{key}, {}>", self.0);
+        let values =
+            vec!["{}".into(), format!("{{ {} }} as unknown as {name}", entries.join(", "))];
+        Self(name, values)
+    }
+}
+
+/// Every leaf, key and wrapper at least once, and then mixtures.
+fn kinds(rng: &mut StdRng) -> Vec<Kind> {
+    let leaf = |(name, values): &(&str, &[&str])| {
+        Kind((*name).into(), values.iter().map(|&value| value.into()).collect())
+    };
+    let mut kinds: Vec<_> = LEAVES.iter().map(leaf).collect();
+    let forms = KEYS.len() + WRAPPERS.len();
+    for round in 0..4 * forms {
+        let inner = kinds[rng.random_range(0..kinds.len().min(LEAVES.len() + 2 * forms))].clone();
+        // An absent member and one that is `undefined` are the same thing.
+        let is_absent = inner.1.iter().any(|value| value == "undefined");
+        let inner = if is_absent { inner.wrap(WRAPPERS[1], rng) } else { inner };
+        kinds.push(match KEYS.get(round % forms) {
+            Some(&key) => inner.under(key, rng),
+            None => inner.wrap(WRAPPERS[round % forms - KEYS.len()], rng),
+        });
+    }
+    kinds
+}
+
+fn build(kinds: &[Kind]) -> Module {
+    let mut source = PRELUDE.to_owned();
+    for (n, Kind(name, values)) in kinds.iter().enumerate() {
+        let values = values.join(", ");
+        let class = format!(
+            "type T{n} = {name};
+            const values{n}: T{n}[] = [{values}];
+            @actor({{ name: 'k{n}' }}) export class K{n} {{
+              field: T{n} = values{n}[0];
+              rows = new Table<string, T{n}>();
+              @method put(at: u32): T{n} {{
+                this.rows.set('row', this.field = values{n}[at]);
+                return this.field;
+              }}
+              @method expected(at: u32): string {{ return show(values{n}[at]); }}
+              @method found(given: T{n}): string[] {{ return [this.field, this.rows.get('row'), given].map(show); }}
+            }}"
+        );
+        writeln!(source, "{class}").unwrap();
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let package = br#"{"name": "values", "crankworks": {}}"#;
+    lay::file(&folder.path().join("package.json"), package).unwrap();
+    lay::file(&folder.path().join("src/app.ts"), source.as_bytes()).unwrap();
+    let module = crank_typescript::build(folder.path()).unwrap_or_else(|error| panic!("{error}"));
+    Sandbox::new(Optimize::None).unwrap().load(&std::fs::read(module).unwrap()).unwrap()
+}
+
+#[test]
+fn values_of_every_kind_of_type_come_back_as_they_were() {
+    let kinds = kinds(&mut StdRng::seed_from_u64(1));
+    let module = build(&kinds);
+    let mut changed = Vec::new();
+    for (number, Kind(name, values)) in kinds.iter().enumerate() {
+        let actor_type = format!("k{number}");
+        let mut actor = Actor::new(&module, &actor_type);
+        for at in 0..values.len() {
+            let expected = actor.call("expected", &json!(at)).result().unwrap();
+            let put = actor.call("put", &json!(at));
+            let last_ask = postcard::from_bytes(put.asks.last().unwrap());
+            let Ok(Ask::Return(result)) = last_ask else { panic!("{name}: {last_ask:?}") };
+            let found = actor.call_encoded("found", result).result();
+            if found != Ok(json!([expected, expected, expected])) {
+                changed.push(format!("{name}: {expected} came back as {found:?}"));
+            }
+        }
+    }
+    assert!(changed.is_empty(), "{}", changed.join("\n"));
+
+    let mut loose = Actor::new(&module, "loose");
+    loose.call("set", &Value::Null).result().unwrap();
+    assert_eq!(loose.call("get", &Value::Null).result(), Ok(json!("{ada: bigint 5}")));
+    assert_eq!(loose.call("count", &json!({"7": 500})).result(), Ok(json!(1)));
+    for misfit in [json!({"seven": 500}), json!({"4294967296": 500})] {
+        assert_eq!(
+            loose.call("count", &misfit).result().unwrap_err().kind,
+            FailureKind::BadArgument
+        );
+    }
+}
