@@ -90,11 +90,10 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
     let reference_docs = format!("A `{name}` actor, to be called.");
     let docs = method::docs(&block.attrs);
 
-    let initial = if methods.iter().any(|method| method.state == State::Created) {
-        quote!(None)
-    } else {
-        quote_spanned!(actor.span()=> Some(::crankworks::__private::default::<#actor>()))
-    };
+    let constructors = methods.iter().map(|method| method.returned.is_constructor());
+    let begins = quote!(__sdk::Begins<{ false #(| #constructors)* }>);
+    let initial = quote_spanned!(actor.span()=> <#actor as #begins>::initial());
+    let checks = methods.iter().map(Method::checks_of_type);
     let vats = match options.vats.map(NonZeroU32::get) {
         Some(size) => quote!(Pool(::core::num::NonZeroU32::new(#size).unwrap())),
         None => quote!(OneEach),
@@ -126,6 +125,10 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
 
         const _: () = {
             use ::crankworks::__private as __sdk;
+            #[allow(unused_imports)]
+            use __sdk::Plain as _;
+
+            #(#checks)*
 
             impl ::crankworks::Actor for #actor {
                 const NAME: &'static str = #name;
@@ -196,20 +199,15 @@ fn handler(method: &Method) -> TokenStream {
 
     let ident = &method.ident;
     let wait = method.is_async.then(|| quote!(.await));
-    let returned = quote!(Self::#ident(#(#inputs),*) #wait);
-    let result = if method.is_fallible {
-        quote!(#returned.map_err(::crankworks::Error::from))
-    } else {
-        quote!(::crankworks::Result::<_>::Ok(#returned))
-    };
+    let result = method.returned.spell_out(&quote!(Self::#ident(#(#inputs),*) #wait));
     let result = match method.state {
-        State::Untouched => result,
+        State::Untouched if method.is_async => result,
+        State::Untouched => method.returned.make(&result),
+        State::Read if method.is_view => quote!(__sdk::view(|__state: &Self| #result).flatten()),
         State::Read => quote!(__sdk::read(|__state: &Self| #result).flatten()),
         State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
-        State::Created => quote!(__sdk::create::<Self>(|| #result)),
     };
-    let wrap = (!method.may_forward).then(|| quote!(.map(::crankworks::Answer::Value)));
-    let answer = quote!(__sdk::answer(#result #wrap));
+    let answer = quote!(__sdk::answer(#result));
     if method.is_async {
         quote!(#decode __sdk::spawn(async move { #answer });)
     } else {
@@ -218,8 +216,8 @@ fn handler(method: &Method) -> TokenStream {
 }
 
 fn description(method: &Method) -> TokenStream {
-    let Method { docs, result, grants, .. } = method;
-    let name = method.name();
+    let Method { docs, grants, .. } = method;
+    let (name, result) = (method.name(), method.returned.told());
     let kind = if method.is_view { quote!(View) } else { quote!(Update) };
     let access = match &method.access {
         Access::Public => quote!(Public),
@@ -247,8 +245,8 @@ fn description(method: &Method) -> TokenStream {
 
 /// The method as its callers see it.
 fn stub(method: &Method) -> TokenStream {
-    let Method { ident, docs, result, .. } = method;
-    let name = method.name();
+    let Method { ident, docs, .. } = method;
+    let (name, result) = (method.name(), method.returned.told());
     let docs = if docs.is_empty() { &format!("Calls `{name}`.") } else { docs };
     let (parameter, argument) = match &method.argument {
         Some((name, argument)) => (quote!(#name: #argument), quote!(#name)),

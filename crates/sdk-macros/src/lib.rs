@@ -3,6 +3,7 @@
 mod actor;
 mod data;
 mod method;
+mod returned;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;

@@ -1,11 +1,17 @@
 //! Reads one method's declaration, and says what is wrong with it in the author's terms.
 
+use proc_macro2::TokenStream;
+use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
 use syn::{
-    Attribute, Error, Expr, ExprLit, FnArg, GenericArgument, Ident, ImplItemFn, Lit, LitStr, Meta,
-    Pat, PathArguments, ReceiverKind, Result, ReturnType, Signature, Token, Type, parse_quote,
+    Attribute, Error, Expr, ExprLit, FnArg, Ident, ImplItemFn, Lit, LitStr, Meta, Pat,
+    PathArguments, ReceiverKind, Result, Signature, Token, Type, parse_quote,
 };
+
+use crate::returned::Returned;
+
+const VIEW_WAITS: &str = "a view answers at once, from its own actor's state";
 
 /// A function that the kernel can deliver to.
 pub struct Method {
@@ -19,12 +25,7 @@ pub struct Method {
     pub state: State,
     pub takes_context: bool,
     pub argument: Option<(Ident, Type)>,
-    /// Whether the function returns a `Result`.
-    pub is_fallible: bool,
-    /// Whether the function returns an `Answer`.
-    pub may_forward: bool,
-    /// What the caller gets.
-    pub result: Type,
+    pub returned: Returned,
 }
 
 pub enum Access {
@@ -36,10 +37,10 @@ pub enum Access {
 /// What a method does with the root value.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
+    /// It takes no `self`, though it may be a constructor.
     Untouched,
     Read,
     Written,
-    Created,
 }
 
 /// The attributes that make a function a method.
@@ -58,8 +59,7 @@ impl Method {
         let mut inputs = (signature.inputs.iter())
             .filter_map(|input| if let FnArg::Typed(input) = input { Some(input) } else { None })
             .peekable();
-        let takes_context =
-            inputs.next_if(|input| inside("Context", &input.ty).is_some()).is_some();
+        let takes_context = inputs.next_if(|input| is_context(&input.ty)).is_some();
         let argument = inputs.next().map(|input| match &*input.pat {
             Pat::Ident(name) => (name.ident.clone(), (*input.ty).clone()),
             _ => (parse_quote!(argument), (*input.ty).clone()),
@@ -70,18 +70,9 @@ impl Method {
             return Err(Error::new_spanned(extra, advice));
         }
 
-        let returned = match &signature.output {
-            ReturnType::Default => &parse_quote!(()),
-            ReturnType::Type(_, returned) => &**returned,
-        };
-        let in_result = inside("Result", returned);
-        let in_answer = inside("Answer", in_result.unwrap_or(returned));
-        let result = in_answer.or(in_result).unwrap_or(returned);
-        let is_actor = *result == parse_quote!(Self) || result == actor;
         let state = match signature.receiver().map(|receiver| &receiver.kind) {
             Some(ReceiverKind::Reference(_, _, Some(_mutable))) => State::Written,
             Some(_) => State::Read,
-            None if is_actor => State::Created,
             None => State::Untouched,
         };
 
@@ -95,13 +86,7 @@ impl Method {
             state,
             takes_context,
             argument,
-            is_fallible: in_result.is_some(),
-            may_forward: in_answer.is_some(),
-            result: match state {
-                State::Created => parse_quote!(()),
-                _ if is_actor => actor.clone(),
-                _ => result.clone(),
-            },
+            returned: Returned::of(signature, actor),
         };
         method.check(signature)?;
         Ok(method)
@@ -110,6 +95,24 @@ impl Method {
     /// The name by which it is called.
     pub fn name(&self) -> String {
         self.ident.unraw().to_string()
+    }
+
+    /// Has the compiler refuse the mistakes that depend on what the return type is.
+    pub fn checks_of_type(&self) -> TokenStream {
+        let is_constructor = self.returned.is_constructor();
+        let checks = [
+            (self.is_view, &self.returned.is_answer(), VIEW_WAITS),
+            (self.is_view, &is_constructor, "a view cannot be a constructor"),
+            (
+                self.is_async,
+                &is_constructor,
+                "a constructor makes the state in one crank: return `Self` without waiting",
+            ),
+        ];
+        let checks = checks.iter().filter(|(applies, ..)| *applies).map(|(_, is_wrong, advice)| {
+            quote_spanned!(self.ident.span()=> const _: () = ::core::assert!(!#is_wrong, #advice);)
+        });
+        quote!(#(#checks)*)
     }
 
     fn check(&self, signature: &Signature) -> Result<()> {
@@ -126,16 +129,7 @@ impl Method {
             Some(receiver) if self.is_view && self.state == State::Written => {
                 refuse(receiver, "a view only reads: take `&self`, or make it `#[public]` instead")
             }
-            _ if self.is_view && (self.is_async || self.may_forward) => {
-                refuse(signature, "a view answers at once, from its own actor's state")
-            }
-            _ if self.state == State::Created && (self.is_async || self.may_forward) => refuse(
-                signature,
-                "a constructor makes the state in one crank: return `Self` without waiting",
-            ),
-            _ if self.state == State::Created && self.is_view => {
-                refuse(signature, "a view cannot be a constructor")
-            }
+            _ if self.is_view && self.is_async => refuse(signature, VIEW_WAITS),
             _ if !signature.generics.params.is_empty() => {
                 refuse(&signature.generics, "a method has one schema, so it cannot be generic")
             }
@@ -177,13 +171,14 @@ fn grants(markers: &[Attribute]) -> Result<Vec<LitStr>> {
     Ok(apps)
 }
 
-/// The `T` of `Wrapper<T, ..>`. A macro sees only spelling, so an alias hides the wrapper.
-fn inside<'a>(wrapper: &str, outer: &'a Type) -> Option<&'a Type> {
-    let Type::Path(path) = outer else { return None };
-    let last = path.path.segments.last().filter(|last| last.ident == wrapper)?;
-    let PathArguments::AngleBracketed(generics) = &last.arguments else { return None };
-    let GenericArgument::Type(inner) = generics.args.first()? else { return None };
-    Some(inner)
+/// Under an alias a context is taken for the argument, which the compiler then refuses.
+fn is_context(input: &Type) -> bool {
+    match input {
+        Type::Path(path) => path.path.segments.last().is_some_and(|last| {
+            last.ident == "Context" && matches!(last.arguments, PathArguments::AngleBracketed(_))
+        }),
+        _ => false,
+    }
 }
 
 /// The text of an item's doc comments.

@@ -74,21 +74,6 @@ pub struct Handle<'a> {
     pub(crate) branch: Option<u32>,
 }
 
-/// `Default`, under a name whose absence the compiler can explain.
-#[diagnostic::on_unimplemented(
-    message = "nothing says how a `{Self}` actor begins",
-    note = "derive `Default`, or write a constructor: a `#[public]` method that returns `Self`"
-)]
-pub trait Begins: Default {}
-
-#[diagnostic::do_not_recommend]
-impl<A: Default> Begins for A {}
-
-/// The state that an actor with no constructor begins in.
-pub fn default<A: Begins>() -> A {
-    A::default()
-}
-
 /// Decodes a method's argument, or fails the crank.
 pub fn argument<T: Data>(bytes: &[u8]) -> T {
     decode(bytes).unwrap_or_else(|error| {
@@ -98,7 +83,7 @@ pub fn argument<T: Data>(bytes: &[u8]) -> T {
 
 /// Checks that a method with no argument was given none: `null`, or `{}`.
 pub fn no_argument(bytes: &[u8]) {
-    if !matches!(bytes, [0xf6 | 0xa0]) {
+    if !matches!(bytes, [0xf6 | 0xf7 | 0xa0]) {
         host::fail(FailureKind::BadArgument, "this method takes no argument");
     }
 }

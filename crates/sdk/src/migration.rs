@@ -2,7 +2,7 @@
 
 use crank_abi::{Ask, Direction, FailureKind};
 
-use crate::encoding::{decode_stored, encode};
+use crate::encoding::{check_storable, decode_stored, encode};
 use crate::schema::schema;
 use crate::{Data, Result, host};
 
@@ -61,12 +61,20 @@ fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
     let converted = match direction {
         Direction::Up { replaced } => {
             let replaced = replaced.map(|replaced| decode_stored(replaced, what));
-            M::up(decode_stored(value, what), replaced).map(|after| encode(&after))
+            M::up(decode_stored(value, what), replaced).map(|after| storable(&after, what))
         }
-        Direction::Down => M::down(decode_stored(value, what)).map(|before| encode(&before)),
+        Direction::Down => {
+            M::down(decode_stored(value, what)).map(|before| storable(&before, what))
+        }
     };
     match converted {
         Ok(value) => host::tell(&Ask::Return(&value)),
         Err(error) => host::fail(FailureKind::Error, error.message()),
     }
+}
+
+fn storable<T: Data>(value: &T, what: &str) -> Vec<u8> {
+    let bytes = encode(value);
+    check_storable::<T>(&bytes, what);
+    bytes
 }

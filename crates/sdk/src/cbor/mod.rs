@@ -5,7 +5,7 @@
 //! array, `()` is null, and `10` is a good `f64`. Each library that we measured departs from that
 //! somewhere, and all are slower in the sandbox; `journal/encoding.md` has the figures.
 //!
-//! Left out: indefinite lengths, and tags other than those of 128-bit integers.
+//! Left out: indefinite lengths, and tags other than those of 128-bit integers and of `Some(None)`.
 
 mod decode;
 mod encode;
@@ -38,9 +38,13 @@ mod major {
 mod marker {
     pub const BIG_UNSIGNED: u8 = 0xc2;
     pub const BIG_NEGATIVE: u8 = 0xc3;
+    /// A `Some` around what would otherwise be read as `None`. JSON has only null for both.
+    pub const SOME: u8 = 0xc6;
     pub const FALSE: u8 = 0xf4;
     pub const TRUE: u8 = 0xf5;
     pub const NULL: u8 = 0xf6;
+    /// TypeScript writes it where a value may be either `null` or `undefined`.
+    pub const UNDEFINED: u8 = 0xf7;
     pub const F16: u8 = 0xf9;
     pub const F32: u8 = 0xfa;
     pub const F64: u8 = 0xfb;

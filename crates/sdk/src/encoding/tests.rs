@@ -1,0 +1,166 @@
+//! A generated value of each kind of type comes back from storage as it was, or is not stored.
+
+#![allow(clippy::disallowed_types, reason = "an app may keep a hash map")]
+
+use std::any::type_name;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt::Debug;
+
+use fastrand::Rng;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::{Data, decode, encode, read_back};
+
+trait Sample: Data + PartialEq + Debug {
+    fn sample(rng: &mut Rng) -> Self;
+}
+
+macro_rules! samples {
+    ($([$($parameter:tt)*] $kind:ty = |$rng:pat_param| $value:expr;)*) => {$(
+        impl<$($parameter)*> Sample for $kind {
+            fn sample($rng: &mut Rng) -> Self {
+                $value
+            }
+        }
+    )*};
+}
+
+fn any<T: Sample>(rng: &mut Rng) -> T {
+    T::sample(rng)
+}
+
+fn several<T: Sample, C: FromIterator<T>>(rng: &mut Rng) -> C {
+    (0..rng.u8(..4)).map(|_| any(rng)).collect()
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+enum External<T> {
+    Unit,
+    Newtype(T),
+    Tuple(T, bool),
+    Struct { inner: T },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "kind")]
+enum Internal<T> {
+    Struct { inner: T },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "kind", content = "content")]
+enum Adjacent<T> {
+    Newtype(T),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Untagged<T> {
+    Flag(bool),
+    Struct { inner: T },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+struct Flattened<T> {
+    #[serde(flatten)]
+    rest: BTreeMap<String, T>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+struct Newtype<T>(T);
+
+samples! {
+    [] () = |_| ();
+    [] bool = |rng| rng.bool();
+    [] char = |rng| rng.char(..);
+    [] u8 = |rng| rng.u8(..);
+    [] u64 = |rng| rng.u64(..) >> rng.u8(..64);
+    [] i64 = |rng| rng.i64(..) >> rng.u8(..64);
+    [] u128 = |rng| rng.u128(..) >> rng.u8(..128);
+    [] i128 = |rng| rng.i128(..) >> rng.u8(..128);
+    [] f32 = |rng| rng.f32();
+    [] f64 = |rng| rng.choice([0.1, -5.0, 1e300, f64::INFINITY]).unwrap();
+    [] String = |rng| several::<char, _>(rng);
+    [] Cell<u64> = |rng| Cell::new(any(rng));
+    [] BTreeSet<i64> = |rng| several::<i64, _>(rng);
+    [T: Sample] Option<T> = |rng| rng.bool().then(|| any(rng));
+    [T: Sample] Result<T, String> = |rng| if rng.bool() { Ok(any(rng)) } else { Err(any(rng)) };
+    [T: Sample] Vec<T> = |rng| several::<T, _>(rng);
+    [A: Sample, B: Sample] (A, B) = |rng| (any(rng), any(rng));
+    [K: Sample + Ord, T: Sample] BTreeMap<K, T> = |rng| several::<(K, T), _>(rng);
+    [T: Sample] HashMap<String, T> = |rng| several::<(String, T), _>(rng);
+    [T: Sample] Newtype<T> = |rng| Self(any(rng));
+    [T: Sample] Internal<T> = |rng| Self::Struct { inner: any(rng) };
+    [T: Sample] Adjacent<T> = |rng| Self::Newtype(any(rng));
+    [T: Sample] Untagged<T> = |rng| if rng.bool() { Self::Flag(true) } else { Self::Struct { inner: any(rng) } };
+    [T: Sample] Flattened<T> = |rng| Self { rest: any(rng) };
+    [T: Sample] External<T> = |rng| match rng.u8(..4) {
+        0 => Self::Unit,
+        1 => Self::Newtype(any(rng)),
+        2 => Self::Tuple(any(rng), true),
+        _ => Self::Struct { inner: any(rng) },
+    };
+}
+
+/// Requires that what is stored comes back, and says whether everything was stored.
+fn is_stored<T: Sample>() -> bool {
+    let mut rng = Rng::with_seed(1);
+    let stored = (0..100).filter(|_| {
+        let value: T = any(&mut rng);
+        let bytes = encode(&value);
+        let comes_back =
+            |()| assert_eq!(decode::<T>(&bytes).unwrap(), value, "{}", type_name::<T>());
+        read_back::<T>(&bytes).map(comes_back).is_ok()
+    });
+    stored.count() == 100
+}
+
+/// `is_buffered` says whether a `T` can be stored where serde reads a value into a buffer of its own first.
+fn check_within_everything<T: Sample>(is_buffered: bool) {
+    let direct = [
+        is_stored::<Newtype<T>>(),
+        is_stored::<Option<Option<T>>>(),
+        is_stored::<Result<T, String>>(),
+        is_stored::<Vec<(T, u8)>>(),
+        is_stored::<BTreeMap<i64, T>>(),
+        is_stored::<HashMap<String, T>>(),
+        is_stored::<External<T>>(),
+        is_stored::<Adjacent<T>>(),
+    ];
+    let buffered =
+        [is_stored::<Internal<T>>(), is_stored::<Untagged<T>>(), is_stored::<Flattened<T>>()];
+    assert_eq!((direct, buffered), ([true; 8], [is_buffered; 3]), "{}", type_name::<T>());
+}
+
+#[test]
+fn what_is_stored_comes_back_as_it_was() {
+    check_within_everything::<()>(true);
+    check_within_everything::<Option<()>>(true);
+    check_within_everything::<Option<Newtype<Option<u64>>>>(true);
+    check_within_everything::<((bool, char), (String, Cell<u64>))>(true);
+    check_within_everything::<((u64, i64), (f32, f64))>(true);
+    check_within_everything::<BTreeMap<(u8, bool), BTreeSet<i64>>>(true);
+    check_within_everything::<External<BTreeMap<u64, Option<Option<u8>>>>>(true);
+    check_within_everything::<(u128, i128)>(false);
+}
+
+#[test]
+fn a_variant_that_would_be_read_as_a_smaller_one_is_not_stored() {
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    #[serde(untagged)]
+    enum Order {
+        Market { qty: u64 },
+        Limit { qty: u64, price: u64 },
+    }
+    assert!(read_back::<Order>(&encode(&Order::Market { qty: 1 })).is_ok());
+    assert!(read_back::<Order>(&encode(&Order::Limit { qty: 1, price: 2 })).is_err());
+}
+
+#[test]
+fn a_type_with_the_same_schema_reads_a_nested_option() {
+    let bytes = encode(&(Some(None::<u64>), Some(Some(5)), Some(())));
+    assert_eq!(decode::<(Option<u64>, Option<u64>, ())>(&bytes).unwrap(), (None, Some(5), ()));
+    assert_eq!(decode::<serde_json::Value>(&bytes).unwrap(), serde_json::json!([null, 5, null]));
+}

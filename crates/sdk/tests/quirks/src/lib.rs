@@ -1,0 +1,116 @@
+//! Actors whose types are not what their spelling suggests.
+
+use std::cell::Cell;
+use std::fmt;
+
+use crankworks::{Answer, Context, Map};
+
+/// An error that could as well be sent as a value.
+#[crankworks::data]
+#[derive(Debug)]
+pub struct Short;
+
+impl fmt::Display for Short {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the account is short")
+    }
+}
+
+impl std::error::Error for Short {}
+
+type Paid<T> = Result<T, Short>;
+type Cents = Paid<i64>;
+type PassedOn = Paid<Answer<i64>>;
+
+/// Each of its methods hides a `Result` behind an alias.
+#[crankworks::state]
+pub struct Account {
+    cash: i64,
+}
+
+#[crankworks::actor]
+impl Account {
+    #[public]
+    fn open(cash: i64) -> Paid<Self> {
+        if cash < 0 { Err(Short) } else { Ok(Self { cash }) }
+    }
+
+    #[public]
+    fn pay(&mut self, ctx: Context<Self>, to: String) -> Cents {
+        self.cash -= 10;
+        ctx.actor::<Self>(&to).credit(10).send();
+        if self.cash < 0 { Err(Short) } else { Ok(self.cash) }
+    }
+
+    #[public]
+    async fn pay_later(ctx: Context<Self>, to: String) -> Paid<()> {
+        ctx.yield_now().await;
+        ctx.actor::<Self>(&to).credit(10).send();
+        Err(Short)
+    }
+
+    #[public]
+    fn ask(ctx: Context<Self>, whom: String) -> PassedOn {
+        Ok(ctx.actor::<Self>(&whom).cash().forward())
+    }
+
+    #[internal]
+    fn credit(&mut self, cents: i64) {
+        self.cash += cents;
+    }
+
+    #[view]
+    fn cash(&self) -> Cents {
+        Ok(self.cash)
+    }
+}
+
+/// Serde writes this, and cannot read it.
+#[crankworks::data]
+#[serde(tag = "kind")]
+enum Position {
+    Open { notional: i128 },
+}
+
+/// Its fields are of types that do not survive JSON.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Store {
+    limit: Option<Option<u64>>,
+    signed: Option<()>,
+    serial: Cell<u64>,
+    position: Option<Position>,
+    positions: Map<u64, Position>,
+}
+
+#[crankworks::actor]
+impl Store {
+    #[public]
+    fn set(&mut self) -> Option<()> {
+        (self.limit, self.signed) = (Some(None), Some(()));
+        self.signed
+    }
+
+    #[public]
+    fn count(&self) {
+        self.serial.set(self.serial.get() + 1);
+    }
+
+    #[public]
+    fn count_in_a_closure(ctx: Context<Self>) -> crankworks::Result<()> {
+        ctx.read(Self::count)
+    }
+
+    #[public]
+    fn buy(&mut self, as_row: bool) {
+        let position = Position::Open { notional: 20 };
+        if as_row { self.positions.insert(&1, &position) } else { self.position = Some(position) }
+    }
+
+    #[view]
+    fn show(&self) -> String {
+        format!("{:?}", (self.limit, self.signed, self.serial.get(), self.positions.iter().count()))
+    }
+}
+
+crankworks::app!("quirks": Account, Store);

@@ -1,0 +1,33 @@
+//! What a method does follows from its types, however they are spelled.
+
+use crankworks_test::{Outcome, Simulation, Value};
+
+#[test]
+fn an_error_behind_an_alias_leaves_no_effect() {
+    Simulation::new().seeds(2).run(|cluster| {
+        assert_eq!(cluster.call("account/a/open", -1).unwrap_err().outcome, Outcome::Failed);
+        for account in ["a", "b"] {
+            assert_eq!(cluster.call(&format!("account/{account}/open"), 15).unwrap(), Value::Null);
+        }
+        assert_eq!(cluster.call("account/a/pay", "b").unwrap(), 5);
+        for path in ["account/a/pay", "account/a/pay_later"] {
+            assert_eq!(cluster.call(path, "b").unwrap_err().outcome, Outcome::Failed);
+        }
+        cluster.settle();
+        assert_eq!(cluster.read::<i64>("account/a/cash", ()), 5);
+        assert_eq!(cluster.call("account/a/ask", "b").unwrap(), 25);
+    });
+}
+
+#[test]
+fn a_value_is_stored_as_it_is_or_its_call_fails() {
+    Simulation::new().seeds(2).run(|cluster| {
+        for method in ["set", "count", "count_in_a_closure"] {
+            assert_eq!(cluster.call(&format!("store/s/{method}"), ()).unwrap(), Value::Null);
+        }
+        for as_row in [false, true] {
+            assert_eq!(cluster.call("store/s/buy", as_row).unwrap_err().outcome, Outcome::Failed);
+        }
+        assert_eq!(cluster.read::<String>("store/s/show", ()), "(Some(None), Some(()), 2, 0)");
+    });
+}

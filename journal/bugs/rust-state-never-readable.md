@@ -1,0 +1,28 @@
+# A Rust actor could store a state that it could never read
+
+Reproduction: `rust-state-never-readable`
+
+## How it showed
+
+After a confirmed call had stored an `i128` inside a tagged enum, every call and view of the actor failed.
+
+## Cause
+
+Serde reads `tag`, `untagged` and `flatten` through a buffer that has no 128-bit integers, but writes them. Nothing checked that what was
+stored could be read.
+
+## Fix
+
+A root, a row or a migrated value is decoded before it is stored, and the copy must encode to the same length. If not, the crank fails, and
+says what to change. That also catches an untagged variant that would be read as a smaller one, and attributes that write and read differently.
+
+The buffer is serde's, so such a type cannot be made to work. The build cannot refuse it either: a schema does not show `flatten`.
+
+## Test
+
+`encoding::tests` sends generated values of every kind of type through the check and back. `a_value_is_stored_as_it_is_or_its_call_fails` in
+`sdk/tests/quirks` does so on a kernel. They were not run without the fix.
+
+## Cost
+
+Each changed root and each inserted row is decoded and encoded once more, and a row twice. That changes the fuel of a crank.
