@@ -60,7 +60,8 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
     for (let effort: Effort | undefined; ;) {
       const url = this.nodes.current;
       const wanted = query({ kernel: this.kernel, after: this.cursor, type, id, topic, follow });
-      const message: Message = { method: "GET", target: path("events") + wanted, signal };
+      const target = path("events") + wanted;
+      const message: Message = { method: "GET", target, signal, isEndless: true };
       try {
         for await (const frame of this.nodes.attempt(message, SILENCE_LIMIT_MS, "\n\n")) {
           const event = this.#take(frame);

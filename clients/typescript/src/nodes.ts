@@ -9,7 +9,7 @@ import { type Problem, problemIn, Setback, unanswered, unsent, willPass } from "
 
 /** A machine that is gone does not even refuse a connection. */
 const CONNECT_LIMIT_MS = 3000;
-/** A node allows each principal 256. More requests than this wait their turn. */
+/** A node allows each principal 256. More requests than this wait their turn. Streams of events never do. */
 const CONNECTIONS_MAX = 128;
 
 export interface Message {
@@ -18,13 +18,15 @@ export interface Message {
   headers?: Record<string, string>;
   body?: string;
   signal?: AbortSignal;
+  /** Whether it may keep its connection for ever, and so must not take one that requests wait for. */
+  isEndless?: boolean;
 }
 
 export class Nodes {
   current: string;
   readonly #urls: string[];
   readonly #bearer: Record<string, string>;
-  readonly #agents: { plain: http.Agent; secure: https.Agent };
+  readonly #agents: Record<"pooled" | "endless", { plain: http.Agent; secure: https.Agent }>;
   #isClosed = false;
 
   constructor(urls: readonly string[], token?: string, ca?: string) {
@@ -34,13 +36,17 @@ export class Nodes {
     }
     this.current = this.#urls[Math.floor(Math.random() * urls.length)]!;
     this.#bearer = token ? { authorization: `Bearer ${token.trim()}` } : {};
-    const pool = { keepAlive: true, maxSockets: CONNECTIONS_MAX };
-    this.#agents = { plain: new http.Agent(pool), secure: new https.Agent({ ...pool, ca }) };
+    const agents = (pool: http.AgentOptions) => ({
+      plain: new http.Agent(pool),
+      secure: new https.Agent({ ...pool, ca }),
+    });
+    const pooled = agents({ keepAlive: true, maxSockets: CONNECTIONS_MAX });
+    this.#agents = { pooled, endless: agents({}) };
   }
 
   close(): void {
     this.#isClosed = true;
-    for (const agent of Object.values(this.#agents)) agent.destroy();
+    for (const agent of Object.values(this.#agents).flatMap(Object.values)) agent.destroy();
   }
 
   /** Of many requests that one node lets down, only the first moves the client on. */
@@ -58,27 +64,35 @@ export class Nodes {
     if (this.#isClosed) throw new Setback({ ...unsent("the client is closed"), status: 499 });
     const url = this.current;
     const isSecure = url.startsWith("https:");
+    const agents = message.isEndless ? this.#agents.endless : this.#agents.pooled;
     const request = (isSecure ? https : http).request(url, {
       method: message.method,
       path: message.target,
       headers: { ...message.headers, ...(isSecure && this.#bearer) },
-      agent: isSecure ? this.#agents.secure : this.#agents.plain,
+      agent: isSecure ? agents.secure : agents.plain,
       signal: message.signal,
     });
 
     let timer: NodeJS.Timeout | undefined;
     const allow = (ms: number) => {
       clearTimeout(timer);
-      timer = setTimeout(() => request.destroy(new Error("it did not answer in time")), ms);
+      timer = setTimeout(() => {
+        const late = new Error("it did not answer in time");
+        // One that still waits for a connection would not say so until it got one.
+        request.destroy(late).emit("error", late);
+      }, ms);
     };
+    // The wait for a connection counts too.
+    const dueMs = performance.now() + silenceMs;
+    allow(silenceMs);
     let mayHaveLeft = false;
     const connected = () => {
       mayHaveLeft = true;
-      allow(silenceMs);
+      allow(Math.max(1, dueMs - performance.now()));
     };
     request.once("socket", (socket) => {
       if (!socket.connecting) return connected();
-      allow(Math.min(silenceMs, CONNECT_LIMIT_MS));
+      allow(Math.max(1, Math.min(dueMs - performance.now(), CONNECT_LIMIT_MS)));
       socket.once(isSecure ? "secureConnect" : "connect", connected);
     });
 

@@ -79,6 +79,29 @@ test("a silent node is given up on, and a closed client makes no more attempts",
   await assert.rejects(call, { outcome: "unknown" });
 });
 
+test("neither streams nor stuck calls keep a call from ending", { timeout: 120_000 }, async () => {
+  const untilSeen = async (got: unknown[]) => {
+    while (got.length < 128) await new Promise((wake) => setTimeout(wake, 5));
+  };
+  const streaming = await serve([...Array(128).fill(SILENCE), [200, line(0)]]);
+  for (let count = 0; count < 128; count++) {
+    streaming.client.events(0)[Symbol.asyncIterator]().next().catch(() => {});
+  }
+  await untilSeen(streaming.got);
+  assert.equal((await streaming.client.send(CALL)).result, 1);
+  assert(streaming.got.slice(0, 128).every((it) => !it.request.socket.destroyed));
+  streaming.client.close();
+
+  // The calls keep every connection for longer than the poll may take.
+  const { client, got } = await serve(Array(1000).fill(SILENCE));
+  let ended = 0;
+  for (let count = 0; count < 128; count++) client.send(CALL).catch(() => ended++);
+  await untilSeen(got);
+  await assert.rejects(client.wait("r", { timeoutMs: 50 }), { code: "unreachable" });
+  assert.equal(ended, 0);
+  client.close();
+});
+
 test("a refused poll says nothing of the call", async () => {
   await assert.rejects((await serve([problem(404)])).client.wait("r"), { outcome: "unknown" });
 });

@@ -70,7 +70,9 @@ impl Read {
 async fn send(remote: &Remote, request: Request, report: Report) -> Result<()> {
     let sent = async { anyhow::Ok(remote.client().await?.send(&request).await?) };
     let answer = sent.await.map_err(|error| advise(error, &request))?;
-    let words = answer.result.as_deref().map(RawValue::get).or(answer.request.as_deref());
+    let cbor = answer.result_cbor.as_ref().map(|hex| format!("cbor {hex}"));
+    let result = cbor.as_deref().or(answer.result.as_deref().map(RawValue::get));
+    let words = result.or(answer.request.as_deref());
     report.result(&answer, words.unwrap_or_default());
     Ok(())
 }

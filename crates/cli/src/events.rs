@@ -72,7 +72,8 @@ impl Options {
 
 async fn print(mut events: Events, report: Report) -> Result<()> {
     while let Some(event) = events.next().await? {
-        let Event { kernel, cursor, actor_type, id, topic, data, .. } = &event;
+        let Event { kernel, cursor, actor_type, id, topic, data, cbor_hex, .. } = &event;
+        let data = cbor_hex.as_ref().map_or_else(|| data.to_string(), |hex| format!("cbor {hex}"));
         let (id, topic) = (id.escape_debug(), topic.escape_debug());
         let line = match report.json {
             true => serde_json::to_string(&event)?,

@@ -40,6 +40,9 @@ pub struct Event {
     pub topic: String,
     /// Its value.
     pub data: Box<RawValue>,
+    /// Its value's CBOR in hex, if JSON cannot hold it. `data` is then `null`, and means nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cbor_hex: Option<String>,
 }
 
 /// A kernel's events, from [`Client::events`]. It begins with the oldest that is kept, and never ends.

@@ -7,6 +7,9 @@
 //!
 //! A node that is cut off from its peers, but not from us, passes that test and answers nothing. So
 //! silence also has the routes refreshed, and ends the attempts if the other nodes have lost it too.
+//!
+//! A stream can also die while its node is well, as when a firewall forgets it. So one that stays silent
+//! for longer than a node takes to answer is replaced, whatever `/healthz` says.
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -35,6 +38,8 @@ use crate::{Endpoint, Request};
 const TICK: Duration = Duration::from_millis(100);
 /// This many ticks without an answer, while some are due, make the link ask after the node.
 const SILENT_TICKS: u32 = 3;
+/// A node answers every line within ten seconds by default, so a stream that owes one for this long is dead.
+const DEAD_AFTER: Duration = Duration::from_secs(12);
 /// A node that takes longer than this over `/healthz` is gone. A wrong verdict costs only retries.
 const PROBE_LIMIT: Duration = Duration::from_millis(600);
 
@@ -186,19 +191,25 @@ impl Line {
 
     /// Expires attempts, and ends if the node has fallen silent.
     async fn watch(&self) -> Result<Infallible, Problem> {
-        let (mut silent_ticks, token) = (0, self.endpoint.authorization());
+        let (mut silent_ticks, mut alive_at, token) =
+            (0, Instant::now(), self.endpoint.authorization());
         loop {
             sleep(TICK).await;
             // A stream lasts only as long as the token that opened it.
             if self.endpoint.authorization() != token {
                 return Err(self.lost("the token was replaced"));
             }
-            let waiting = self.with_pipeline(|pipeline| {
+            let (waiting, owed) = self.with_pipeline(|pipeline| {
                 pipeline.expire(Instant::now());
-                pipeline.is_waiting()
+                (pipeline.is_waiting(), pipeline.is_owed())
             });
             let heard = self.heard.swap(false, Relaxed);
             silent_ticks = if waiting && !heard { silent_ticks + 1 } else { 0 };
+            if heard || !owed {
+                alive_at = Instant::now();
+            } else if alive_at.elapsed() >= DEAD_AFTER {
+                return Err(self.lost("nothing arrives on it"));
+            }
             self.silent.store(silent_ticks >= SILENT_TICKS, Relaxed);
             if silent_ticks >= SILENT_TICKS && self.stranded.load(Relaxed) {
                 return Err(self.lost("its peers cannot reach the node"));
@@ -251,5 +262,51 @@ impl Body for Lines {
             self.turn = None;
         }
         Poll::Ready(Some(Ok(Frame::data(self.line.with_pipeline(Pipeline::take_unsent)))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::thread;
+
+    use super::*;
+
+    /// Plays a node that is well, but whose first stream leads nowhere.
+    fn serve(mut socket: &TcpStream, is_first: &AtomicBool) -> std::io::Result<()> {
+        let mut lines = BufReader::new(socket).lines().map_while(Result::ok);
+        if lines.next().is_some_and(|line| line.starts_with("GET")) {
+            socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")?;
+        } else if !is_first.swap(false, Relaxed) {
+            socket.write_all(b"HTTP/1.1 200 OK\r\n\r\n")?;
+            for (index, _) in lines.by_ref().filter(|line| line.starts_with('{')).enumerate() {
+                writeln!(socket, r#"{{"index":{index},"status":200,"result":1}}"#)?;
+            }
+        }
+        lines.for_each(drop);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_is_dead_is_replaced_though_its_node_is_well() {
+        static IS_FIRST: AtomicBool = AtomicBool::new(true);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                thread::spawn(move || serve(&socket, &IS_FIRST));
+            }
+        });
+        let metronome = Metronome::new(crate::PACKETS_PER_S);
+        let link = Link::new(endpoint, Arc::new(Shared { doubted: Notify::new(), metronome }));
+        // Each attempt expires long before the stream is given up.
+        let answered = async {
+            let request = Request::view("firm", "f1", "cash");
+            while link.attempt(&request, Instant::now() + 5 * TICK).await.is_err() {
+                sleep(3 * TICK).await;
+            }
+        };
+        timeout(10 * DEAD_AFTER, answered).await.unwrap();
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Pipeline {
     /// Lines from this index on are still in `unsent`, so the node cannot have seen them.
     first_unsent: u64,
     unsent: Vec<u8>,
+    /// How many lines the node has answered, in time or not.
+    answered: u64,
     writer: Option<Waker>,
 }
 
@@ -74,6 +76,7 @@ impl Pipeline {
 
     /// Passes on the answer to one line, unless its attempt has expired.
     pub fn answer(&mut self, index: u64, told: Told) {
+        self.answered += 1;
         let slot = index.checked_sub(self.first).and_then(|n| self.waiting.get_mut(n as usize));
         if let Some(waiting) = slot.and_then(Option::take) {
             let _ = waiting.tell.send(told);
@@ -105,6 +108,11 @@ impl Pipeline {
     /// Whether any attempt waits for its answer.
     pub fn is_waiting(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// Whether the node has yet to answer a line, even one whose attempt has expired.
+    pub fn is_owed(&self) -> bool {
+        self.answered < self.first + self.waiting.len() as u64
     }
 
     fn trim(&mut self) {

@@ -45,6 +45,9 @@ pub struct Answer {
     /// What the method or view returned, as JSON. A call that was only saved has none yet.
     #[serde(default, deserialize_with = "even_null", skip_serializing_if = "Option::is_none")]
     pub result: Option<Box<RawValue>>,
+    /// The result's CBOR in hex, if JSON cannot hold it. `result` is then `null`, and means nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub result_cbor: Option<String>,
     /// A call's name in the history.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request: Option<String>,
@@ -157,8 +160,13 @@ impl Request {
 }
 
 impl Answer {
-    /// Decodes the result. One that is absent reads as `null`.
+    /// Decodes the result. One that is absent reads as `null`, and one that JSON cannot hold is an error.
     pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> serde_json::Result<T> {
+        if self.result_cbor.is_some() {
+            let advice =
+                "the request succeeded, but JSON cannot hold its result: see `result_cbor`";
+            return Err(serde::de::Error::custom(advice));
+        }
         serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))
     }
 }
@@ -172,6 +180,7 @@ pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Result<Answer, 
         status: u16,
         #[serde(default, deserialize_with = "even_null")]
         result: Option<Box<RawValue>>,
+        result_cbor: Option<String>,
         request: Option<String>,
         kernel: Option<u32>,
         batch: Option<u64>,
@@ -180,13 +189,13 @@ pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Result<Answer, 
         batches: Vec<KernelBatch>,
     }
 
-    let Line { index, status, result, request, kernel, batch, hash, batches } =
+    let Line { index, status, result, result_cbor, request, kernel, batch, hash, batches } =
         serde_json::from_slice(line)?;
     if !matches!(status, 200 | 202) {
         return Ok((index, Err(Problem::from_body(status, line))));
     }
     let attempts = Attempts::default();
-    Ok((index, Ok(Answer { result, request, kernel, batch, hash, batches, attempts })))
+    Ok((index, Ok(Answer { result, result_cbor, request, kernel, batch, hash, batches, attempts })))
 }
 
 /// Keeps a result of `null` apart from no result.
@@ -195,4 +204,22 @@ where
     D: serde::Deserializer<'de>,
 {
     Deserialize::deserialize(deserializer).map(Some)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_that_json_cannot_hold_is_not_passed_off_as_null() {
+        let line = br#"{"index":0,"status":200,"result":null,"result_cbor":"a1800a"}"#;
+        let answer = read_line(line).unwrap().1.unwrap();
+        assert!(answer.decode::<Option<u64>>().is_err());
+        assert!(serde_json::to_string(&answer).unwrap().contains("a1800a"));
+
+        let event = r#"{"cursor":"1","kernel":0,"batch":1,"time_ms":1,"type":"t","id":"i","topic":"",
+                        "data":null,"cbor_hex":"a1800a"}"#;
+        let event: crate::Event = serde_json::from_str(event).unwrap();
+        assert!(serde_json::to_string(&event).unwrap().contains("a1800a"));
+    }
 }

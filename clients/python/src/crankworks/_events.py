@@ -47,7 +47,7 @@ class Events:
         effort = None
         while True:
             resume = {} if self.cursor is None else {b"last-event-id": self.cursor.encode()}
-            message = Message("GET", self._target, resume)
+            message = Message("GET", self._target, resume, is_endless=True)
             try:
                 with self._nodes.attempt(message, SILENCE_LIMIT_S) as response:
                     for frame in pieces(response, b"\n\n"):

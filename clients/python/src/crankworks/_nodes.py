@@ -22,6 +22,8 @@ class Message:
     target: str
     headers: dict[bytes, bytes] = field(default_factory=dict)
     body: bytes | None = None
+    is_endless: bool = False
+    """Whether it may keep its connection for ever, and so must not take one that calls need."""
 
 
 class Nodes:
@@ -30,15 +32,16 @@ class Nodes:
         if not urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
             raise ValueError("give the nodes' URLs, as in https://alpha:7401, or set CRANK_URL")
         self._bearer = {b"authorization": f"Bearer {token.strip()}".encode()} if token else {}
-        self._http = httpx.Client(
-            verify=ssl.create_default_context(cafile=ca_cert),
-            limits=httpx.Limits(max_connections=128, max_keepalive_connections=128),
-            trust_env=False,
-        )
+        verify = ssl.create_default_context(cafile=ca_cert)
+        pool = httpx.Limits(max_connections=128, max_keepalive_connections=128)
+        self._pooled = httpx.Client(verify=verify, limits=pool, trust_env=False)
+        no_pool = httpx.Limits(max_connections=None, max_keepalive_connections=0)
+        self._endless = httpx.Client(verify=verify, limits=no_pool, trust_env=False)
         self.current = random.choice(self._urls)
 
     def close(self) -> None:
-        self._http.close()
+        self._pooled.close()
+        self._endless.close()
 
     @contextmanager
     def attempt(self, message: Message, limit_s: float) -> Iterator[httpx.Response]:
@@ -46,7 +49,7 @@ class Nodes:
         url = self.current
         bearer = self._bearer if url.startswith("https://") else {}
         try:
-            with self._http.stream(
+            with (self._endless if message.is_endless else self._pooled).stream(
                 message.method,
                 url + message.target,
                 headers=message.headers | bearer,
