@@ -26,3 +26,4 @@ The buffer is serde's, so such a type cannot be made to work. The build cannot r
 ## Cost
 
 Each changed root and each inserted row is decoded and encoded once more, and a row twice. That changes the fuel of a crank.
+With the new fuel, the estimate of a kernel's hottest vats missed its test's limit of a tenth, so `heat.rs` now takes four times the samples.

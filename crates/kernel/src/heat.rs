@@ -18,8 +18,9 @@ use crate::{ActorId, Time};
 
 /// A report covers the period under way and the one before.
 const PERIOD_MS: u64 = 5_000;
-/// The stride doubles after this many samples in a period, and the next period aims for this many.
-const SAMPLES: u64 = 1_000;
+/// The stride doubles after this many samples in a period, and the next period aims for this many. A vat with a
+/// tenth of the load is then counted to within a few percent, where 1,000 samples would often miss by a tenth.
+const SAMPLES: u64 = 4_000;
 
 #[derive(Default)]
 pub(crate) struct Heat {
