@@ -1,9 +1,11 @@
 //! `crank node`: one node, from flags, the environment or a file.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::Result;
-use crank_server::Settings;
+use crank_server::{Settings, StartError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::logging::Logging;
@@ -87,7 +89,13 @@ impl Options {
             rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
         }
         crank_allocator::map_memory_ahead()?;
-        Ok(crank_server::serve(settings)?)
+        match crank_server::serve(settings) {
+            Err(StartError::Again) => {
+                let mut same = Command::new(std::env::current_exe()?);
+                Err(same.args(std::env::args_os().skip(1)).exec().into())
+            }
+            served => Ok(served?),
+        }
     }
 
     pub fn settings(self) -> Result<Settings, Usage> {

@@ -1,7 +1,7 @@
 //! A node in the map, and how it gets there.
 //!
-//! A node is known by the address at which its peers reach it. One whose disk was lost therefore comes
-//! back as itself, and any copy of the map can tell it so.
+//! A node is known by its disk, wherever that starts, so two nodes may be listed at one address. A machine
+//! with an empty disk takes the place of the node at its address, and any copy of the map can tell it so.
 
 use std::fmt;
 
@@ -48,7 +48,7 @@ pub enum Standing {
 }
 
 impl Map {
-    /// The node that peers dial at this address.
+    /// A node that is listed at this address.
     pub fn node_at(&self, peer: &str) -> Option<NodeId> {
         self.nodes().find(|(_, member)| member.profile.peer == peer).map(|(node, _)| node)
     }
@@ -61,7 +61,7 @@ impl Map {
         Ok(is_new.then(|| Fact::Node(self.next_node(), member)).into_iter().collect())
     }
 
-    /// Takes note of what a node now says of itself, unless it cannot be that node.
+    /// Takes note of what a node now says of itself, unless it can no longer be a member.
     pub fn renew(&self, node: NodeId, profile: &Profile) -> Result<Vec<Fact>, Problem> {
         let conflict = |detail| Problem::new(Code::Conflict, detail);
         let member = self.node(node).filter(|member| member.standing != Standing::Removed);
@@ -71,10 +71,6 @@ impl Map {
             ))
         })?;
         self.policy().check_rules(profile)?;
-        if let Some(other) = self.node_at(&profile.peer).filter(|&other| other != node) {
-            let peer = &profile.peer;
-            return Err(conflict(format!("it is node {node}'s, and {peer} is node {other}")));
-        }
         let renewed = Member { profile: profile.clone(), ..*member };
         Ok((renewed != *member).then_some(Fact::Node(node, renewed)).into_iter().collect())
     }

@@ -4,9 +4,9 @@
 //! order whose answer was lost is simply given again.
 
 use crank_kernel::{Code, KernelId, Problem};
-use crank_node::NodeId;
+use crank_node::{NodeId, ReplicaState};
 
-use crate::{Fact, Group, Map, Member, Policy, Standing, check_replicas};
+use crate::{Fact, Group, Map, Member, Policy, Standing, Survey, check_replicas};
 
 /// One thing to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -17,8 +17,6 @@ pub enum Order {
     Activate(NodeId),
     /// Forget a node that holds nothing.
     Remove(NodeId),
-    /// Shut a node out at once, though it holds replicas. They are then rebuilt from their peers.
-    Expel(NodeId),
     /// Move a kernel's replica from the first node to the second, and pin the kernel.
     Move(KernelId, NodeId, NodeId),
     /// Prefer this replica as the leader, and pin the kernel.
@@ -39,7 +37,6 @@ impl Order {
         match self {
             Self::Drain(node) => stand(map, node, Standing::Draining),
             Self::Activate(node) => stand(map, node, Standing::Active),
-            Self::Expel(node) => stand(map, node, Standing::Removed),
             Self::Remove(node) => match map.held_by(node).count() {
                 0 => stand(map, node, Standing::Removed),
                 held => refuse(format!("node {node} still holds {held} replicas; drain it first")),
@@ -57,6 +54,47 @@ impl Order {
             Self::Set(policy) => set(map, policy),
         }
     }
+}
+
+impl Map {
+    /// Shuts a node out at once, though it holds replicas. They are then rebuilt from their peers.
+    ///
+    /// Only a majority can change a kernel's members, and a node that is removed never comes back. So this
+    /// is refused unless each of its kernels is seen to have a majority that serves without it.
+    pub fn expel(&self, node: NodeId, survey: &Survey) -> Facts {
+        let facts = stand(self, node, Standing::Removed)?;
+        let mut held = self.groups().filter(|(_, group)| !facts.is_empty() && group.holds(node));
+        match held.find(|&(kernel, group)| !can_spare(self, survey, (kernel, group), node)) {
+            None => Ok(facts),
+            Some((kernel, group)) => refuse(format!(
+                "without node {node}, kernel {kernel} might never have a majority again (it {group}). \
+                 Wait until its other replicas serve and any move has ended, or drain the node. If most \
+                 of its machines are down, bring one back; if they are gone for good, start empty nodes \
+                 at their addresses and run `crank vouch --kernel {kernel}`"
+            )),
+        }
+    }
+}
+
+/// While a kernel moves, its voters are the nodes that stay, and any of those that join or leave. So the
+/// ones that stay and serve must outnumber all that may fail it.
+fn can_spare(
+    map: &Map,
+    survey: &Survey,
+    (kernel, group): (KernelId, &Group),
+    node: NodeId,
+) -> bool {
+    let (mut serving, mut failing) = (0, 0);
+    for holder in group.holders() {
+        let is_there = holder != node
+            && survey.is_up(holder)
+            && map.node(holder).is_some_and(|it| it.standing != Standing::Removed);
+        let stays = group.wanted.contains(&holder) && !group.joining.contains(&holder);
+        let serves = survey.of(holder, kernel).is_some_and(|it| it.state == ReplicaState::Serving);
+        serving += usize::from(is_there && stays && serves);
+        failing += usize::from(!is_there || (stays && !serves));
+    }
+    serving > failing
 }
 
 fn stand(map: &Map, node: NodeId, standing: Standing) -> Facts {

@@ -64,9 +64,8 @@ impl World {
         members.iter().filter(|node| !self.down.contains(node)).count() * 2 > members.len()
     }
 
-    /// One second. Whether the steward changed anything.
-    fn step(&mut self) -> bool {
-        self.second += 1;
+    /// What the nodes say, once the kernels have had a chance to change their members.
+    fn survey(&mut self) -> Survey {
         let up = self.map.nodes().map(|(node, _)| node).filter(|node| !self.down.contains(node));
         let mut survey = Survey(up.map(|node| (node, BTreeMap::new())).collect());
         for (kernel, group) in self.map.groups() {
@@ -90,7 +89,18 @@ impl World {
                 survey.0.entry(node).and_modify(|replicas| _ = replicas.insert(kernel, sighting));
             }
         }
-        let now = Instant(Duration::from_secs(self.second));
+        survey
+    }
+
+    /// Whether the node was expelled.
+    fn expel(&mut self, node: u64, survey: &Survey) -> bool {
+        self.map.expel(NodeId(node), survey).map(|facts| self.amend(facts)).is_ok()
+    }
+
+    /// One second. Whether the steward changed anything.
+    fn step(&mut self) -> bool {
+        self.second += 1;
+        let (survey, now) = (self.survey(), Instant(Duration::from_secs(self.second)));
         let decisions = self.steward.decide(&self.map, &survey, now);
         self.repairs += decisions.repairs.len();
         self.halted.retain(|replica| !decisions.repairs.contains(replica));
@@ -235,6 +245,42 @@ fn a_kernel_without_a_majority_is_left_alone_and_holds_up_no_other() {
     world.rest();
     assert_eq!(world.map.group(KernelId(0)), Some(&stuck));
     assert_eq!(world.map.held_by(NodeId(12)).count(), 0);
+}
+
+#[test]
+fn no_series_of_expulsions_takes_a_majority_not_even_the_control_kernel_s() {
+    // Kernel 0 is on nodes 1 to 3, and the control kernel on 4 to 8.
+    let mut world = World::found(1, (8, 1), 1, 3);
+    let all_well = world.survey();
+    // These are given at once, so each goes by the same survey.
+    let expelled = [1, 1, 2, 4, 5, 6].map(|node| world.expel(node, &all_well));
+    assert_eq!(expelled, [true, true, false, true, true, false]);
+    world.rest();
+    world.check_even();
+
+    let [first, second, _] = world.voters[&KernelId(0)].1[..] else { panic!("it has three") };
+    world.down.insert(first);
+    let survey = world.survey();
+    assert!(!world.expel(second.0, &survey) && world.expel(first.0, &survey));
+}
+
+#[test]
+fn a_kernel_that_is_moving_keeps_its_majority_through_any_expulsions() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut world = World::found(seed, (12, 1), 4, 3);
+        for _ in 0..40 {
+            let (kernel, size) = (KernelId(random.u32(..4)), [1, 3, 5][random.usize(..3)]);
+            world.amend(Order::Resize(Some(kernel), size).facts(&world.map).unwrap_or_default());
+            let survey = world.survey();
+            world.expel(random.u64(1..=12), &survey);
+            (0..random.u8(..3)).for_each(|_| _ = world.step());
+            for (_, voters) in world.voters.values() {
+                let left = world.map.nodes().filter(|(node, _)| voters.contains(node)).count();
+                assert!(left * 2 > voters.len(), "seed {seed}: {voters:?}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -27,6 +27,9 @@ pub enum Event {
     Message(NodeId, Message),
     /// The connection to a node closed, so it has probably died. A hint that only saves time.
     PeerLost(NodeId),
+    /// A later process has taken a node's place, and the earlier one may still run. What the node has
+    /// promised so far no longer counts. The driver must pass on nothing that the earlier one says from now on.
+    PeerSuperseded(NodeId),
     /// This [`Write`](crate::Write), and all before it, are on disk and synced.
     Written(WriteId),
     /// An entry was read back from the log.

@@ -85,6 +85,7 @@ impl Node {
                     self.door.lost(&mut self.cx, kernel, peer);
                 }
             }
+            Event::PeerSuperseded(peer) => self.with_each(|replica, cx| replica.doubt(cx, peer)),
             Event::Written(synced) => {
                 while let Some((id, kernel, began)) =
                     self.cx.unsynced.pop_front_if(|write| write.0 <= synced)

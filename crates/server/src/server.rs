@@ -19,14 +19,14 @@ use tokio::time::{sleep, timeout};
 use crate::archives::Archives;
 use crate::catalog::Catalog;
 use crate::compiler::Compiler;
-use crate::control::{self, Control, Rounds};
+use crate::control::{self, Control, Incarnation, Incarnations, Rounds};
 use crate::crash::abort_on_panic;
 use crate::custody::{Custody, carry_history};
 use crate::desk::Desk;
 use crate::driver::{Driver, Hands};
 use crate::http::{self, Door, Guard, Phase};
 use crate::inbox::Inbox;
-use crate::join::{Membership, profile};
+use crate::join::{Membership, dismissal, profile};
 use crate::listen::Backlog;
 use crate::log_writer::LogWriter;
 use crate::metrics::Metrics;
@@ -70,9 +70,12 @@ pub enum StartError {
     /// Every seed has turned this node away.
     #[error("cannot join the cluster:{0}")]
     Refused(String),
-    /// The node was removed from its cluster, or is too old for it. It may have been serving.
+    /// The node was removed from its cluster, was replaced, or is too old. It may have been serving.
     #[error("{0}")]
     Dismissed(String),
+    /// The node has had another disk at this address. A new process finds out which of the two is here now.
+    #[error("another disk has had this node's place, so it must start again")]
+    Again,
     /// This machine cannot run WebAssembly.
     #[error("{0}")]
     Sandbox(String),
@@ -124,10 +127,12 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     }
     let enrol = async {
         let port = (&peer_listener, trust.as_ref());
-        let (membership, folder) = Membership::establish(&settings, profile, claim, port).await?;
+        let (mut membership, folder) =
+            Membership::establish(&settings, profile, claim, port).await?;
         if let Some(trust) = &trust {
             trust.identify(membership.me, &settings.data_dir).await;
         }
+        membership.come_back(port).await?;
         Ok::<_, StartError>((membership, folder))
     };
     let (membership, folder) = tokio::select! {
@@ -149,10 +154,15 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
     let ended = tokio::select! {
         () = stop => Ok(()),
         why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
+        successor = door.control.incarnations.successor() => Err(give_way(&door, successor).await),
     };
     tracing::info!("stopping: handing over");
     door.phase.send_replace(Phase::Draining);
-    let _ = timeout(HANDOVER_LIMIT, hand_over(&door)).await;
+    tokio::select! {
+        _ = timeout(HANDOVER_LIMIT, hand_over(&door)) => {}
+        // No peer would hear it.
+        _ = door.control.incarnations.successor() => {}
+    }
     door.phase.send_replace(Phase::Closing);
     let _ = timeout(FAREWELL_LIMIT, clients).await;
     let _ = timeout(LOG_CLOSE_LIMIT, log.close()).await;
@@ -165,12 +175,12 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
 /// Reads the log, and starts the node and all that works for it.
 fn start(
     settings: Settings,
-    Membership { me, profile, map, memo }: Membership,
+    Membership { me, profile, map, own, latest, memo, .. }: Membership,
     folder: &Folder,
     (peer_listener, greetings): (TcpListener, Handle),
     trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<Door>, LogWriter, Rounds), StartError> {
-    let (boot, placement) = (rand::random(), control::placement(&map));
+    let (boot, placement) = (own.boot, control::placement(&map));
     let hosted: Vec<KernelId> = map.held_by(me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.
     let is_lone = hosted.iter().any(|&kernel| placement.group(kernel) == [me]);
@@ -193,8 +203,10 @@ fn start(
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
     let runs = Runs::start(settings.threads.runs, &inbox)?;
     let saved_version = map.version();
-    let control = Arc::new(Control::new(map, inbox.clone(), settings.request_timeout));
-    tokio::spawn(Arc::clone(&control).keep(memo, me, saved_version));
+    let incarnations = Incarnations::new(me, own, latest, inbox.clone());
+    let control =
+        Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
+    tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
     let desk = Desk {
         me,
@@ -207,10 +219,9 @@ fn start(
     };
     let counted = Arc::clone(&metrics);
     tokio::spawn(async move { counted.pulse.beat().await });
-    let (address, counters) = (profile.peer.clone(), Arc::clone(&metrics));
     trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
     let port = (peer_listener, greetings, trust.clone());
-    let peers = Peers::start(&settings, (address, boot), port, desk, counters);
+    let peers = Peers::start(&settings, port, desk, Arc::clone(&metrics));
 
     let hands = Arc::new(Hands {
         log: log.clone(),
@@ -264,6 +275,17 @@ fn start(
     let door = Arc::new(door);
     tokio::spawn(carry_history(Arc::clone(&door), hands));
     Ok((door, log, rounds))
+}
+
+/// Saves that another process has taken this node's place, and says what follows.
+async fn give_way(door: &Door, successor: Incarnation) -> StartError {
+    tracing::warn!("a later start of this node, at {}, has taken its place", successor.address);
+    let incarnations = &door.control.incarnations;
+    let saved = incarnations.until_saved(door.me, |it| *it >= successor);
+    match timeout(LOG_CLOSE_LIMIT, saved).await {
+        Ok(()) if successor.address == incarnations.own.address => StartError::Again,
+        _ => dismissal(door.me, &successor),
+    }
 }
 
 /// Returns once other nodes lead all that this one did.

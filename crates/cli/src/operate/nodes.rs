@@ -1,8 +1,8 @@
 //! `crank nodes`: listing, draining and removing them.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use crank_client::Method;
-use crank_client::api::Cluster;
+use crank_client::api::Kernel;
 use serde_json::{Value, json};
 
 use super::order::Orders;
@@ -23,7 +23,7 @@ pub enum Command {
     Remove {
         #[command(flatten)]
         nodes: Nodes,
-        /// Shut them out at once. Their kernels are a replica short until it is rebuilt
+        /// Shut them out at once, one by one. Refused where a kernel would not keep a majority that serves
         #[arg(long)]
         force: bool,
     },
@@ -60,15 +60,24 @@ impl Command {
 impl Nodes {
     /// Gives an order about each, and waits for any replicas to leave them.
     async fn order(&self, order: &str) -> Result<()> {
-        let mut version = 0;
-        for node in &self.nodes {
-            version = self.orders.give(&format!("/v1/nodes/{node}/{order}"), json!({})).await?;
-        }
-        let remaining = |cluster: &Cluster| {
-            let holders = cluster.all_kernels().flat_map(|it| it.wanted.iter().chain(&it.leaving));
+        let remaining = |kernel: &Kernel| {
+            let holders = kernel.wanted.iter().chain(&kernel.leaving);
             holders.filter(|node| order != "activate" && self.nodes.contains(node)).count()
         };
-        self.orders.wait(version, remaining).await
+        if order != "activate" {
+            self.orders.require_majorities(|kernel| remaining(kernel) > 0).await?;
+        }
+        let mut version = 0;
+        for (done, node) in self.nodes.iter().enumerate() {
+            let given = self.orders.give(&format!("/v1/nodes/{node}/{order}"), json!({})).await;
+            version = match done {
+                0 => given?,
+                _ => {
+                    given.with_context(|| format!("only the nodes before {node} have the order"))?
+                }
+            };
+        }
+        self.orders.wait(version, |_, kernel| remaining(kernel)).await
     }
 }
 

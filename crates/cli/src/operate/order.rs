@@ -1,11 +1,12 @@
 //! Giving the cluster an order about its map, and waiting until it has been carried out.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use crank_client::Method;
-use crank_client::api::Cluster;
+use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
 use serde_json::Value;
 
 use crate::remote::Remote;
@@ -13,6 +14,10 @@ use crate::report::Report;
 
 const POLL_PAUSE: Duration = Duration::from_millis(250);
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+/// A kernel may seem to have lost its majority for this long while its nodes restart.
+const MAJORITY_PATIENCE: Duration = Duration::from_secs(3);
+/// One that has had no leader for this long is stuck, whatever the reason.
+const LEADER_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The flags of every such command.
 #[derive(clap::Args)]
@@ -31,15 +36,51 @@ impl Orders {
         saved.and_then(|it: Value| it["version"].as_u64().context("the answer names no version"))
     }
 
-    /// Until a map of that version or later shows that no replica remains to be seen to.
-    pub async fn wait(&self, version: u64, remaining: impl Fn(&Cluster) -> usize) -> Result<()> {
-        let mut said = Instant::now();
+    /// Fails if a kernel that an order would have to change has lost its majority.
+    pub async fn require_majorities(&self, is_concerned: impl Fn(&Kernel) -> bool) -> Result<()> {
+        let remaining =
+            |_: &Cluster, it: &Kernel| usize::from(is_concerned(it) && has_lost_majority(it));
+        self.watch(0, remaining).await.context("nothing was changed")
+    }
+
+    /// Until a map of that version or later shows that no kernel has a replica that remains to be seen to.
+    pub async fn wait(
+        &self,
+        version: u64,
+        remaining: impl Fn(&Cluster, &Kernel) -> usize,
+    ) -> Result<()> {
         if self.no_wait {
             return Ok(());
         }
+        self.watch(version, remaining).await.context("the order is saved, but cannot be finished")
+    }
+
+    /// Fails if a kernel that it waits for stays without a leader, since only a leader changes its members.
+    async fn watch(
+        &self,
+        version: u64,
+        remaining: impl Fn(&Cluster, &Kernel) -> usize,
+    ) -> Result<()> {
+        let (mut said, mut leaderless) = (Instant::now(), BTreeMap::new());
         loop {
             let cluster: Cluster = self.remote.insist(Method::GET, "/v1/cluster", "").await?;
-            let remaining = remaining(&cluster);
+            for kernel in cluster.all_kernels() {
+                let is_lost = has_lost_majority(kernel);
+                let since = leaderless.remove(&kernel.id).filter(|&(_, was)| was == is_lost);
+                if kernel.leader.is_some() || remaining(&cluster, kernel) == 0 {
+                    continue;
+                }
+                let (since, id) = (since.map_or_else(Instant::now, |(since, _)| since), kernel.id);
+                if since.elapsed() > if is_lost { MAJORITY_PATIENCE } else { LEADER_PATIENCE } {
+                    bail!(
+                        "kernel {id} has no majority that can change its members; `crank status` says \
+                         why. Bring its nodes back. If their machines are gone for good, start empty \
+                         nodes at their addresses and run `crank vouch --kernel {id}`"
+                    );
+                }
+                leaderless.insert(id, (since, is_lost));
+            }
+            let remaining: usize = cluster.all_kernels().map(|it| remaining(&cluster, it)).sum();
             if cluster.version >= version && remaining == 0 {
                 return Ok(());
             }
@@ -58,4 +99,14 @@ impl Orders {
             false => report.result(&what, done),
         }
     }
+}
+
+/// Whether it has no leader, and at least half of its voters are down or shut.
+fn has_lost_majority(kernel: &Kernel) -> bool {
+    let voters = || kernel.replicas.iter().filter(|it| !kernel.joining.contains(&it.node));
+    let is_lost = |replica: &&Replica| {
+        replica.state == ReplicaState::Unreachable
+            || replica.reason.as_ref().is_some_and(|it| it.starts_with("shut"))
+    };
+    kernel.leader.is_none() && voters().filter(is_lost).count() * 2 >= voters().count()
 }

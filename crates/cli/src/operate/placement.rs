@@ -90,14 +90,12 @@ impl Move {
             Self::Auto(which) => (which, "unpin", json!({}), "is unpinned".to_owned()),
         };
         let version = orders.give(&format!("/v1/kernels/{kernel}/{route}"), body).await?;
-        let is_pending = |it: &&Kernel| match self {
+        let is_pending = |it: &Kernel| match self {
             Self::Replica { .. } => it.is_moving(),
             Self::Leader { .. } => it.leader.as_ref() != it.wanted.first(),
             Self::Auto(_) => false,
         };
-        let remaining = |cluster: &Cluster| {
-            cluster.all_kernels().filter(|it| it.id == *kernel).filter(is_pending).count()
-        };
+        let remaining = |_: &Cluster, it: &Kernel| usize::from(it.id == *kernel && is_pending(it));
         orders.wait(version, remaining).await?;
         orders.report(report, json!({"kernel": kernel}), format!("kernel {kernel} {done}"));
         Ok(())
@@ -112,9 +110,11 @@ impl Replicas {
             None => ("/v1/replicas".to_owned(), "every kernel".to_owned()),
         };
         let version = orders.give(&path, json!({"replicas": replicas})).await?;
-        let remaining = |cluster: &Cluster| {
-            let ours = cluster.kernels.iter().filter(|it| kernel.is_none_or(|id| it.id == id));
-            ours.map(|it| it.size.abs_diff(it.wanted.len()) + usize::from(it.is_moving())).sum()
+        let remaining = |cluster: &Cluster, it: &Kernel| match kernel
+            .map_or((it.id as usize) < cluster.kernels.len(), |id| it.id == id)
+        {
+            true => it.size.abs_diff(it.wanted.len()) + usize::from(it.is_moving()),
+            false => 0,
         };
         orders.wait(version, remaining).await?;
         let done = format!("{whom} has {replicas} replicas");

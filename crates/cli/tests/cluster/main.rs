@@ -29,6 +29,7 @@ mod levers;
 mod live_history;
 mod lost_disks;
 mod lost_majority;
+mod members;
 mod mishaps;
 mod monitoring;
 mod operations;

@@ -165,6 +165,12 @@ impl Rejoin {
         self.roster.ask(peer);
     }
 
+    /// Voids all that a peer has promised or testified, because another process has taken its place.
+    pub fn doubt(&mut self, peer: NodeId) {
+        let renewed = self.roster.renew(peer);
+        self.forget(renewed);
+    }
+
     /// Takes another replica's message, whether or not that is known to be a member.
     pub fn handle(&mut self, from: NodeId, hello: &Hello, log: &Log) {
         let met_before = self.roster.edition();

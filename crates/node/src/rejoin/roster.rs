@@ -192,6 +192,11 @@ impl Roster {
         Some((to, greeting))
     }
 
+    /// Renews a peer's pass, and returns that peer, if it has one.
+    pub fn renew(&mut self, peer: NodeId) -> Vec<NodeId> {
+        self.links.get_mut(&peer).map(Link::renew).map(|()| peer).into_iter().collect()
+    }
+
     /// Renews every pass, and returns every peer.
     pub fn renew_all(&mut self) -> Vec<NodeId> {
         self.links.values_mut().for_each(Link::renew);

@@ -273,3 +273,20 @@ fn an_answer_from_before_a_commit_is_no_evidence_that_it_is_lost() {
     }
     assert!(group.members[2].rejoin.has_joined());
 }
+
+#[test]
+fn a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped() {
+    let mut group = Group::running(&[5, 5, 5]);
+    group.members[0].rejoin.doubt(node(2));
+    assert_eq!(group.members[0].rejoin.poll_directive(), Some(Directive::Forget(node(2))));
+    assert!(!group.hears(0, 2) && group.hears(0, 1));
+
+    // An old copy hears the replaced process first, and only then the peer that knows better.
+    group.members[1].is_up = false;
+    group.restart(0, Disk::Whole, 1);
+    group.tick(5);
+    group.members[0].rejoin.doubt(node(2));
+    (group.members[1].is_up, group.members[2].is_up) = (true, false);
+    group.tick(5);
+    assert!(group.standing(0).ends_with("has not heard from node 3"), "{}", group.standing(0));
+}

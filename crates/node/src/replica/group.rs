@@ -52,6 +52,12 @@ impl Replica {
         }
     }
 
+    /// A later process has taken a peer's place.
+    pub fn doubt(&mut self, cx: &mut Context, peer: NodeId) {
+        self.rejoin.doubt(peer);
+        self.obey_rejoin(cx);
+    }
+
     pub fn hear_peer(
         &mut self,
         cx: &mut Context,

@@ -8,7 +8,7 @@
 //! whichever of two nodes has the older copy asks the other for the difference. Reading the map never
 //! waits for anything, so a control plane that is down stops only changes.
 
-mod moves;
+mod incarnations;
 mod rounds;
 
 use std::sync::Arc;
@@ -21,8 +21,8 @@ use crank_storage::Memo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::moves::{Move, Moves};
-pub use self::rounds::Rounds;
+pub use self::incarnations::{Incarnation, Incarnations, Latest};
+pub use self::rounds::{Rounds, sightings};
 use crate::http::Author;
 use crate::inbox::Inbox;
 
@@ -33,7 +33,7 @@ const SAVE_AGAIN_PAUSE: Duration = Duration::from_secs(1);
 
 /// The map, as far as this node knows it.
 pub struct Control {
-    pub moves: Moves,
+    pub incarnations: Arc<Incarnations>,
     map: watch::Sender<Arc<Map>>,
     /// The newest that is on the disk, or that the disk would not take in time.
     kept: watch::Sender<Arc<Map>>,
@@ -56,10 +56,10 @@ pub enum Unamended {
 
 impl Control {
     /// The node behind `inbox` must start from the same map.
-    pub fn new(map: Map, inbox: Inbox, patience: Duration) -> Self {
+    pub fn new(map: Map, incarnations: Incarnations, inbox: Inbox, patience: Duration) -> Self {
         let (map, amending) = (watch::Sender::new(Arc::new(map)), Default::default());
         let kept = watch::Sender::new(Arc::clone(&map.borrow()));
-        Self { moves: Moves::default(), map, kept, inbox, patience, amending }
+        Self { incarnations: Arc::new(incarnations), map, kept, inbox, patience, amending }
     }
 
     /// The newest map that has reached this node.
@@ -147,14 +147,24 @@ impl Control {
         }
     }
 
-    /// Writes every newer map to the disk. One that is not saved is only an old one at the next start.
-    pub async fn keep(self: Arc<Self>, memo: Memo, me: crank_node::NodeId, mut saved: Version) {
-        let mut maps = self.watch();
+    /// Writes every newer map to the disk, and with it the incarnations. A map that is not saved is only
+    /// an old one at the next start.
+    pub async fn keep(self: Arc<Self>, memo: Memo, mut saved: Version) {
+        let (mut maps, mut saved_edition) = (self.watch(), 1);
         loop {
-            let newer = maps.wait_for(|map| map.version() > saved).await.map(|it| Arc::clone(&it));
-            let (map, memo) = (newer.expect("we hold the sender"), memo.clone());
-            let copy = Arc::clone(&map);
-            let save = move || memo.write(&(me, &*copy)).map(|()| copy.version());
+            tokio::select! {
+                _ = maps.wait_for(|map| map.version() > saved) => {}
+                () = self.incarnations.until_after(saved_edition) => {}
+            }
+            // The map comes first, so that it has no address that the incarnations lack.
+            let (map, (edition, latest)) = (self.map(), self.incarnations.since(0));
+            let (copy, memo, incarnations) =
+                (Arc::clone(&map), memo.clone(), Arc::clone(&self.incarnations));
+            let save = move || {
+                memo.write(&(incarnations.me, &*copy, &incarnations.own, &latest))?;
+                incarnations.note_saved(latest);
+                Ok::<_, std::io::Error>(copy.version())
+            };
             let mut saving = tokio::task::spawn_blocking(save);
             let outcome = loop {
                 match timeout(SAVE_PATIENCE, &mut saving).await {
@@ -168,7 +178,7 @@ impl Control {
                 is_newer.then(|| *kept = map).is_some()
             });
             match outcome {
-                Ok(Ok(version)) => saved = version,
+                Ok(Ok(version)) => (saved, saved_edition) = (version, edition),
                 Ok(Err(error)) => {
                     tracing::warn!("cannot save the cluster map: {error}");
                     sleep(SAVE_AGAIN_PAUSE).await;

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Control, Move};
+use super::Control;
 use crate::desk::Question;
 use crate::metrics::{Census, Metrics};
 use crate::peer::Peers;
@@ -45,7 +45,7 @@ impl Rounds {
         tokio::select! {
             why = self.keep_profile() => why,
             why = self.peers.dismissal() => why,
-            never = self.keep_reachable() => never,
+            never = self.peers.call_on_seeds(&self.profile) => never,
             never = self.keep_informed() => never,
             never = self.keep_house() => never,
         }
@@ -63,20 +63,6 @@ impl Rounds {
                 Ok(_) if self.control.amend(renew).await.is_ok() => {}
                 Ok(_) => sleep(ROUND).await,
             }
-        }
-    }
-
-    /// Tells the seeds of this node's new address, for as long as the map lacks it.
-    async fn keep_reachable(&self) -> String {
-        loop {
-            let (map, to) = (self.control.map(), self.profile.peer.clone());
-            let listed = map.node(self.me).map(|member| member.profile.peer.clone());
-            let Some(from) = listed.filter(|listed| *listed != to) else {
-                return std::future::pending().await;
-            };
-            let moved = Move { cluster: map.charter().id, node: self.me, from, to };
-            self.peers.announce(&self.profile, moved).await;
-            sleep(ROUND).await;
         }
     }
 
@@ -151,7 +137,8 @@ fn census(map: &Map, survey: &Survey) -> Census {
     Census { nodes_down, is_outage: is_outage(map, |node| survey.is_up(node)) }
 }
 
-fn sightings(survey: &Survey) -> crank_control::Survey {
+/// What the decisions need of a survey.
+pub fn sightings(survey: &Survey) -> crank_control::Survey {
     let sighting = |node, replica: &ReplicaStatus| Sighting {
         state: replica.state,
         leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),

@@ -18,7 +18,11 @@ use super::directives::{Answered, InKernel};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{Author, Door, Shared};
-use crate::control::Unamended;
+use crate::control::{Unamended, sightings};
+
+/// How often, and how far apart, the nodes are asked before an expulsion is refused.
+const EXPEL_SURVEYS: u32 = 4;
+const EXPEL_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
 
 type Node = Result<Path<u64>, PathRejection>;
 
@@ -74,9 +78,9 @@ pub fn routes() -> Vec<Route> {
         order(on_node("/v1/nodes/{node}/activate", Order::Activate), "activate", "End a drain"),
         order(on_node("/v1/nodes/{node}/remove", Order::Remove), "remove", "Forget an empty node"),
         order(
-            Route::post("/v1/nodes/{node}/expel", Need::Administer, stand(Order::Expel)),
+            Route::post("/v1/nodes/{node}/expel", Need::Administer, expel),
             "expel",
-            "Shut a node out at once, whatever it holds",
+            "Shut a node out at once, if each of its kernels has a majority without it",
         ),
         order(
             Route::post("/v1/kernels/{kernel}/move", Need::Operate, shift)
@@ -143,6 +147,22 @@ fn stand(
     move |State(door), by, node| {
         Box::pin(async move { obey(&door, &by, order(NodeId(node?.0))).await })
     }
+}
+
+async fn expel(State(door): Shared, by: Author, node: Node) -> Answered {
+    let (node, mut survey) = (NodeId(node?.0), sightings(&door.survey_all().await));
+    // A replica that has only just started, or a node that was slow to answer, is no reason to refuse.
+    for _ in 1..EXPEL_SURVEYS {
+        if door.control.map().expel(node, &survey).is_err() {
+            tokio::time::sleep(EXPEL_PAUSE).await;
+            survey = sightings(&door.survey_all().await);
+        }
+    }
+    let map = door
+        .control
+        .amend_for(Some((&by, &format!("Expel({node:?})"))), |map| map.expel(node, &survey))
+        .await?;
+    Ok(Json(json!({"version": map.version()})))
 }
 
 async fn shift(State(door): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWrite;
 
 use crate::Shape;
-use crate::control::{Control, Move, Unamended};
+use crate::control::{Control, Incarnation, Latest, Unamended};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, is_removed, within};
 use crate::trust::{self, Trust};
@@ -33,10 +33,19 @@ pub struct Knock {
     /// The cluster that it was told to join, or to found.
     pub shape: Shape,
     pub profile: Profile,
-    /// Its folder has never belonged to a cluster. Otherwise it has only lost its map.
+    /// Its folder has never belonged to a cluster, and no member has called on it. So it may found one.
     pub is_blank: bool,
-    /// It is a member already, and only comes to say that it has a new address.
-    pub moved: Option<Move>,
+    /// It is a member already, and only comes to say that its cluster runs, and where it is itself.
+    pub member: Option<Member>,
+}
+
+/// A member that calls on a seed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Member {
+    /// The id in its cluster's charter.
+    pub cluster: u64,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
 }
 
 /// What it is told.
@@ -44,8 +53,8 @@ pub struct Knock {
 pub enum Reception {
     /// It is this node of this cluster.
     Welcome(NodeId, Box<Map>),
-    /// Its move is noted, and these are all that the member knows of.
-    Moves(Vec<Move>),
+    /// Its call is noted. If it has moved, it is told where all the others are.
+    Noted(Latest),
     /// The other had no cluster when it came, and may have now.
     Again,
     /// It cannot be let in just now.
@@ -75,7 +84,7 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), reception: &Receptio
 }
 
 /// What a member says to a knock.
-pub async fn receive(control: &Control, Knock { shape, profile, moved, .. }: &Knock) -> Reception {
+pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &Knock) -> Reception {
     let mut map = control.map();
     let charter = map.charter();
     if (&shape.name, &shape.kernel) != (&charter.name, &charter.kernel) {
@@ -86,14 +95,24 @@ pub async fn receive(control: &Control, Knock { shape, profile, moved, .. }: &Kn
     if let Err(problem) = map.policy().check_rules(profile) {
         return Reception::Refused(problem.detail);
     }
-    match moved {
-        Some(Move { node, .. }) if is_removed(&map, *node) => {
+    let incarnations = &control.incarnations;
+    match member {
+        Some(Member { cluster, .. }) if *cluster != charter.id => {
+            return Reception::Refused(format!("it belongs to {charter}"));
+        }
+        Some(Member { node, .. }) if is_removed(&map, *node) => {
             return Reception::Refused(format!("node {node} was removed from the cluster"));
         }
-        Some(_) => return Reception::Moves(control.moves.exchange(&map, moved.clone())),
+        Some(Member { node, incarnation, .. }) => {
+            if map.node(*node).is_none_or(|it| it.profile.peer == incarnation.address) {
+                return Reception::Noted(Latest::new());
+            }
+            incarnations.learn([(*node, incarnation.clone())]);
+            return Reception::Noted(incarnations.since(0).1);
+        }
         None => {}
     }
-    if map.node_at(&profile.peer).is_none() {
+    if incarnations.node_at(&map, &profile.peer).is_none() {
         map = match control.amend(|map| map.admit(profile)).await {
             Ok(amended) => amended,
             Err(Unamended::Refused(problem)) if problem.code == Code::Conflict => {
@@ -102,8 +121,10 @@ pub async fn receive(control: &Control, Knock { shape, profile, moved, .. }: &Kn
             Err(error) => return Reception::Later(error.to_string()),
         };
     }
-    match map.node_at(&profile.peer) {
+    match incarnations.node_at(&map, &profile.peer) {
         Some(node) => Reception::Welcome(node, Box::new(Map::clone(&map))),
-        None => Reception::Later("it was removed as soon as it was admitted".to_owned()),
+        None => Reception::Later(
+            "the node at that address has just left it, or been removed".to_owned(),
+        ),
     }
 }

@@ -14,7 +14,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::CALLERS_MAX;
 use super::knock::{self, Knock, Reception};
@@ -26,6 +26,10 @@ use crate::trust::Trust;
 
 /// A guest whose machine has died is counted for no longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(10);
+/// The founders are all here for so many pauses first, so that a running cluster has time to call on its
+/// seeds. Counting pauses and not time keeps a process that was stopped from founding as it wakes.
+const FOUNDING_PAUSES: u32 = 30;
+const FOUNDING_PAUSE: Duration = Duration::from_millis(100);
 /// Connections whose callers have yet to show that they may knock.
 const STRANGERS_MAX: usize = 4096;
 /// Those that have shown it, and wait. One more is hung up on.
@@ -44,12 +48,6 @@ struct Guests {
     waiting: BTreeMap<u64, Profile>,
     /// Members of some cluster that have dialled this address.
     callers: Vec<String>,
-}
-
-pub enum News {
-    Founded(Box<Map>),
-    /// A member has dialled this node, so it is worth knocking at.
-    Caller(String),
 }
 
 impl Lobby {
@@ -75,20 +73,34 @@ impl Lobby {
         unreachable!("the numbers do not run out")
     }
 
-    /// Waits until the cluster can be founded, or there is a caller beyond those that are known.
-    pub async fn news(&self, known: &[String]) -> News {
+    /// Waits for the member that calls after so many others. It is worth knocking at.
+    pub async fn caller(&self, after: usize) -> String {
         let mut changes = self.guests.subscribe();
-        let has_news =
-            |guests: &Guests| guests.callers.len() > known.len() || self.can_found(guests);
-        let guests = changes.wait_for(has_news).await.expect("we hold the sender");
-        if let Some(caller) = guests.callers.get(known.len()) {
-            return News::Caller(caller.clone());
-        }
-        let (shape, founders) = (&self.ours.shape, self.founders(&guests));
+        let guests = changes.wait_for(|guests| guests.callers.len() > after).await;
+        guests.expect("we hold the sender").callers[after].clone()
+    }
+
+    /// Whether a member of some cluster has called.
+    pub fn was_called(&self) -> bool {
+        !self.guests.borrow().callers.is_empty()
+    }
+
+    /// Waits until the cluster can be founded, and makes its first map.
+    pub async fn found(&self) -> Map {
+        let mut calm = 0;
+        let founders = loop {
+            sleep(FOUNDING_PAUSE).await;
+            let guests = self.guests.borrow();
+            calm = if self.can_found(&guests) { calm + 1 } else { 0 };
+            if calm >= FOUNDING_PAUSES {
+                break self.founders(&guests);
+            }
+        };
+        let shape = &self.ours.shape;
         let charter =
             Charter { name: shape.name.clone(), id: rand::random(), kernel: shape.kernel.clone() };
         tracing::info!("founding {charter} with {} nodes", founders.len());
-        News::Founded(Box::new(Map::found(charter, founders, shape.replicas)))
+        Map::found(charter, founders, shape.replicas)
     }
 
     /// What it waits for, in words.
@@ -112,7 +124,7 @@ impl Lobby {
         let Ok(_place) = self.places.try_acquire() else { return };
         match greeting {
             Greeting::Peer(hello) if hello.charter.name == self.ours.shape.name => {
-                self.note_caller(hello.address);
+                self.note_caller(hello.incarnation.address);
             }
             Greeting::Knock(knock) => {
                 let reception = self.seat(&mut stream, number, knock).await;
@@ -123,8 +135,10 @@ impl Lobby {
     }
 
     async fn seat(&self, stream: &mut Socket, number: u64, knock: Knock) -> Reception {
-        if knock.moved.is_some() {
-            self.note_caller(knock.profile.peer);
+        if knock.member.is_some() {
+            if knock.shape.name == self.ours.shape.name {
+                self.note_caller(knock.profile.peer);
+            }
             return Reception::Again;
         }
         if knock.shape != self.ours.shape {

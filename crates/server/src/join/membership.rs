@@ -1,5 +1,6 @@
 //! Who a node is: what its folder remembers, or else what a cluster tells it.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use tokio::net::TcpListener;
 
 use super::address::own_address;
 use super::knock::Knock;
+use crate::control::{Incarnation, Latest};
 use crate::trust::Trust;
 use crate::{Settings, StartError};
 
@@ -18,7 +20,13 @@ pub struct Membership {
     pub me: NodeId,
     pub profile: Profile,
     pub map: Map,
-    /// Holds that map.
+    /// This start of the node.
+    pub own: Incarnation,
+    /// The latest start of each node that the disk knows of.
+    pub latest: Latest,
+    /// What has taken this disk's place, if that keeps it from starting.
+    pub(super) successor: Option<Incarnation>,
+    /// Holds all that.
     pub memo: Memo,
 }
 
@@ -57,26 +65,53 @@ impl Membership {
     ) -> Result<(Self, Folder), StartError> {
         let (path, memo, is_blank) = (&settings.data_dir, claim.memo(), claim.is_blank());
         let failed = |error| StartError::storage(FolderError::Io(path.clone(), error));
-        let (me, map): (NodeId, Map) = match memo.read().map_err(failed)? {
+        let remembered = memo.read().map_err(failed)?;
+        let (me, map, last, latest): (NodeId, Map, Incarnation, Latest) = match remembered {
             Some(remembered) => remembered,
             None => {
-                let (shape, profile) = (settings.shape(), profile.clone());
-                let knock = Knock { shape, profile, is_blank, moved: None };
-                super::join(settings, knock, port).await?
+                let (shape, own) = (settings.shape(), profile.clone());
+                let knock = Knock { shape, profile: own, is_blank, member: None };
+                let (me, map) = super::join(settings, knock, port).await?;
+                (me, map, Incarnation::default().replaced(&profile.peer), Latest::new())
             }
         };
         let foreign = |why| FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));
         map.renew(me, &profile).map_err(|why| StartError::storage(foreign(why)))?;
+        let charter = map.charter().clone();
+        let membership = Self::after(last, me, profile, (map, latest), memo);
         // A founder must never have an identity without the map, which nobody else could give it.
         if is_blank {
-            memo.write(&(me, &map)).map_err(failed)?;
+            membership.save().map_err(failed)?;
         }
-        let told = Charter { name: settings.cluster.clone(), ..map.charter().clone() };
+        let told = Charter { name: settings.cluster.clone(), ..charter };
         let identity =
             Identity { cluster: told.to_string(), node: me, settings: settings.kernel.clone() };
         let folder = claim.open(&identity).map_err(StartError::storage)?;
         // This mends a copy that is damaged, which can wait if the disk is full.
-        let _ = memo.write(&(me, &map));
-        Ok((Self { me, profile, map, memo }, folder))
+        let _ = membership.save();
+        Ok((membership, folder))
+    }
+
+    /// The start that follows the disk's last.
+    fn after(
+        last: Incarnation,
+        me: NodeId,
+        profile: Profile,
+        (map, mut latest): (Map, Latest),
+        memo: Memo,
+    ) -> Self {
+        let known = latest.get(&me).unwrap_or(&last).clone();
+        // A copy of the same disk at another address looks like a move, and so does the way back.
+        let has_moved = known.disk == last.disk && known.address != profile.peer;
+        let (own, successor) = match known == last || has_moved {
+            true => (known.restarted(&profile.peer), None),
+            false => (last, Some(known)),
+        };
+        latest.insert(me, successor.clone().unwrap_or_else(|| own.clone()));
+        Self { me, profile, map, own, latest, successor, memo }
+    }
+
+    pub(super) fn save(&self) -> io::Result<()> {
+        self.memo.write(&(self.me, &self.map, &self.own, &self.latest))
     }
 }

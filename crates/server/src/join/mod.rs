@@ -2,11 +2,14 @@
 //!
 //! It [knocks](knock) at every seed, and at any member that happens to dial it. A member answers with
 //! the map and the node's number. Meanwhile it keeps a [lobby], where it hears the knocks of others.
-//! The first seed founds the cluster once every seed, and enough nodes in all, wait in its lobby at once.
+//! The first seed founds the cluster once every seed, and enough nodes in all, have waited in its lobby
+//! together for three seconds, and no member has called on any of them.
 //!
-//! So a wiped seed never founds a second cluster while any other seed has its disk, or is merely down.
+//! So a wiped seed never founds a second cluster while any other seed has its disk, or is merely down,
+//! or while a member of the first can reach a seed.
 
 mod address;
+mod comeback;
 pub mod knock;
 mod lobby;
 mod membership;
@@ -21,8 +24,9 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, interval_at, sleep};
 
+pub use self::comeback::dismissal;
 use self::knock::{Knock, Reception};
-use self::lobby::{Lobby, News};
+use self::lobby::Lobby;
 pub use self::membership::{Membership, profile};
 use crate::peer::PeerError;
 use crate::restoring::note_origin;
@@ -50,40 +54,44 @@ async fn join(
 ) -> Result<(NodeId, Map), StartError> {
     let others = settings.seeds.iter().filter(|seed| **seed != ours.profile.peer);
     let seeds: Vec<_> = others.cloned().collect();
+    let lobby = Arc::new(Lobby::new(ours.clone(), trust.cloned()));
     let knock_after = async |pause, address: String| {
         sleep(pause).await;
-        let knocked = knock::at(settings.dial(&address), trust.map(Arc::as_ref), &ours);
-        (knocked.await, pause, address)
+        // A node that a member has called on stops offering to found a cluster.
+        let ours = Knock { is_blank: ours.is_blank && !lobby.was_called(), ..ours.clone() };
+        let reception = tokio::select! {
+            said = knock::at(settings.dial(&address), trust.map(Arc::as_ref), &ours) => said,
+            _ = lobby.caller(0), if ours.is_blank => Ok(Reception::Again),
+        };
+        (reception, pause, address)
     };
     let turns = (0..).map(|turn| STAGGER * turn).zip(seeds.iter().cloned());
     let mut knocks: FuturesUnordered<_> =
         turns.map(|(pause, seed)| knock_after(pause, seed)).collect();
     // What each last said, and whether that was a refusal.
     let mut heard: BTreeMap<String, (String, bool)> = BTreeMap::new();
-    let mut callers = Vec::new();
+    let mut callers = 0;
 
-    let lobby = Arc::new(Lobby::new(ours.clone(), trust.cloned()));
+    let mut founding = std::pin::pin!(lobby.found());
     let mut hosting = std::pin::pin!(Arc::clone(&lobby).host(listener));
     let mut progress = interval_at(Instant::now() + PROGRESS_PAUSE, PROGRESS_PAUSE);
     let (mut told, mut warned) = (String::new(), Instant::now());
     loop {
         tokio::select! {
             never = &mut hosting => match never {},
-            news = lobby.news(&callers) => match news {
-                News::Founded(map) => return Ok((NodeId(1), note_origin(settings, *map)?)),
-                News::Caller(address) => {
-                    if callers.len() < CALLERS_MAX && !seeds.contains(&address) {
-                        let pause = trust.map_or(Duration::ZERO, |_| SEEDS_HEAD_START);
-                        knocks.push(knock_after(pause, address.clone()));
-                    }
-                    callers.push(address);
+            map = &mut founding => return Ok((NodeId(1), note_origin(settings, map)?)),
+            address = lobby.caller(callers) => {
+                callers += 1;
+                if !seeds.contains(&address) {
+                    let pause = trust.map_or(Duration::ZERO, |_| SEEDS_HEAD_START);
+                    knocks.push(knock_after(pause, address));
                 }
-            },
+            }
             Some((reception, pause, address)) = knocks.next() => {
                 let longer = (pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
                 let (said, is_refusal, pause) = match reception {
                     Ok(Reception::Welcome(node, map)) => return Ok((node, *map)),
-                    Ok(Reception::Again | Reception::Moves(_)) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
+                    Ok(Reception::Again | Reception::Noted(_)) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
                     Ok(Reception::Later(why)) => (why, false, longer),
                     Ok(Reception::Refused(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),
                     Err(error) => (error.to_string(), false, longer),

@@ -4,6 +4,7 @@
 //! wakes no thread. Only what the socket will not take is left to the connection's own task.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::time::MissedTickBehavior;
 use super::frame::{self, PAYLOAD_BYTES_MAX};
 use super::socket::{Reading, Writing};
 use super::{Frame, PeerError};
+use crate::control::Incarnations;
 
 /// A queue this long takes no more frames. A peer so far behind is better served by a later retry.
 const QUEUE_BYTES_MAX: usize = 16 << 20;
@@ -36,6 +38,8 @@ pub struct Queue(BytesMut);
 pub struct Connection {
     socket: Writing,
     outbox: Mutex<Outbox>,
+    /// No frame is sent ahead of what this node knew of these when it was queued.
+    incarnations: Arc<Incarnations>,
     /// Rung when `Outbox::stalled` is set.
     stall: Notify,
     silent_beats: AtomicU32,
@@ -46,6 +50,8 @@ pub struct Connection {
 #[derive(Default)]
 struct Outbox {
     queue: Queue,
+    /// The edition of the incarnations that has been queued.
+    told: u64,
     /// The socket was full or broken, and the connection's task is seeing to it.
     stalled: bool,
     sent_this_beat: bool,
@@ -62,18 +68,36 @@ impl Queue {
     }
 }
 
+impl Outbox {
+    /// Queues what the peer has yet to be told of incarnations. Whether it then knows all.
+    fn tell(&mut self, incarnations: &Incarnations) -> bool {
+        if self.told == incarnations.edition() {
+            return true;
+        }
+        let (edition, news) = incarnations.since(self.told);
+        let is_taken = self.queue.push(&Frame::Incarnations(news));
+        self.told = if is_taken { edition } else { self.told };
+        is_taken
+    }
+}
+
 impl Connection {
     /// A connection that will begin by sending `queue`.
-    pub fn new(socket: Writing, queue: Queue) -> Self {
-        let outbox = Mutex::new(Outbox { queue, ..Outbox::default() });
+    pub fn new(socket: Writing, queue: Queue, incarnations: Arc<Incarnations>) -> Self {
+        let mut outbox = Outbox::default();
+        if outbox.tell(&incarnations) {
+            outbox.queue.0.unsplit(queue.0);
+        }
+        let outbox = Mutex::new(outbox);
         let (silent_beats, was_used) = Default::default();
-        Self { socket, outbox, stall: Notify::new(), silent_beats, was_used }
+        Self { socket, outbox, incarnations, stall: Notify::new(), silent_beats, was_used }
     }
 
     /// Queues a frame until the next flush. Whether it was taken.
     pub fn push(&self, frame: &Frame) -> bool {
         self.was_used.store(true, Relaxed);
-        self.outbox.lock().queue.push(frame)
+        let mut outbox = self.outbox.lock();
+        outbox.tell(&self.incarnations) && outbox.queue.push(frame)
     }
 
     /// Whether it has carried anything since the last call.
@@ -150,7 +174,7 @@ impl Connection {
             if taken > BUFFER_BYTES_KEPT {
                 input = BytesMut::from(&input[..]);
             }
-            if frames.iter().any(|frame| !matches!(frame, Frame::Ping)) {
+            if frames.iter().any(|frame| !matches!(frame, Frame::Ping | Frame::Incarnations(_))) {
                 self.was_used.store(true, Relaxed);
             }
             let is_last = matches!(frames.last(), Some(Frame::Goodbye));
@@ -180,7 +204,7 @@ impl Connection {
                 return Err(PeerError::Silent);
             }
             let mut outbox = self.outbox.lock();
-            if !outbox.sent_this_beat && !outbox.retired {
+            if !outbox.sent_this_beat && !outbox.retired && outbox.tell(&self.incarnations) {
                 outbox.queue.push(&Frame::Ping);
             }
             drop(outbox);

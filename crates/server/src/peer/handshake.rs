@@ -26,6 +26,7 @@ use tokio::net::TcpStream;
 
 use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
+use crate::control::Incarnation;
 use crate::join::knock::{Knock, Reception};
 use crate::trust::{self, Inquiry, Trust};
 
@@ -46,10 +47,12 @@ pub enum Greeting {
 pub struct Hello {
     pub charter: Charter,
     pub node: NodeId,
-    /// Where it can be dialled, should the other have lost its map.
-    pub address: String,
-    /// Differs at every start.
-    pub boot: u64,
+    /// Which start of that node it is, and where it can be dialled.
+    pub incarnation: Incarnation,
+    /// The node that it takes the other for.
+    pub to: NodeId,
+    /// The latest start of that node that it knows of.
+    pub knows: Option<Incarnation>,
     /// Random, and neither saved nor passed on. It tells this process from one that has a copy of its disk.
     pub secret: u64,
     /// What the caller wants the connection for.
@@ -89,9 +92,9 @@ pub async fn open(
         {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
         }
-        // A node may say where it has moved to, which admits nobody.
-        (Greeting::Knock(Knock { moved, .. }), Some(why))
-            if !moved.as_ref().is_some_and(|moved| caller.may_be(moved.node)) =>
+        // A member may say where it is, which admits nobody.
+        (Greeting::Knock(Knock { member, .. }), Some(why))
+            if !member.as_ref().is_some_and(|member| caller.may_be(member.node)) =>
         {
             say(&mut stream, &Reception::Refused(why.to_owned())).await?;
             Err(PeerError::Stranger(why.to_owned()))

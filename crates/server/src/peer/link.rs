@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::Frame;
 use super::connection::{Connection, Queue};
 use super::socket::Writing;
+use crate::control::Incarnations;
 
 /// Takes frames for one peer, connected or not.
 #[derive(Default)]
@@ -77,14 +78,19 @@ impl Link {
 
     /// Makes a connection of a socket that has shaken hands. It becomes the current one, unless it
     /// crossed with a better.
-    pub fn adopt(&self, socket: Writing, origin: Origin) -> Arc<Connection> {
+    pub fn adopt(
+        &self,
+        socket: Writing,
+        origin: Origin,
+        news: Arc<Incarnations>,
+    ) -> Arc<Connection> {
         *self.failure.lock() = None;
         let mut state = self.state.lock();
         let queue = match &mut *state {
             State::Idle => Queue::default(),
             State::Dialling(queue) => std::mem::take(queue),
             State::Open(_, current) if current.outranks(origin) => {
-                let loser = Connection::new(socket, Queue::default());
+                let loser = Connection::new(socket, Queue::default(), news);
                 loser.retire();
                 return Arc::new(loser);
             }
@@ -93,7 +99,7 @@ impl Link {
                 Queue::default()
             }
         };
-        let connection = Arc::new(Connection::new(socket, queue));
+        let connection = Arc::new(Connection::new(socket, queue, news));
         *state = State::Open(Arc::clone(&connection), origin);
         connection
     }
@@ -108,6 +114,11 @@ impl Link {
     /// A dial has failed, so what waited for it is dropped. False if the peer has connected meanwhile.
     pub fn abandon_dial(&self) -> bool {
         self.reset_if(|state| matches!(state, State::Dialling(_)))
+    }
+
+    /// Whether it has a connection.
+    pub fn is_open(&self) -> bool {
+        matches!(*self.state.lock(), State::Open(..))
     }
 
     /// Whether frames wait for a dial.

@@ -4,7 +4,9 @@
 //! [`Channel`]s to each peer, each one TCP connection for all kernels, dialled only when there is
 //! something to send. Beside the node's messages, they carry [`Question`]s for a peer's [`Desk`].
 
+mod acquaintance;
 mod connection;
+mod error;
 mod frame;
 pub mod handshake;
 mod link;
@@ -19,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crank_control::{Map, Profile, Standing};
+use crank_control::{Map, Standing};
 use crank_node::{Event, Message, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,14 +31,15 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use self::connection::Connection;
+pub use self::error::PeerError;
 use self::handshake::{Greeting, Hello};
 use self::link::{Link, Origin, Pushed};
 pub use self::socket::Socket;
 use self::table::Table;
 use crate::Settings;
-use crate::control::Move;
+use crate::control::Latest;
 use crate::desk::{Desk, Question, Response};
-use crate::join::knock::{self, Knock, Reception};
+use crate::join::knock;
 use crate::listen::{accept, open_files_max};
 use crate::metrics::Metrics;
 use crate::porch::Porch;
@@ -77,6 +80,8 @@ enum Frame {
     Goodbye,
     Question(u64, Question),
     Response(u64, Response),
+    /// What the sender has learned since it last sent one of these on this connection.
+    Incarnations(Latest),
 }
 
 /// For fuzzing: reads bytes as a connection would, and gives the first frame in them, encoded again.
@@ -85,42 +90,6 @@ pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
     let taken: Frame = frame::take(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX).ok()??;
     let mut again = bytes::BytesMut::new();
     frame::append(&mut again, &taken).ok().map(|()| again.into())
-}
-
-/// Why there is no connection.
-#[derive(Debug, thiserror::Error)]
-pub enum PeerError {
-    #[error(transparent)]
-    Io(io::Error),
-    #[error(transparent)]
-    Frame(#[from] frame::FrameError),
-    #[error("{0}")]
-    Stranger(String),
-    #[error("it closed the connection")]
-    Closed,
-    #[error("it does not answer")]
-    Silent,
-    #[error("it was idle")]
-    Idle,
-    #[error("it has been removed from the cluster")]
-    Removed,
-    #[error("no other node has confirmed that it is still a member")]
-    Unconfirmed,
-    #[error("it says that this node has been removed from the cluster")]
-    Dismissed,
-}
-
-impl From<io::Error> for PeerError {
-    /// A port scan or a broken network is nobody's mistake. A handshake that TLS refuses is.
-    fn from(error: io::Error) -> Self {
-        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-            // A node that waits to join has no certificate to show.
-            None | Some(rustls::Error::AlertReceived(_) | rustls::Error::General(_)) => {
-                Self::Io(error)
-            }
-            Some(refusal) => Self::Stranger(format!("it fails the TLS handshake ({refusal})")),
-        }
-    }
 }
 
 /// Every other node.
@@ -150,19 +119,20 @@ impl Peers {
     /// Starts taking calls on `listener`, and greets the callers on `greetings`. Dials no one yet.
     pub fn start(
         settings: &Settings,
-        (address, boot): (String, u64),
         (listener, greetings, trust): (TcpListener, Handle, Option<Arc<Trust>>),
         desk: Desk,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         let (charter, node) = (desk.control.map().charter().clone(), desk.me);
-        let channel = Channel::Urgent;
+        let (incarnation, channel) = (desk.control.incarnations.own.clone(), Channel::Urgent);
+        let (boot, to, knows) = (incarnation.boot, node, None);
         let peers = Arc::new(Self {
             hello: Hello {
                 charter,
                 node,
-                address,
-                boot,
+                incarnation,
+                to,
+                knows,
                 secret: rand::random(),
                 channel,
                 dismisses: false,
@@ -218,21 +188,6 @@ impl Peers {
         timeout(patience, response).await.ok()?.ok()
     }
 
-    /// Tells the seeds that this node has moved, and learns who else has.
-    pub async fn announce(&self, profile: &Profile, moved: Move) {
-        let (shape, profile, control) =
-            (self.settings.shape(), profile.clone(), &self.desk.control);
-        let ours = Knock { shape, profile, is_blank: false, moved: Some(moved) };
-        let tell = async |seed| {
-            let knocked = knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours);
-            if let Ok(Reception::Moves(moves)) = knocked.await {
-                control.moves.exchange(&control.map(), moves);
-            }
-        };
-        let told: Vec<_> = self.settings.seeds.iter().map(String::as_str).map(tell).collect();
-        futures_util::future::join_all(told).await;
-    }
-
     /// Returns once a peer has said that this node no longer belongs.
     pub async fn dismissal(&self) -> String {
         self.dismissed.notified().await;
@@ -243,13 +198,6 @@ impl Peers {
     pub async fn believes(&self, peer: NodeId) -> bool {
         let Some(trust) = &self.trust else { return true };
         trust.witnesses().believe(peer).await
-    }
-
-    /// This node's map may be too old to say that the peer was removed.
-    async fn check_membership(&self, stream: &Socket, theirs: &Hello) -> Result<(), PeerError> {
-        let Some(trust) = &self.trust else { return Ok(()) };
-        let is_admitted = trust.witnesses().admit(theirs.node, theirs.secret, stream.is_issuers());
-        if is_admitted.await { Ok(()) } else { Err(PeerError::Unconfirmed) }
     }
 
     fn link(&self, peer: NodeId, channel: Channel) -> &Link {
@@ -274,7 +222,7 @@ impl Peers {
         }
         let map = self.desk.control.map();
         let address =
-            self.desk.control.moves.address(&map, peer).filter(|_| !is_removed(&map, peer));
+            self.desk.control.incarnations.address(&map, peer).filter(|_| !is_removed(&map, peer));
         // A group may know of a node before this one's map does. It will speak again.
         let Some(address) = address.map(|it| self.settings.dial(&it).to_owned()) else {
             link.abandon_dial();
@@ -284,19 +232,17 @@ impl Peers {
         let call = async {
             let secured = trust::call(self.trust.as_deref(), connect(&address).await?, peer);
             let mut stream = within(HANDSHAKE_LIMIT, secured).await?;
-            let ours = Hello { channel, ..self.hello.clone() };
+            let ours = Hello { channel, ..self.hello_to(peer) };
             let theirs = within(HANDSHAKE_LIMIT, handshake::call(&mut stream, &ours, peer)).await?;
             self.check_membership(&stream, &theirs).await?;
             if theirs.dismisses {
                 return Err(PeerError::Dismissed);
             }
-            Ok((stream, theirs.boot))
+            self.admit(&theirs).await?;
+            Ok((stream, Hello { channel, ..theirs }))
         };
         match call.await {
-            Ok((stream, boot)) => {
-                let origin = Origin { boot, dialled_by_lower_id: self.hello.node < peer };
-                self.serve(stream, peer, channel, origin).await;
-            }
+            Ok((stream, theirs)) => self.serve(stream, theirs, self.hello.node < peer).await,
             Err(PeerError::Dismissed) => self.dismissed.notify_one(),
             Err(error) if link.abandon_dial() => {
                 if link.note_failure(&error.to_string(), DIAL_GRACE) {
@@ -328,11 +274,11 @@ impl Peers {
                 };
                 drop((seat, socket));
                 match greeted {
-                    Ok(Some((stream, Hello { node, boot, channel, .. }))) => {
-                        let origin = Origin { boot, dialled_by_lower_id: node < peers.hello.node };
-                        let runtime = peers.runtime.clone();
+                    Ok(Some((stream, theirs))) => {
+                        let (by_lower_id, runtime) =
+                            (theirs.node < peers.hello.node, peers.runtime.clone());
                         runtime
-                            .spawn(async move { peers.serve(stream, node, channel, origin).await });
+                            .spawn(async move { peers.serve(stream, theirs, by_lower_id).await });
                     }
                     Ok(None) => {}
                     Err(error) => peers.complain(caller, &error),
@@ -366,8 +312,9 @@ impl Peers {
                 if !dismisses {
                     checked?;
                 }
-                let ours = Hello { dismisses, ..self.hello.clone() };
+                let ours = Hello { dismisses, ..self.hello_to(theirs.node) };
                 within(HANDSHAKE_LIMIT, handshake::answer(&mut stream, &ours, &theirs)).await?;
+                self.admit(&theirs).await?;
                 Ok(Some((stream, theirs)))
             }
         }
@@ -386,26 +333,24 @@ impl Peers {
         }
     }
 
-    async fn serve(
-        self: &Arc<Self>,
-        stream: Socket,
-        peer: NodeId,
-        channel: Channel,
-        origin: Origin,
-    ) {
+    async fn serve(self: &Arc<Self>, stream: Socket, theirs: Hello, dialled_by_lower_id: bool) {
+        let (peer, channel) = (theirs.node, theirs.channel);
+        let origin = Origin { boot: theirs.incarnation.boot, dialled_by_lower_id };
+        let incarnations = &self.desk.control.incarnations;
         let link = self.link(peer, channel);
         let (reading, writing) = stream.into_split();
         match link.is_known_to_fail() {
             true => tracing::info!(peer = peer.0, "reaches node {peer} again ({channel:?})"),
             false => tracing::debug!(peer = peer.0, "connected to node {peer} ({channel:?})"),
         }
-        let connection = link.adopt(writing, origin);
+        let connection = link.adopt(writing, origin, Arc::clone(incarnations));
         self.open.fetch_add(1, Relaxed);
-        let receive = |frames, bytes| self.receive(peer, frames, bytes);
+        let receive = |frames, bytes| self.receive(&theirs, frames, bytes);
         let mut maps = self.desk.control.watch();
         let error = tokio::select! {
             error = connection.serve(reading, receive) => error,
             _ = maps.wait_for(|map| is_removed(map, peer)) => PeerError::Removed,
+            () = incarnations.until_barred(peer, &theirs.incarnation) => PeerError::Superseded,
             error = self.retire_when_idle(link, &connection) => error,
         };
         self.open.fetch_sub(1, Relaxed);
@@ -434,12 +379,22 @@ impl Peers {
         }
     }
 
-    async fn receive(self: &Arc<Self>, from: NodeId, frames: Vec<Frame>, bytes: usize) {
+    async fn receive(self: &Arc<Self>, sender: &Hello, frames: Vec<Frame>, bytes: usize) {
+        let (from, incarnations) = (sender.node, &self.desk.control.incarnations);
+        if !incarnations.may_hear(from, &sender.incarnation) {
+            return;
+        }
         let mut messages = Vec::with_capacity(frames.len());
         for frame in frames {
             match frame {
                 Frame::Message(message) => messages.push(message),
                 Frame::Ping | Frame::Goodbye => {}
+                Frame::Incarnations(news) => {
+                    incarnations.learn(news);
+                    if !incarnations.may_hear(from, &sender.incarnation) {
+                        return;
+                    }
+                }
                 Frame::Question(id, question) => self.respond(from, id, question),
                 Frame::Response(id, response) => {
                     if let Some(asker) = self.asked.lock().remove(&(from, id)) {

@@ -10,7 +10,7 @@ use super::connection::{Connection, Queue};
 use super::*;
 use crate::Threads;
 use crate::compiler::Compiler;
-use crate::control::Control;
+use crate::control::{Control, Incarnation, Incarnations};
 use crate::inbox::{Inbox, Mail};
 use crate::survey::Surveyor;
 
@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Member {
     pub peers: Arc<Peers>,
     lost: mpsc::Receiver<NodeId>,
+    /// Stands in for the disk, and saves all at once.
+    saving: tokio::task::JoinHandle<()>,
     pub runtime: tokio::runtime::Runtime,
 }
 
@@ -29,8 +31,10 @@ fn charter(name: &str) -> Charter {
 }
 
 fn hello(name: &str, node: u64) -> Hello {
-    let (charter, address, channel) = (charter(name), String::new(), Channel::Urgent);
-    Hello { charter, node: NodeId(node), address, boot: node, secret: 0, channel, dismisses: false }
+    let (charter, channel, (incarnation, knows)) =
+        (charter(name), Channel::Urgent, Default::default());
+    let (node, to) = (NodeId(node), NodeId(0));
+    Hello { charter, node, incarnation, to, knows, secret: 0, channel, dismisses: false }
 }
 
 pub fn settings() -> Settings {
@@ -117,24 +121,28 @@ impl Member {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.unwrap();
+        let own = Incarnation::default().replaced(&listener.local_addr().unwrap().to_string());
+        let incarnations = Incarnations::new(me, own, Latest::new(), inbox.clone());
+        let control = Arc::new(Control::new(map, incarnations, inbox.clone(), PATIENCE));
+        let incarnations = Arc::clone(&control.incarnations);
+        let saving = runtime.spawn(async move {
+            loop {
+                let (edition, latest) = incarnations.since(0);
+                incarnations.note_saved(latest);
+                incarnations.until_after(edition).await;
+            }
+        });
         let peers = runtime.block_on(async {
             listener.set_nonblocking(true).unwrap();
             let listener = TcpListener::from_std(listener).unwrap();
-            let control = Arc::new(Control::new(map, inbox.clone(), PATIENCE));
             trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
             let desk = Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics };
-            Peers::start(
-                &settings,
-                (String::new(), boot),
-                (listener, Handle::current(), trust),
-                desk,
-                Arc::default(),
-            )
+            Peers::start(&settings, (listener, Handle::current(), trust), desk, Arc::default())
         });
-        Self { peers, lost, runtime }
+        Self { peers, lost, saving, runtime }
     }
 
     async fn asks(&self, other: u64) {
@@ -156,7 +164,10 @@ async fn sockets() -> (TcpStream, TcpStream) {
 
 fn connection(socket: TcpStream) -> (Connection, socket::Reading) {
     let (reading, writing) = socket::Socket::Plain(socket).into_split();
-    (Connection::new(writing, Queue::default()), reading)
+    let (inbox, (own, latest)) =
+        (Inbox::new(crank_node::Shard::whole().shards).0, Default::default());
+    let incarnations = Arc::new(Incarnations::new(NodeId(1), own, latest, inbox));
+    (Connection::new(writing, Queue::default(), incarnations), reading)
 }
 
 async fn serve_idly(socket: TcpStream) -> PeerError {
@@ -180,6 +191,52 @@ fn a_peer_that_dies_is_reported() {
     two.runtime.block_on(two.asks(3));
     drop(three);
     assert_eq!(two.lost.recv_timeout(PATIENCE), Ok(NodeId(3)));
+}
+
+/// Another machine, with an empty disk, as the same node.
+fn successor_of(old: &Member) -> Member {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    Member::start(old.peers.hello.node, Map::clone(&old.peers.desk.control.map()), listener, None)
+}
+
+#[test]
+fn a_process_that_was_replaced_loses_its_connection_and_is_told_why() {
+    let [two, old] = pair();
+    old.runtime.block_on(old.asks(2));
+    let new = successor_of(&old);
+    new.runtime.block_on(new.asks(2));
+    assert_eq!(old.lost.recv_timeout(PATIENCE), Ok(NodeId(2)));
+    old.runtime.block_on(async {
+        tokio::select! {
+            () = old.asks(2) => panic!("it was answered"),
+            told = old.peers.desk.control.incarnations.successor() => {
+                assert_eq!(told, new.peers.hello.incarnation);
+            }
+        }
+    });
+    two.runtime.block_on(two.asks(3));
+}
+
+#[test]
+fn news_of_an_incarnation_travels_ahead_of_the_next_frame() {
+    let [two, three] = pair();
+    for start in 0..100 {
+        let news = Incarnation { start, ..Incarnation::default() };
+        two.peers.desk.control.incarnations.learn([(NodeId(1), news.clone())]);
+        two.runtime.block_on(two.asks(3));
+        assert_eq!(three.peers.desk.control.incarnations.of(NodeId(1)), Some(news));
+    }
+}
+
+#[test]
+fn a_new_disk_is_not_heard_until_there_is_a_record_of_it() {
+    let [mut two, old] = pair();
+    two.runtime.block_on(two.asks(3));
+    two.saving.abort();
+    two.runtime.block_on(&mut two.saving).unwrap_err();
+    let new = successor_of(&old);
+    let admitted = two.runtime.block_on(two.peers.admit(&new.peers.hello_to(NodeId(2))));
+    assert!(matches!(admitted, Err(PeerError::Unrecorded)), "{admitted:?}");
 }
 
 #[test]

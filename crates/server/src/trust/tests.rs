@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 use super::issuing::Petition;
 use super::*;
 use crate::Shape;
-use crate::control::{Control, Move, placement};
+use crate::control::{Control, Incarnation, Incarnations, placement};
 use crate::inbox::Inbox;
 use crate::join::knock::{self, Knock, Reception};
 use crate::peer::Channel;
@@ -51,7 +51,9 @@ impl Seed {
             |node, standing| Fact::Node(NodeId(node), Member { profile: profile(node), standing });
         map.apply(map.propose(vec![member(2, Standing::Active), member(3, Standing::Removed)]));
         let shards = Shards::new(&placement(&map), NodeId(1), 1);
-        let control = Arc::new(Control::new(map.clone(), Inbox::new(shards).0, DAY));
+        let (inbox, (own, latest)) = (Inbox::new(shards).0, Default::default());
+        let incarnations = Incarnations::new(NodeId(1), own, latest, inbox.clone());
+        let control = Arc::new(Control::new(map.clone(), incarnations, inbox, DAY));
         trust.follow(NodeId(1), &control, &crate::peer::tests::settings());
         Self { trust, listener, map, _folder: folder }
     }
@@ -89,13 +91,14 @@ impl Seed {
     }
 
     fn hello(&self, node: u64) -> Greeting {
-        let (charter, node, address) = (self.map.charter().clone(), NodeId(node), String::new());
-        let channel = Channel::Bulk;
+        let (charter, node, to) = (self.map.charter().clone(), NodeId(node), NodeId(1));
+        let (channel, (incarnation, knows)) = (Channel::Bulk, Default::default());
         Greeting::Peer(Hello {
             charter,
             node,
-            address,
-            boot: 0,
+            incarnation,
+            to,
+            knows,
             secret: 0,
             channel,
             dismisses: false,
@@ -109,7 +112,7 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
     let (node, applicant) = (seed.as_node(2), &seed.trust.tls.as_applicant);
     let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
     let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
-    let knock = Greeting::Knock(Knock { shape, profile: profile(9), is_blank: true, moved: None });
+    let knock = Greeting::Knock(Knock { shape, profile: profile(9), is_blank: true, member: None });
     assert!(seed.hears(&node, &seed.hello(2)).await && seed.hears(applicant, &knock).await);
     assert!(!seed.hears(&node, &seed.hello(3)).await);
     assert!(!seed.hears(&node, &knock).await);
@@ -120,16 +123,18 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
 async fn a_removed_node_neither_announces_a_move_nor_hears_of_others() {
     let map = Seed::new().await.map;
     let shards = Shards::new(&placement(&map), NodeId(1), 1);
-    let control = Control::new(map, Inbox::new(shards).0, DAY);
+    let (inbox, (own, latest)) = (Inbox::new(shards).0, Default::default());
+    let incarnations = Incarnations::new(NodeId(1), own, latest, inbox.clone());
+    let control = Control::new(map, incarnations, inbox, DAY);
     let announce = async |node| {
         let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
         let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
-        let (from, to) = (profile(node).peer, "elsewhere:1".to_owned());
-        let moved = Some(Move { cluster: 7, node: NodeId(node), from, to });
-        let knock = Knock { shape, profile: profile(node), is_blank: false, moved };
+        let incarnation = Incarnation::default().restarted("elsewhere:1");
+        let member = Some(knock::Member { cluster: 7, node: NodeId(node), incarnation });
+        let knock = Knock { shape, profile: profile(node), is_blank: false, member };
         knock::receive(&control, &knock).await
     };
-    assert!(matches!(announce(2).await, Reception::Moves(_)));
+    assert!(matches!(announce(2).await, Reception::Noted(_)));
     let reception = announce(3).await;
     assert!(matches!(reception, Reception::Refused(_)), "{reception:?}");
 }

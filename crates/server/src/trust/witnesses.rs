@@ -209,14 +209,15 @@ impl Witnesses {
         let others = map.nodes().map(|(node, _)| node).filter(|&node| node != self.me);
         let bystanders = others.sample(&mut rand::rng(), BYSTANDERS);
         let replicas = map.group(map.control()).into_iter().flat_map(|group| group.holders());
-        let seeds = self.settings.seeds.iter().filter_map(|seed| map.node_at(seed));
+        let seeds =
+            self.settings.seeds.iter().filter_map(|it| self.control.incarnations.node_at(map, it));
         let all = replicas.chain(seeds).chain(bystanders);
         all.filter(|&node| node != self.me && !is_removed(map, node)).collect()
     }
 
     /// Whether that node is an issuer, and what it says.
     async fn ask(&self, map: &Map, node: NodeId) -> Option<(bool, Answer)> {
-        let address = self.control.moves.address(map, node)?;
+        let address = self.control.incarnations.address(map, node)?;
         let tcp = connect(self.settings.dial(&address)).await.ok()?;
         let name = crank_trust::Tls::name_of(Holder::Node(node.0));
         let mut stream = super::secure(&self.tls, tcp, name).await.ok()?;

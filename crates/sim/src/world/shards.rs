@@ -47,6 +47,7 @@ impl Sharded {
                 None => return to_all(&|| Event::Message(*from, message.clone())),
             },
             Event::PeerLost(peer) => return to_all(&|| Event::PeerLost(*peer)),
+            Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
             Event::Place(kernel, wanted) => {
                 return to_all(&|| Event::Place(*kernel, wanted.clone()));

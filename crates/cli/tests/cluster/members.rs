@@ -1,0 +1,170 @@
+//! Who is a member: disks that are replaced, move or come back, nodes that are removed, and wiped seeds.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crank_client::Method;
+use crank_client::api::Outcome;
+use crank_harness::{Cluster, PATIENCE};
+use serde_json::Value;
+
+use crate::stage::{crank, hosts, is_open, open_firm_on, problem, start};
+
+/// Replaces node 3's machine by an empty one, and returns where its old disk is.
+fn replace_node_three(cluster: &mut Cluster) -> PathBuf {
+    let old = cluster.folder().join("old");
+    cluster.kill(&[3]).unwrap();
+    fs::rename(&cluster.node(3).data_dir, &old).unwrap();
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    old
+}
+
+fn cluster_of(cluster: &Cluster, node: u64) -> Option<Value> {
+    let file = fs::read(cluster.node(node).data_dir.join("identity.json")).ok()?;
+    Some(serde_json::from_slice::<Value>(&file).ok()?["content"]["identity"]["cluster"].clone())
+}
+
+#[test]
+fn a_disk_that_was_replaced_is_turned_away_even_by_peers_that_have_restarted() {
+    let mut cluster = start(3, 1);
+    let old = replace_node_three(&mut cluster);
+    let firm = open_firm_on(&cluster, 0);
+    // Only the disks of nodes 1 and 2 now know of the successor.
+    cluster.kill(&[1, 2, 3]).and_then(|()| cluster.restart(&[1, 2])).unwrap();
+
+    let mut line = cluster.node(3).command.clone();
+    for (flag, value) in [
+        ("--data-dir", old.display().to_string()),
+        ("--advertise", cluster.node(3).peer.replace("127.0.0.1", "127.0.0.2")),
+    ] {
+        let at = line.iter().position(|word| word == flag).unwrap();
+        line[at + 1] = value;
+    }
+    line.splice(..0, ["timeout".to_owned(), PATIENCE.as_secs().to_string()]);
+    let is_turned_away = |cluster: &Cluster| {
+        let ran = cluster.run(&line).unwrap();
+        let said = String::from_utf8_lossy(&ran.stderr).into_owned();
+        assert!(ran.status.code() == Some(1) && said.contains("has taken the place"), "{said}");
+        said
+    };
+    is_turned_away(&cluster);
+    // It remembers that, and serves nobody when it starts again.
+    assert!(!is_turned_away(&cluster).contains("serves clients"));
+
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn a_replaced_disk_that_is_put_back_in_its_successor_s_place_catches_up() {
+    let mut cluster = start(3, 1);
+    let old = replace_node_three(&mut cluster);
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&[3]).and_then(|()| cluster.wipe(3)).unwrap();
+    fs::rename(old, &cluster.node(3).data_dir).unwrap();
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    cluster.kill(&[1]).unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn a_lost_disk_that_is_found_again_opens_a_shut_kernel_with_no_loss() {
+    let mut cluster = start(3, 1);
+    cluster.wait_until_serving().unwrap();
+    cluster.kill(&[1]).unwrap();
+    let (firm, found) = (open_firm_on(&cluster, 0), cluster.folder().join("found"));
+    cluster.kill(&[2, 3]).and_then(|()| cluster.wipe(2)).unwrap();
+    fs::rename(&cluster.node(3).data_dir, &found).unwrap();
+    cluster.restart(&[1, 2, 3]).unwrap();
+    let is_shut = |cluster: &Cluster| {
+        crate::stage::replica(cluster, 0, 1)?.reason?.starts_with("shut").then_some(())
+    };
+    cluster.wait_for("the kernel to say that it is shut", is_shut).unwrap();
+
+    cluster.kill(&[3]).and_then(|()| cluster.wipe(3)).unwrap();
+    fs::rename(found, &cluster.node(3).data_dir).unwrap();
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn of_two_copies_of_one_disk_the_one_that_ran_first_stops() {
+    let mut cluster = start(3, 1);
+    let (firm, copy) = (open_firm_on(&cluster, 0), cluster.folder().join("copy"));
+    cluster.kill(&[3]).unwrap();
+    let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
+    assert!(copied.unwrap().success());
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+
+    cluster.expect_to_end(&[3]);
+    cluster.add_node(&[("--data-dir", &copy.display().to_string())]).unwrap();
+    cluster.wait_until_ended(3).unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn nodes_come_back_at_each_other_s_addresses() {
+    let mut cluster = start(3, 1);
+    let firm = open_firm_on(&cluster, 0);
+    cluster.terminate(&[1, 2, 3]).unwrap();
+    let addresses = [2, 3, 1].map(|node| cluster.node(node).peer.clone());
+    for (node, address) in (1..).zip(&addresses) {
+        cluster.set_flag(node, "--advertise", address).unwrap();
+    }
+    cluster.restart(&[1, 2, 3]).unwrap();
+    let is_listed = |cluster: &Cluster| {
+        let listed: Value = cluster.get(1, "/v1/nodes").ok()?.json().ok()?;
+        listed["nodes"].as_array()?.iter().map(|node| &node["peer"]).eq(&addresses).then_some(())
+    };
+    cluster.wait_for("the map to have the new addresses", is_listed).unwrap();
+    assert!(is_open(&cluster, &firm));
+
+    // An empty disk takes the place of the node that is at its address now.
+    cluster.wait_until_serving().unwrap();
+    cluster.kill(&[2]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.restart(&[2])).unwrap();
+    cluster.wait_until_serving().unwrap();
+}
+
+#[test]
+fn no_removal_is_accepted_where_a_kernel_has_lost_its_majority() {
+    let mut cluster = start(8, 1);
+    let firm = open_firm_on(&cluster, 0);
+    assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
+    cluster.kill(&[2, 3]).unwrap();
+    let expelled = cluster.http(8, (Method::POST, "/v1/nodes/2/expel"), &[], "").unwrap();
+    assert!(problem(&expelled, 409, Outcome::Refused).detail.contains("crank vouch --kernel 0"));
+    for force in [None, Some("--force")] {
+        let ran = cluster.crank().args(["nodes", "remove", "2", "3"]).args(force).output().unwrap();
+        let said = String::from_utf8_lossy(&ran.stderr);
+        assert!(ran.status.code() == Some(1) && said.contains("crank vouch --kernel 0"), "{said}");
+    }
+
+    cluster.restart(&[2, 3]).unwrap();
+    assert!(is_open(&cluster, &firm));
+    cluster.wait_until_serving().unwrap();
+    cluster.kill(&[3]).unwrap();
+    crank(&cluster, &["nodes", "remove", "--force", "3"]);
+}
+
+#[test]
+fn seeds_that_are_all_wiped_join_the_cluster_that_runs() {
+    let mut cluster = start(3, 1);
+    (0..4).for_each(|_| _ = cluster.add_node(&[]).unwrap());
+    crank(&cluster, &["nodes", "drain", "1", "2", "3"]);
+    let ours = cluster_of(&cluster, 4);
+    // With the control kernel down, no survey dials the seeds.
+    let keepers = hosts(&cluster.wait_until_serving().unwrap().control.unwrap());
+    cluster.kill(&[1, 2, 3]).and_then(|()| cluster.kill(&keepers)).unwrap();
+    (1..=3).for_each(|node| cluster.wipe(node).unwrap());
+    cluster.restart(&[3, 2, 1]).unwrap();
+    for node in 1..=3 {
+        let joined = cluster.wait_for("a seed to join", |cluster| cluster_of(cluster, node));
+        assert_eq!(joined.ok(), ours);
+    }
+}

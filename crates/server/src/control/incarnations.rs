@@ -1,0 +1,167 @@
+//! Which process is each node now, and where.
+//!
+//! Recovery makes up for a node that has forgotten its promises, but not for two processes that make
+//! promises under one number. So every start of a node is an [`Incarnation`], all incarnations of a node
+//! have one order, and a node hears only the latest that it knows of. Four rules make that safe without
+//! the control plane:
+//!
+//! 1. A node speaks to a peer's new disk only once its own disk has a record of it.
+//! 2. A node passes on all that it knows, on every connection, ahead of whatever it says next.
+//! 3. A node that learns of a later incarnation first stops counting what the earlier one promised.
+//! 4. A node that learns of its own successor speaks to nobody.
+//!
+//! A replica counts only after it has heard witnesses who overlap every majority. So every majority
+//! with the earlier process in it holds a witness who bars that process, and who tells the leader so.
+//! `docs/recovery.md` has the whole argument.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::SystemTime;
+
+use crank_control::Map;
+use crank_node::{Event, NodeId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::inbox::Inbox;
+
+/// One start of a node. A later disk outranks every start of an earlier disk.
+///
+/// The numbers follow the clock, so that a start usually outranks even those that its disk has never
+/// heard of. Safety needs only that all nodes agree on the order.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// Rises whenever a disk takes the node's place.
+    pub disk: u64,
+    /// Rises at every start.
+    pub start: u64,
+    /// Random.
+    pub boot: u64,
+    /// Where its peers dial it.
+    pub address: String,
+}
+
+/// The latest incarnation of some nodes.
+pub type Latest = BTreeMap<NodeId, Incarnation>;
+
+/// The latest incarnation of each node, as far as this process has heard.
+pub struct Incarnations {
+    pub me: NodeId,
+    /// This process.
+    pub own: Incarnation,
+    /// Each with the edition that brought it.
+    known: watch::Sender<BTreeMap<NodeId, (u64, Incarnation)>>,
+    /// Rises with every change, under the lock of `known`.
+    edition: AtomicU64,
+    /// What is on the disk.
+    saved: watch::Sender<Latest>,
+    inbox: Inbox,
+}
+
+impl Incarnation {
+    /// The next start of the same disk.
+    pub fn restarted(&self, address: &str) -> Self {
+        let (start, address) = (later_than(self.start), address.to_owned());
+        Self { disk: self.disk, start, boot: rand::random(), address }
+    }
+
+    /// The first start of a disk that takes this one's place.
+    pub fn replaced(&self, address: &str) -> Self {
+        Self { disk: later_than(self.disk), ..self.restarted(address) }
+    }
+}
+
+fn later_than(number: u64) -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    number.saturating_add(1).max(now.as_micros() as u64)
+}
+
+impl Incarnations {
+    /// Starts from what the disk remembers.
+    pub fn new(me: NodeId, own: Incarnation, saved: Latest, inbox: Inbox) -> Self {
+        let known = saved.clone().into_iter().chain([(me, own.clone())]);
+        let known = watch::Sender::new(known.map(|(node, it)| (node, (1, it))).collect());
+        Self { me, own, known, edition: AtomicU64::new(1), saved: watch::Sender::new(saved), inbox }
+    }
+
+    /// Takes in news. The node is told of it ahead of any message that is delivered afterwards.
+    pub fn learn(&self, news: impl IntoIterator<Item = (NodeId, Incarnation)>) {
+        self.known.send_if_modified(|known| {
+            let before = self.edition();
+            for (node, heard) in news {
+                if known.get(&node).is_none_or(|(_, latest)| *latest < heard) {
+                    let edition = self.edition.fetch_add(1, SeqCst) + 1;
+                    if known.insert(node, (edition, heard)).is_some() && node != self.me {
+                        self.inbox.announce(|| Event::PeerSuperseded(node));
+                    }
+                }
+            }
+            self.edition() != before
+        });
+    }
+
+    /// Rises with every change. It is never 0.
+    pub fn edition(&self) -> u64 {
+        self.edition.load(SeqCst)
+    }
+
+    /// The present edition, and what has changed since another.
+    pub fn since(&self, edition: u64) -> (u64, Latest) {
+        let known = self.known.borrow();
+        let news = known.iter().filter(|(_, (brought, _))| *brought > edition);
+        (self.edition(), news.map(|(&node, (_, it))| (node, it.clone())).collect())
+    }
+
+    /// Returns once there is an edition after this one.
+    pub async fn until_after(&self, edition: u64) {
+        let _ = self.known.subscribe().wait_for(|_| self.edition() > edition).await;
+    }
+
+    pub fn of(&self, node: NodeId) -> Option<Incarnation> {
+        self.known.borrow().get(&node).map(|(_, it)| it.clone())
+    }
+
+    /// Whether this process and that one are both the latest of their nodes.
+    pub fn may_hear(&self, peer: NodeId, theirs: &Incarnation) -> bool {
+        let known = self.known.borrow();
+        let is_latest = |node, one| known.get(&node).is_some_and(|(_, latest)| latest == one);
+        is_latest(peer, theirs) && is_latest(self.me, &self.own)
+    }
+
+    /// Returns once this process [may not hear](Self::may_hear) that one.
+    pub async fn until_barred(&self, peer: NodeId, theirs: &Incarnation) {
+        let mut changes = self.known.subscribe();
+        while self.may_hear(peer, theirs) {
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// Waits for a process to take this one's place.
+    pub async fn successor(&self) -> Incarnation {
+        self.until_barred(self.me, &self.own).await;
+        self.of(self.me).expect("a node knows of itself")
+    }
+
+    /// Notes what has been written to the disk.
+    pub fn note_saved(&self, saved: Latest) {
+        self.saved.send_replace(saved);
+    }
+
+    /// Returns once what the disk holds of a node passes a test.
+    pub async fn until_saved(&self, node: NodeId, test: impl Fn(&Incarnation) -> bool) {
+        let _ = self.saved.subscribe().wait_for(|it| it.get(&node).is_some_and(&test)).await;
+    }
+
+    /// Where a node is best dialled. The map hears of a move later, and only while its kernel is up.
+    pub fn address(&self, map: &Map, node: NodeId) -> Option<String> {
+        let listed = &map.node(node)?.profile.peer;
+        Some(self.of(node).map_or_else(|| listed.clone(), |it| it.address))
+    }
+
+    /// The node that was last to start at an address, of those that have not left it.
+    pub fn node_at(&self, map: &Map, address: &str) -> Option<NodeId> {
+        let nodes = map.nodes().map(|(node, _)| node);
+        let there = nodes.filter(|&node| self.address(map, node).as_deref() == Some(address));
+        there.max_by_key(|&node| self.of(node).map(|it| it.start))
+    }
+}

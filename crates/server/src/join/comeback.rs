@@ -1,0 +1,75 @@
+//! What a disk does once it knows that another has taken its node's place.
+//!
+//! It never speaks as that disk again. But an operator may have put it back on purpose, as an older copy
+//! or as the last one that holds some batch. So it may take the place anew, on the same terms as an empty
+//! disk: the node's address must lead to it. A peer that dials the node and reaches this process proves that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+
+use super::Membership;
+use crate::StartError;
+use crate::control::Incarnation;
+use crate::listen::accept;
+use crate::peer::handshake::{self, Greeting};
+use crate::peer::{HANDSHAKE_LIMIT, within};
+use crate::trust::Trust;
+
+/// How long a disk listens at another address than its successor's, in case the node has moved here since.
+const ELSEWHERE_PATIENCE: Duration = Duration::from_secs(5);
+/// Callers that have yet to say who they are.
+const CALLS_MAX: usize = 64;
+
+impl Membership {
+    /// Returns at once, unless the disk knows of a successor. Then it waits to be dialled in its place.
+    pub async fn come_back(
+        &mut self,
+        (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
+    ) -> Result<(), StartError> {
+        let Some(mut successor) = self.successor.take() else { return Ok(()) };
+        let (me, address) = (self.me, self.profile.peer.clone());
+        tracing::warn!("{}; this one waits for a peer to dial it", describe(me, &successor));
+        let (mut calls, mut patience) =
+            (FuturesUnordered::new(), std::pin::pin!(sleep(ELSEWHERE_PATIENCE)));
+        loop {
+            tokio::select! {
+                (tcp, _) = accept(listener), if calls.len() < CALLS_MAX => {
+                    calls.push(within(HANDSHAKE_LIMIT, handshake::open(trust.map(Arc::as_ref), tcp)));
+                }
+                Some(call) = calls.next() => {
+                    let Ok(Some((_, Greeting::Peer(hello)))) = call else { continue };
+                    if hello.charter == *self.map.charter() && hello.to == me {
+                        successor = successor.max(hello.knows.unwrap_or_default());
+                        if successor.address == address {
+                            break;
+                        }
+                    }
+                }
+                () = &mut patience, if successor.address != address => {
+                    return Err(dismissal(me, &successor));
+                }
+            }
+        }
+        tracing::warn!("node {me} is dialled here, so this disk takes its place as an old copy");
+        self.own = successor.replaced(&address);
+        self.latest.insert(me, self.own.clone());
+        Ok(self.save()?)
+    }
+}
+
+/// Why a process stops, whose successor is at another address.
+pub fn dismissal(me: crank_node::NodeId, successor: &Incarnation) -> StartError {
+    StartError::Dismissed(format!(
+        "{}; empty this data folder to join as a new node, or, if this folder is the one to keep, \
+         stop that machine and start this one at its address",
+        describe(me, successor)
+    ))
+}
+
+fn describe(me: crank_node::NodeId, successor: &Incarnation) -> String {
+    format!("another disk has taken the place of node {me}, at {}", successor.address)
+}

@@ -1,0 +1,76 @@
+//! How a node makes itself known, and decides whether a peer is the process that it should hear.
+
+use std::time::Duration;
+
+use crank_control::Profile;
+use crank_node::NodeId;
+use tokio::time::{sleep, timeout};
+
+use super::handshake::Hello;
+use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket};
+use crate::join::knock::{self, Knock, Member, Reception};
+use crate::survey::SQUAD;
+
+/// Between one node's calls on a seed, in a cluster of one squad. Wiped seeds wait several times as long
+/// before they found a cluster.
+const CALL_PAUSE: Duration = Duration::from_millis(500);
+
+impl Peers {
+    /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster
+    /// and found no other. While the map lacks its address it calls on all, and hears who else has moved.
+    pub async fn call_on_seeds(&self, profile: &Profile) -> ! {
+        let (control, me) = (&self.desk.control, self.hello.node);
+        let (cluster, incarnation) = (self.hello.charter.id, self.hello.incarnation.clone());
+        let (shape, member) = (self.settings.shape(), Member { cluster, node: me, incarnation });
+        let ours = Knock { shape, profile: profile.clone(), is_blank: false, member: Some(member) };
+        let call_on = async |seed: &str| {
+            loop {
+                let map = control.map();
+                let has_moved = map.node(me).is_some_and(|it| it.profile.peer != profile.peer);
+                // A seed is called about as often in a large cluster as in a small one.
+                let squads = if has_moved { 1 } else { map.nodes().count().div_ceil(SQUAD) };
+                sleep(CALL_PAUSE.mul_f64(squads as f64 * rand::random_range(0.5..1.0))).await;
+                let is_linked = |node| self.link(node, Channel::Urgent).is_open();
+                if has_moved || !control.incarnations.node_at(&map, seed).is_some_and(is_linked) {
+                    let knocked = knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours);
+                    if let Ok(Reception::Noted(latest)) = knocked.await {
+                        control.incarnations.learn(latest);
+                    }
+                }
+            }
+        };
+        let others = self.settings.seeds.iter().filter(|seed| **seed != profile.peer);
+        let calls: Vec<_> = others.map(String::as_str).map(call_on).collect();
+        futures_util::future::join_all(calls).await;
+        std::future::pending().await
+    }
+
+    /// What this node says of itself to a peer.
+    pub(super) fn hello_to(&self, to: NodeId) -> Hello {
+        Hello { to, knows: self.desk.control.incarnations.of(to), ..self.hello.clone() }
+    }
+
+    /// This node's map may be too old to say that the peer was removed.
+    pub(super) async fn check_membership(
+        &self,
+        stream: &Socket,
+        theirs: &Hello,
+    ) -> Result<(), PeerError> {
+        let Some(trust) = &self.trust else { return Ok(()) };
+        let is_admitted = trust.witnesses().admit(theirs.node, theirs.secret, stream.is_issuers());
+        if is_admitted.await { Ok(()) } else { Err(PeerError::Unconfirmed) }
+    }
+
+    /// Ends a handshake: takes in what the peer has said, and fails unless messages may pass.
+    pub(super) async fn admit(&self, theirs: &Hello) -> Result<(), PeerError> {
+        let Hello { node, incarnation, to, knows, .. } = theirs;
+        let incarnations = &self.desk.control.incarnations;
+        incarnations.learn(knows.clone().map(|it| (*to, it)));
+        incarnations.learn([(*node, incarnation.clone())]);
+        if !incarnations.may_hear(*node, incarnation) {
+            return Err(PeerError::Superseded);
+        }
+        let saved = incarnations.until_saved(*node, |it| it.disk >= incarnation.disk);
+        timeout(HANDSHAKE_LIMIT, saved).await.map_err(|_| PeerError::Unrecorded)
+    }
+}

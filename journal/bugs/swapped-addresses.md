@@ -1,0 +1,24 @@
+# Nodes that came back at each other's addresses never started
+
+Reproduction: `swapped-addresses`
+
+## How it showed
+
+Nodes 2 and 3 came back with their disks, each at the other's address. Both refused to start, so their kernel had no majority.
+
+## Cause
+
+The map let an address belong to one node only, and each node waited for the other to leave it.
+
+## Fix
+
+A node is known by its disk, and may start at any address. Peers dial the address of its latest [incarnation](two-machines-one-node.md).
+An empty disk takes the place of the node that was last to start at its address.
+
+## Test
+
+`members::nodes_come_back_at_each_other_s_addresses`, which moves all three nodes and then wipes one. It was seen to fail without the fix.
+
+## Cost
+
+A data folder that is started with another node's command is no longer refused. It runs as its own node, at that address.
