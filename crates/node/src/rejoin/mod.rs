@@ -336,7 +336,10 @@ impl Rejoin {
         self.latest = verdict::furthest_tip(&heard, Testimony::reach).members;
         self.turn_to_members(log);
 
-        let has_heard_all = self.unheard(&self.hints).is_empty();
+        // A learner that is no longer wanted may still hold the last copy of something.
+        let learners = self.latest.learners().filter(|_| self.vouched);
+        let awaited: Vec<_> = learners.chain(self.hints.iter().copied()).collect();
+        let has_heard_all = self.unheard(&awaited).is_empty();
         let verdict = if !has_heard_all && self.patience_ticks > 0 {
             Verdict::Wait
         } else if self.vouched {

@@ -221,6 +221,27 @@ fn what_only_a_learner_holds_sets_no_floor() {
 }
 
 #[test]
+fn after_a_vouch_what_only_a_learner_holds_is_kept() {
+    let mut group =
+        Group::new(&[(Disk::Blank, 0), (Disk::Blank, 0), (Disk::Whole, 7), (Disk::Whole, 9)]);
+    // The learner is not wanted any more, and is the slowest to answer.
+    let voters = [0, 1, 2].map(node);
+    let members = Members::founders(&voters).aim(BatchIndex(5), 1, &[0, 1, 3].map(node));
+    for member in &mut group.members {
+        member.log.members = Arc::new(members.clone());
+        member.rejoin.hint(&voters);
+        member.rejoin.vouch();
+    }
+    group.members[3].is_up = false;
+    group.tick(VOUCHED_PATIENCE_TICKS / 2);
+    group.members[3].is_up = true;
+    group.tick(100);
+    for Member { rejoin, .. } in &group.members[..3] {
+        assert!(rejoin.may_vote_for(at(9)) && !rejoin.may_vote_for(at(7)));
+    }
+}
+
+#[test]
 fn a_lone_damaged_disk_is_not_a_new_group() {
     let mut group = Group::new(&[(Disk::Damaged, 0)]);
     group.tick(100);

@@ -165,22 +165,25 @@ pub(super) fn on_silence(heard: &Heard, wanted: &[NodeId]) -> Verdict {
     Verdict::Shut(Loss::Disks { nodes: lost(heard, wanted), survives: Position::default() })
 }
 
-/// The verdict once an operator has written off whatever these witnesses do not hold.
+/// The verdict once an operator has written off whatever these witnesses do not hold. Learners count
+/// here, since one may have the last copy of what the voters committed.
 pub(super) fn on_trust(heard: &Heard) -> Verdict {
     let members = furthest_tip(heard, Testimony::tip).members;
-    let checkpoints = voters(heard, &members).map(|(_, witness)| witness.log.checkpoint);
+    let sources = || heard.iter().filter(|&&(node, _)| members.contains(node));
+    let checkpoints = sources().map(|(_, witness)| witness.log.checkpoint);
     let Some(index) = checkpoints.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())
     else {
         return on_evidence(heard);
     };
-    let last = furthest_tip(voters(heard, &members), Testimony::tip).last;
+    let floor = furthest_tip(sources(), Testimony::tip);
+    let last = floor.last;
     if index > last.index {
         // The batch's own term went with the logs. No log reaches it, so the last that is left will do:
         // every member picks the same, and it is of the era that is ending.
         let start = Tip { last: Position { term: last.term.max(1), index }, members };
         return Verdict::Resume { term: highest_term(heard) + 1, start };
     }
-    by_logs(heard, &members)
+    Verdict::Join { term: highest_term(heard), floor }
 }
 
 /// Only voters set a floor. What a learner alone holds was not committed, and it may never be back.
