@@ -12,7 +12,10 @@ use crank_kernel::{Era, KernelId, Revision, Versioned};
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Group, Member, Policy, Standing};
+use crate::{Charter, Group, Member, Policy, Profile, Standing};
+
+/// How many nodes may have joined in batches that the control kernel has lost.
+const NUMBERS_SKIPPED: u64 = 1000;
 
 /// Rises with every change of the map.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,14 +183,26 @@ impl Map {
     ///
     /// A registry is behind the nodes' copies when it is new, or was restored from backups. One that was
     /// reopened may also have lost versions that only absent nodes know, so it starts over above them all.
+    /// Those versions may have admitted nodes, so it also skips the numbers that they may have.
     pub fn owed_to(&self, registry: Version, era: Era) -> Option<Delta> {
         let least = Version(u64::from(era.0) << 32);
         if self.version < least {
-            let all = self.since(Version::default()).facts.into_iter();
-            Some(Delta { after: registry, facts: all.map(|(_, fact)| (least, fact)).collect() })
+            let all = self.since(Version::default()).facts.into_iter().map(|(_, fact)| fact);
+            let nobody = Member { profile: Profile::default(), standing: Standing::Removed };
+            let skip = Fact::Node(NodeId(self.next_node().0 + NUMBERS_SKIPPED), nobody);
+            Some(Delta {
+                after: registry,
+                facts: all.chain([skip]).map(|it| (least, it)).collect(),
+            })
         } else {
             (registry < self.version).then(|| self.since(registry))
         }
+    }
+
+    /// Whether only this copy lists a node, because it joined in batches that were given up. A registry that
+    /// is reopened writes every node that it knows of again, in its new era.
+    pub(crate) fn is_forgotten(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|(written, _)| written.0 >> 32 < self.version.0 >> 32)
     }
 
     pub(crate) fn next_node(&self) -> NodeId {

@@ -21,7 +21,7 @@ pub struct Member {
 }
 
 /// What a node says of itself.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     /// The `host:port` at which peers dial it.
     pub peer: String,
@@ -72,7 +72,8 @@ impl Map {
         })?;
         self.policy().check_rules(profile)?;
         let renewed = Member { profile: profile.clone(), ..*member };
-        Ok((renewed != *member).then_some(Fact::Node(node, renewed)).into_iter().collect())
+        let is_news = renewed != *member || self.is_forgotten(node);
+        Ok(is_news.then_some(Fact::Node(node, renewed)).into_iter().collect())
     }
 
     /// How many nodes take replicas.

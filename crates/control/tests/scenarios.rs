@@ -384,3 +384,18 @@ fn a_registry_that_was_set_back_is_brought_up_to_date_and_a_reopened_one_above_e
     absent.apply(present.since(absent.version()));
     assert_eq!(absent, present);
 }
+
+#[test]
+fn a_node_that_joined_in_lost_batches_keeps_its_number_and_is_listed_again() {
+    let mut world = World::found(1, (3, 1), 2, 3);
+    let (mut absent, first) = (world.map.clone(), profile(4, 1));
+    absent.apply(absent.propose(absent.admit(&first).unwrap()));
+    world.map.apply(world.map.owed_to(Version(1), Era(1)).unwrap());
+    world.grow(5..=5);
+    assert!(world.map.node_at("host-5:7501") > absent.node_at(&first.peer));
+
+    absent.apply(world.map.since(absent.version()));
+    world.amend(absent.renew(NodeId(4), &first).unwrap());
+    absent.apply(world.map.since(absent.version()));
+    assert_eq!((&absent, absent.renew(NodeId(4), &first)), (&world.map, Ok(Vec::new())));
+}

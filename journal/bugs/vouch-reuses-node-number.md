@@ -1,0 +1,24 @@
+# After a vouch for the control kernel, a node's number was given out again
+
+Reproduction: `vouch-reuses-node-number`
+
+## How it showed
+
+A node joined, and was down when the control kernel lost the batch that had admitted it. The next newcomer got the same number, and both ran.
+
+## Cause
+
+A newcomer gets the number after the highest in the map, and the map had gone back.
+
+## Fix
+
+A registry that is reopened skips a thousand numbers. A node whose entry was not written again in the new era lists itself again, so that the
+replicas which it may hold stay in use. Should more than a thousand admissions be lost, [the earlier disk is barred](two-machines-one-node.md).
+
+## Test
+
+`a_node_that_joined_in_lost_batches_keeps_its_number_and_is_listed_again`, among the control plane's scenarios.
+
+## Cost
+
+Nodes that join after such a vouch have numbers above 1,000.
