@@ -50,11 +50,6 @@ impl History {
         self.at_or_after(batch).filter(|span| span.contains(batch))
     }
 
-    /// A segment that holds some of the same batches as a span, and not just those.
-    pub fn rival_of(&self, span: Span) -> Option<Span> {
-        self.overlapping(span).find(|&other| other != span)
-    }
-
     /// The segments that hold any of a span's batches, in order.
     pub fn overlapping(&self, span: Span) -> impl Iterator<Item = Span> {
         let later = self.by_last.range(span.first..).map(|(_, &other)| other);

@@ -15,7 +15,7 @@ use crate::checkpoint::landmark;
 use crate::segment::{self, Segment, Span};
 use crate::{StoreError, Summary};
 
-/// The folder for segments of another past. Nothing reads it.
+/// The folder for segments of another past. Nothing reads it, and nothing deletes it.
 pub(super) const GIVEN_UP: &str = "given-up";
 
 /// How a segment from a peer fits what is here.
@@ -53,23 +53,38 @@ impl Archive {
         self.set_aside(rival.as_slice())
     }
 
+    /// Sets aside what is in the place of a segment that this replica has cut. All replicas cut the same
+    /// segments, so any other is of a past that was given up. Says whether there was room.
+    pub(super) fn make_way_for_own(&mut self, segment: &Segment) -> Result<bool> {
+        let span = segment.span();
+        let mut rivals: Vec<_> = self.history.overlapping(span).collect();
+        if rivals == [span]
+            && self.read_segment(span)?.is_none_or(|(_, it)| it.digest() == segment.digest())
+        {
+            rivals.clear();
+        }
+        self.set_aside(&rivals)
+    }
+
     /// Says whether there was room.
     pub(super) fn set_aside(&mut self, spans: &[Span]) -> Result<bool> {
         for &span in spans {
-            if let Some((_, segment)) = self.read_segment(span)? {
-                let name = span.name().replace(segment::FOLDER, GIVEN_UP);
-                match self.store.copy(&span.name(), &format!("{name}-{}", segment.digest())) {
-                    Err(StoreError::Full) => {
-                        self.remark(Remark::DiskFull);
-                        return Ok(false);
-                    }
-                    copied => copied?,
-                };
-                self.store.delete(&landmark::name(span.last))?;
-                self.store.delete(&span.name())?;
-                self.history.remove(span);
-                self.remark(Remark::SetAside(span.name()));
-            }
+            let digest = self.read_segment(span)?.map(|(_, it)| it.digest().to_string());
+            let name = span.name().replace(segment::FOLDER, GIVEN_UP);
+            let name = format!("{name}-{}", digest.as_deref().unwrap_or("damaged"));
+            match self.store.copy(&span.name(), &name) {
+                Err(StoreError::Full) => {
+                    // Even one that is damaged is still in the way.
+                    self.history.insert(span);
+                    self.remark(Remark::DiskFull);
+                    return Ok(false);
+                }
+                copied => copied?,
+            };
+            self.store.delete(&landmark::name(span.last))?;
+            self.store.delete(&span.name())?;
+            self.history.remove(span);
+            self.remark(Remark::SetAside(span.name()));
         }
         Ok(true)
     }

@@ -10,9 +10,7 @@ use crank_kernel::{BatchIndex, Delta, Hash, RootSum};
 use crank_node::archive::{Checkpoint, Recorded, Report};
 
 use super::{Archive, ArchiveError, Phase, Remark, Result};
-use crate::checkpoint::{
-    CheckpointError, Layer, MANIFEST, Manifest, PIECES, PieceId, landmark, merge,
-};
+use crate::checkpoint::{CheckpointError, Layer, MANIFEST, Manifest, PIECES, PieceId, merge};
 use crate::segment::Segment;
 use crate::{StoreError, Summary};
 
@@ -153,13 +151,9 @@ impl Archive {
                     let root = sealed.checkpoint.root;
                     segment = segment.attested(root, self.signatures(&sealed.summary, root));
                 }
-                // All replicas cut the same segments, so any other here is of a past that was given up.
-                while let Some(other) = self.history.rival_of(segment.span()) {
-                    self.store.delete(&landmark::name(other.last))?;
-                    self.store.delete(&other.name())?;
-                    self.history.remove(other);
-                }
-                if !self.put(&segment.span().name(), segment.encode())? {
+                if !self.make_way_for_own(&segment)?
+                    || !self.put(&segment.span().name(), segment.encode())?
+                {
                     return Ok(false);
                 }
                 self.history.insert(segment.span());

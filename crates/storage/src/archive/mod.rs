@@ -240,9 +240,7 @@ impl Archive {
                 self.store.delete(name)?;
             }
         }
-        for folder in
-            [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER, joining::GIVEN_UP]
-        {
+        for folder in [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER] {
             self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
         }
         let handled = std::mem::take(&mut self.handled);

@@ -106,3 +106,21 @@ fn segments_beyond_a_readable_checkpoint_are_not_replayed() {
     group.restart(0, 10);
     assert!(group.remarked(0, "stranded") && !is_loaded(0)(&group));
 }
+
+#[test]
+fn a_replica_that_goes_on_from_its_own_checkpoint_keeps_its_given_up_segments() {
+    for ends in [&[12][..], &[10], &[14], &[11, 12, 19], &[12, 16, 20, 24], &[12, 26]] {
+        let mut group = Group::new(1);
+        group.keep_until(0, 8);
+        let planted = plant(&group, 0, ends);
+        group.restart(0, 8);
+        group.keep_until(0, 24);
+        assert_eq!((count_hashes(&group, 0), group.files(0, "history").len()), (24, 6));
+
+        // They outlast the replica too, since no peer is given them.
+        group.order(0, crank_node::archive::Order::Erase);
+        let files = group.members[0].disk.memory.files();
+        let is_on_disk = |it: &Segment| files.values().any(|file| *file == it.encode());
+        assert!(planted.iter().all(is_on_disk), "one of {ends:?} was deleted");
+    }
+}
