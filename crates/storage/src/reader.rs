@@ -119,7 +119,8 @@ impl Reader {
         }
     }
 
-    /// What this replica can say of an export that ends at a batch, if it has come that far.
+    /// What this replica can say of an export that ends at a batch, if it has come that far. It must
+    /// hold every batch from which anyone had an answer by `now`.
     pub fn cut_statement(
         &self,
         tail: Vec<Recorded>,

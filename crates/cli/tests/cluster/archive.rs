@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use crank_client::api::Replica;
 use crank_harness::{Bucket, Cluster, Setup};
 use serde_json::{Value, json};
 use tidewater::actors;
 
-use crate::stage::{CALM, Trading, body, crank, post, setup};
+use crate::stage::{CALM, Trading, body, crank, post, replica, setup};
 
 pub fn bucket() -> Bucket {
     let programs = crank_forge::pypi_programs(crank_forge::MOTO).unwrap();
@@ -176,6 +177,27 @@ fn an_empty_mount_point_is_not_taken_for_the_store_even_by_a_wiped_node() {
     fs::write(real.join("store/kernels/0/tail"), "rot").unwrap();
     let (status, report) = export("short");
     assert_eq!((status, &report["ok"]), (1, &json!(false)), "{report}");
+}
+
+#[test]
+fn a_replica_that_is_alone_does_not_sign_that_its_end_is_the_latest() {
+    let mut cluster = setup(3, 1).flags(CALM).start().unwrap();
+    let batch = cluster.send(&actors::open_firm("a", 1, &BTreeMap::new())).unwrap().batch.unwrap();
+    let sign = |cluster: &Cluster, node| {
+        let batch = replica(cluster, 0, node)?.batch.filter(|&it| it >= batch)?;
+        let path = format!("/v1/node/kernels/0/cuts/{batch}/{:064}", 0);
+        (cluster.get(node, &path).ok()?.status == 200).then_some(path)
+    };
+    let follower = cluster.describe().unwrap().kernels[0].leader.unwrap() % 3 + 1;
+    let path = cluster.wait_for("a signature", |cluster| sign(cluster, follower)).unwrap();
+
+    // For all that it can tell, the others are answering requests without it.
+    let others: Vec<_> = (1..=3).filter(|&node| node != follower).collect();
+    cluster.pause(&others).unwrap();
+    let paused = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let answer = cluster.get(follower, &path).unwrap();
+    assert!(answer.status != 200 || body(&answer, 200)["as_of"].as_u64() < Some(paused));
+    cluster.resume(&others).unwrap();
 }
 
 #[test]

@@ -1,22 +1,28 @@
 //! This node's own history: the hash of any batch, and the files and signatures that go into an export.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId, Time};
+use crank_kernel::{BatchIndex, KernelId, Query, Time};
 use crank_node::archive::Recorded;
+use crank_node::{Freshness, Operation, Reply};
 use crank_storage::{Reader, Statement};
 use crank_trust::Need;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::no_replica;
 use super::error::ApiError;
 use super::route::{Route, number, object, text};
 use super::{Door, Shared};
+
+/// How long a replica tries to make sure that it is up to date. That is time enough to replace a leader.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(4);
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(5);
 
 /// Reads of the disk that may be under way. Each holds a thread and a whole file.
 static READS: Semaphore = Semaphore::const_new(4);
@@ -64,6 +70,8 @@ async fn inventory(
 ) -> Result<Bytes, ApiError> {
     let kernel = KernelId(kernel?.0);
     let history = history_of(&door, kernel)?;
+    // A kernel that has no leader can still be exported, though nobody will sign that nothing is missing.
+    catch_up(&door, kernel).await;
     // The tail comes first: batches move from it to the files, never back.
     let tail = tail_of(&door, kernel).await?;
     on_disk(move || history.inventory(tail)).await
@@ -89,12 +97,14 @@ async fn endorse(
     let history = history_of(&door, kernel)?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let now = Time(now.as_millis() as u64);
-    // One that has halted or fallen behind cannot tell what an export leaves out.
-    let replicas = door.inbox.status().await;
-    let answers = replicas.iter().any(|replica| replica.kernel == kernel && replica.answers);
+    if !catch_up(&door, kernel).await {
+        let words =
+            "this node cannot tell what an export leaves out: it hears no leader, or is behind";
+        return Err(ApiError::unavailable(words.to_owned()));
+    }
     let tail = tail_of(&door, kernel).await?;
     match on_disk(move || history.cut_statement(tail, (batch, cut), now)).await? {
-        Some(statement @ Statement::Cut { as_of, .. }) if answers => {
+        Some(statement @ Statement::Cut { as_of, .. }) => {
             let signature = door.custody.signer.sign(&statement).to_string();
             Ok(Json(json!({"as_of": as_of, "signature": signature})))
         }
@@ -110,6 +120,25 @@ async fn tail_of(door: &Door, kernel: KernelId) -> Result<Vec<Recorded>, ApiErro
     let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel)).await;
     let words = "ask another replica: this one's latest batches are damaged in memory";
     tail.ok_or_else(|| ApiError::unavailable(words.to_owned()))
+}
+
+/// Waits until the replica here has every batch from which anyone had an answer when this was called, and says
+/// whether it has. A follower learns that a batch has passed the gate only after the client does.
+async fn catch_up(door: &Door, kernel: KernelId) -> bool {
+    let deadline = Instant::now() + CATCH_UP_LIMIT;
+    let read = Operation::Read(Query::Standing, Freshness::Linearizable);
+    let Reply::Read(_, latest) = door.inbox.perform(kernel, read, CATCH_UP_LIMIT).await else {
+        return false;
+    };
+    loop {
+        let replicas = door.inbox.status().await;
+        let replica = replicas.iter().find(|replica| replica.kernel == kernel && replica.answers);
+        match replica {
+            Some(replica) if replica.batch >= latest => return true,
+            Some(_) if Instant::now() < deadline => sleep(CATCH_UP_PAUSE).await,
+            _ => return false,
+        }
+    }
 }
 
 fn history_of(door: &Door, kernel: KernelId) -> Result<Reader, ApiError> {
