@@ -19,7 +19,7 @@ use tracing::Level;
 
 use crate::driver::Hands;
 use crate::http::Door;
-use crate::{Settings, StartError};
+use crate::{Settings, StartError, privacy};
 
 const ROUND: Duration = Duration::from_secs(1);
 
@@ -120,18 +120,31 @@ async fn agree_on_store(door: &Door, shared: &SharedStore) -> Result<(), StoreEr
     Ok(())
 }
 
+/// Makes the store ready for this node's couriers. A secure node writes to no folder that is open to all.
+async fn prepare_store(door: &Door, shared: &SharedStore) -> Result<(), StoreError> {
+    agree_on_store(door, shared).await?;
+    let Settings { archiving, security, .. } = &door.settings;
+    let is_open = |location: &String| security.join_secret.is_some() && !location.contains("://");
+    let Some(folder) = archiving.store.clone().filter(is_open) else { return Ok(()) };
+    let shared = shared.clone();
+    // It must be the store that is closed, and not its mount point.
+    let close = move || shared.confirm().and_then(|()| Ok(privacy::close_shared(folder.as_ref())?));
+    spawn_blocking(close).await.expect("a panic ends the process")
+}
+
 /// Sends a courier on a round for each replica here, every second, unless it is still on the last.
 pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
     let mut trips = BTreeMap::<KernelId, JoinHandle<Trip>>::new();
+    let mut prepared = None;
     while let Some(shared) = &door.custody.shared {
         tokio::time::sleep(ROUND).await;
         // What a halted replica holds may be wrong, and one that is loading has nothing new.
         let mut replicas = door.inbox.status().await;
         replicas.retain(|replica| replica.answers);
-        let agreed = match shared.id() {
-            None if !replicas.is_empty() => agree_on_store(&door, shared).await,
-            _ => Ok(()),
-        };
+        if !replicas.is_empty() && prepared != Some(Ok(())) {
+            prepared = Some(prepare_store(&door, shared).await);
+        }
+        let Some(prepared) = &prepared else { continue };
         trips.retain(|&kernel, trip| {
             !trip.is_finished() || replicas.iter().any(|it| it.kernel == kernel)
         });
@@ -154,11 +167,12 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
                 }
             };
             let leads = replica.leader == Some(door.custody.node);
-            let (door, hands, agreed) = (Arc::clone(&door), Arc::clone(&hands), agreed.clone());
+            let (door, hands, prepared) = (Arc::clone(&door), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;
-                let round =
-                    spawn_blocking(move || go_round(trip, (kernel, leads), agreed, &door, &hands));
+                let round = spawn_blocking(move || {
+                    go_round(trip, (kernel, leads), prepared, &door, &hands)
+                });
                 round.await.expect("a panic ends the process")
             };
             trips.insert(kernel, tokio::spawn(round));
@@ -169,7 +183,7 @@ pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
 fn go_round(
     trip: Trip,
     (kernel, leads): (KernelId, bool),
-    agreed: Result<(), StoreError>,
+    prepared: Result<(), StoreError>,
     door: &Door,
     hands: &Hands,
 ) -> Trip {
@@ -178,7 +192,7 @@ fn go_round(
     // A leader whose tail is damaged resigns, and its successor sends one.
     let tail = door.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
     let tail = || Handle::current().block_on(tail);
-    let result = agreed.map_err(Into::into).and_then(|()| courier.round(leads, tail));
+    let result = prepared.map_err(Into::into).and_then(|()| courier.round(leads, tail));
     if courier.stored() > before || courier.has_compared() {
         hands.archives.order(kernel, courier.order());
     }

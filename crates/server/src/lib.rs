@@ -41,6 +41,7 @@ mod outbound;
 mod peer;
 mod pool;
 mod porch;
+mod privacy;
 mod pulse;
 mod restoring;
 mod runs;

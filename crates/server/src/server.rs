@@ -1,8 +1,6 @@
 //! A server's life: starting its parts in order, and stopping in a way that costs clients least.
 
-use std::fs::Permissions;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -107,9 +105,8 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
 
     // The folder comes before the ports: of two copies of one node, it is what the second is told.
     let claim = Claim::new(&settings.data_dir).map_err(StartError::storage)?;
-    if claim.is_blank() && settings.security.join_secret.is_some() {
-        // It will hold all that tokens guard. Whoever widens this later has a reason.
-        std::fs::set_permissions(&settings.data_dir, Permissions::from_mode(0o700))?;
+    if settings.security.join_secret.is_some() {
+        crate::privacy::close(&settings.data_dir)?;
     }
     let (peer_at, http_at) = (settings.peer_listen.clone(), settings.http_listen.clone());
     let peer_listener = listen::bind(&peer_at).await.and_then(listen::open);
