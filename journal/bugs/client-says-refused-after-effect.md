@@ -21,7 +21,7 @@ A table of the keys that a client has sent would not do, since the earlier attem
 ## Test
 
 `test_a_refusal_says_nothing_of_another_send` in Python, and "a refusal says nothing of another send with the same key" in TypeScript. They
-cover `send`, `submit` and `batch`. Python's was seen to fail without the fix.
+cover `send`, `submit` and `batch`. Both were seen to fail without the fix.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The buffer is serde's, so such a type cannot be made to work. The build cannot r
 ## Test
 
 `encoding::tests` sends generated values of every kind of type through the check and back. `a_value_is_stored_as_it_is_or_its_call_fails` in
-`sdk/tests/quirks` does so on a kernel. They were not run without the fix.
+`sdk/tests/quirks` does so on a kernel. The second was seen to fail without the fix.
 
 ## Cost
 

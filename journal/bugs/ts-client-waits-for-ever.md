@@ -16,7 +16,7 @@ The clock begins when the request is made. Streams of events have connections of
 
 ## Test
 
-"neither streams nor stuck calls keep a call from ending". It was not run without the fix.
+"neither streams nor stuck calls keep a call from ending". It was seen to fail without the fix.
 
 ## Cost
 
