@@ -34,6 +34,9 @@ Its judge now checks that the batches of each combined read are of one moment, a
 
 ## Cost
 
+Two alternating runs each of `tidewater load --skew clearing --reads skewed --rate 6000`, with 3 nodes and 8 kernels on one crowded machine, so the numbers are rough.
+The p99 of reads went from 54 and 60 ms to 124 and 211 ms, and that of settlements from 71 and 78 ms to 71 and 150 ms. The medians, and the rate at saturation, were within the noise.
+
 - A combined read takes three steps instead of two, and may wait for the actor's next round.
 - While an actor is read, every other kernel's answers and packets wait for its fence: a third of the time at most for one actor, and each time for no longer than the
   lease. That is 50 ms with the default timeouts, and up to 1.6 s after passes that were that slow.

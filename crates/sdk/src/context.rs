@@ -84,10 +84,10 @@ impl<A: Actor> Context<A> {
     }
 
     /// Removes the actor's state, maps and timers. Its name can be used again.
+    ///
+    /// An actor with an escrow must be whole, and have no open hold.
     pub fn destroy(self) {
-        let is_split = A::SPLITS && (root::is_branch::<A>() || escrow::is_split(A::NAME));
-        assert!(!is_split, "a split actor cannot be destroyed: merge it first");
-        root::destroy();
+        if A::SPLITS { escrow::destroy(A::NAME) } else { root::destroy() }
     }
 
     /// The amounts that this actor owns, which its branches share while it is split.

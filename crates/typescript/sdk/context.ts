@@ -69,10 +69,9 @@ export const ctx = {
     return state.isStored() || !current().type.isConstructed || state.isBranch();
   },
 
-  /** Removes the actor's state, tables and timers. Its name can be used again. */
+  /** Removes the actor's state, tables and timers. Its name can be used again. An actor with an escrow must be whole, and have no open hold. */
   destroy(): void {
-    if (current().type.escrow?.isSplit) throw new TypeError("a split actor cannot be destroyed: merge it first");
-    state.destroy();
+    (current().type.destroy ?? state.destroy)();
   },
 
   /** The amounts that this actor owns, which its branches share while it is split. */

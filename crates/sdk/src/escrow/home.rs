@@ -11,6 +11,11 @@ use super::store::Store;
 /// grants that follow it cost three messages for each kernel, so they must not alternate quickly.
 const STAY_HOME_MS: u64 = 100;
 
+/// A branch that lacks room gets no more than enough for so many such changes, or this much. Each of a burst of changes
+/// asks for room, and larger grants would leave none for the other branches.
+const TOP_UP_CHANGES: i64 = 1 << 10;
+const TOP_UP_ROOM_MIN: i64 = 1 << 40;
+
 /// The home, for the length of a crank.
 pub struct Home<'a, S> {
     store: &'a mut S,
@@ -223,7 +228,11 @@ impl<'a, S: Store> Home<'a, S> {
         let Status { branches, stage, .. } = self.status;
         (branches > 0 && stage == Stage::Steady).then(|| {
             let (Rights { spend, room }, parts) = (self.rights(account), 2 * i64::from(branches));
-            Rights { spend: spend / parts, room: (room / parts).min(branch_net_max(branches)) }
+            let spare = self.status.room_to_give(account.incoming) / i64::from(branches);
+            Rights {
+                spend: spend / parts,
+                room: (room / parts).min(spare).min(branch_net_max(branches)),
+            }
         })
     }
 
@@ -233,7 +242,10 @@ impl<'a, S: Store> Home<'a, S> {
         let Some(share) = self.share(account).filter(|share| share.allow(change)) else { return };
         let rights = match change < 0 {
             true => Rights { room: 0, ..share },
-            false => Rights { spend: 0, ..share },
+            false => {
+                let ample = change.saturating_mul(TOP_UP_CHANGES).max(TOP_UP_ROOM_MIN);
+                Rights { spend: 0, room: share.room.min(ample) }
+            }
         };
         account.give(rights);
         self.store

@@ -77,6 +77,11 @@ pub enum Message {
     /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
     Absorb { accounts: Vec<(String, Account)>, holds: Option<i64> },
 
+    /// To a former branch: the actor is gone, so drop its timers and rows.
+    Destroyed,
+    /// To the home: the answer to that.
+    Cleared,
+
     /// To any part, from its kernel: some kernel has given up batches.
     Lost,
     /// To the home: a branch has heard that.

@@ -33,7 +33,7 @@ pub struct Status {
     /// How far a merge has got.
     #[serde(default, skip_serializing_if = "is_default")]
     pub stage: Stage,
-    /// At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone.
+    /// At the home: how many branches have yet to say how busy they are or, in a recovery or after a `destroy`, that they are gone.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,
     /// The number of the last recovery from lost batches, or 0.
@@ -63,6 +63,14 @@ impl Status {
     /// The room that the home began with, less that of its branches.
     pub fn home_room(&self) -> i64 {
         i64::MAX - i64::from(self.branches) * self.branch_room
+    }
+
+    /// How much more room the home may give its branches, for an asset of which it has set so much aside.
+    ///
+    /// It keeps all the rest, since a deposit cannot wait for a recall.
+    pub fn room_to_give(&self, incoming: i64) -> i64 {
+        let given = (i64::from(self.branches) * self.branch_room).wrapping_add(incoming);
+        BRANCHES_NET_MAX.saturating_sub(given).max(0)
     }
 }
 

@@ -2,6 +2,7 @@
 // come after it has closed.
 
 import { type Account, allow, apply, endHold, freeRights, give, hold, newAccount, newRecall, receive, type Rights } from "./account.ts";
+import { clear } from "./ending.ts";
 import { type Action, type Changes, shortAccount, type ToBranch } from "./formats.ts";
 import { surrender } from "./recovery.ts";
 import { branchNetMax, newStatus, type Status } from "./status.ts";
@@ -52,6 +53,8 @@ export function end(changes: Changes, commits: boolean, recovery: number): AskHo
 export function hear(number: number, message: ToBranch): void {
   if (message === "close") {
     close(number);
+  } else if (message === "destroyed") {
+    clear();
   } else if (message === "lost") {
     store.sendHome("recover");
   } else if ("surrender" in message) {

@@ -29,6 +29,7 @@ export type ToHome =
   | { surrendered: { recovery: number } }
   | { correct: { recovery: number; from: string } }
   | "lost"
+  | "cleared"
   | "recover";
 
 export type ToBranch =
@@ -39,6 +40,7 @@ export type ToBranch =
   | { count: { generation: number } }
   | { surrender: { recovery: number } }
   | "close"
+  | "destroyed"
   | "lost";
 
 /** What one part owns, as its view `escrow_part` gives it. */

@@ -17,14 +17,17 @@ import {
   recentMax,
   sizeOf,
 } from "./account.ts";
+import { cleared } from "./ending.ts";
 import type { Action, Changes, ToHome, Verdict } from "./formats.ts";
 import { Lifecycle } from "./lifecycle.ts";
 import * as recovery from "./recovery.ts";
-import { branchNetMax, newStatus } from "./status.ts";
+import { branchNetMax, roomToGive, newStatus } from "./status.ts";
 import * as store from "./store.ts";
 
 /** The least time for which a recalled asset stays at the home after it was last lacking. */
 const STAY_HOME_MS = 100;
+/** A branch that lacks room gets no more than enough for so many such changes, or this much. */
+const TOP_UP_CHANGES = 1n << 10n, TOP_UP_ROOM_MIN = 1n << 40n;
 
 /** The branch that asks, and the place of the change that it had no right to. */
 export interface Lacking {
@@ -89,6 +92,8 @@ export class Home {
   hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown }>): void {
     if (message === "lost") {
       recovery.hearOfLoss(this.status);
+    } else if (message === "cleared") {
+      cleared();
     } else if (message === "recover") {
       recovery.begin(this.status);
     } else if ("surrendered" in message) {
@@ -166,14 +171,16 @@ export class Home {
     const { branches, stage } = this.status;
     if (branches === 0 || stage !== "steady") return undefined;
     const [{ spend, room }, parts] = [this.rights(account), BigInt(2 * branches)];
-    return { spend: spend / parts, room: least(room / parts, branchNetMax(branches)) };
+    const spare = roomToGive(this.status, account.incoming) / BigInt(branches);
+    return { spend: spend / parts, room: least(least(room / parts, spare), branchNetMax(branches)) };
   }
 
   /** Gives a branch more of what it lacked, unless that would not pay for one such change. */
   private topUp(branch: number, asset: string, account: Account, change: bigint): void {
     const share = this.share(account);
     if (share === undefined || !allow(share, change)) return;
-    const rights = change < 0n ? { ...share, room: 0n } : { ...share, spend: 0n };
+    const ample = change * TOP_UP_CHANGES > TOP_UP_ROOM_MIN ? change * TOP_UP_CHANGES : TOP_UP_ROOM_MIN;
+    const rights = change < 0n ? { ...share, room: 0n } : { spend: 0n, room: least(share.room, ample) };
     give(account, rights);
     store.sendBranches(branch, branch + 1, { grant: { asset, rights } });
   }

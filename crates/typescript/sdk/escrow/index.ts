@@ -14,6 +14,7 @@ import { scene } from "../runtime/scene.ts";
 import { Ask, begin, tell } from "../runtime/wire.ts";
 import { wrap } from "./account.ts";
 import * as branch from "./branch.ts";
+import * as ending from "./ending.ts";
 import { type Action, type Changes, MESSAGE, type Message, ONLY, PART, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
 import { Home, type Lacking } from "./home.ts";
 import { Lifecycle } from "./lifecycle.ts";
@@ -30,6 +31,7 @@ export function addEscrow(actorType: string): void {
   type.methods.set(store.METHOD, { ...common, name: store.METHOD, argument: MESSAGE, result: VERDICT, handler: hear });
   type.methods.set(VIEW, { ...common, name: VIEW, argument: ONLY, result: PART, handler: showPart });
   type.escrow = escrow;
+  type.destroy = ending.destroy;
 }
 
 const escrow: Escrow = {
@@ -157,6 +159,7 @@ function hear(message: Message): Verdict | Promise<Verdict> {
     const decided = decideAtHome("apply", toHome.revert.changes, undefined, scene.nowMs);
     return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
+    if (ending.isClearing()) return fail("error", "the actor was destroyed");
     const { action, changes, lacking: place } = toHome.change;
     return decideAtHome(action, changes, asker === undefined || place === null ? undefined : { branch: asker, place }, scene.nowMs);
   } else {

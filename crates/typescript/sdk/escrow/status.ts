@@ -16,7 +16,7 @@ export interface Status {
   branches: number;
   /** How far a merge has got: the highest branch was told to close, or has sent some of its accounts and not all. */
   stage: "steady" | "merging" | "moving" | "recovering";
-  /** At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone. */
+  /** At the home: how many branches have yet to say how busy they are or, in a recovery or after a `destroy`, that they are gone. */
   awaited_counts: number;
   /** The number of the last recovery from lost batches, or 0. */
   recovery: number;
@@ -31,4 +31,10 @@ export function newStatus(): Status {
 /** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^61. */
 export function branchNetMax(kernels: number): bigint {
   return 1n << BigInt(61 - (32 - Math.clz32(kernels - 1)));
+}
+
+/** How much more room the home may give its branches, for an asset of which it has set so much aside. It keeps the rest for deposits. */
+export function roomToGive({ branches, branch_room }: Status, incoming: bigint): bigint {
+  const spare = (1n << 61n) - BigInt.asIntN(64, BigInt(branches) * branch_room + incoming);
+  return spare > 0n ? spare : 0n;
 }

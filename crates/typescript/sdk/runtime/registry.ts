@@ -31,6 +31,8 @@ export interface ActorType {
   /** If it has an escrow: how many changes a second split one of its actors, and the library. */
   readonly splitAbove: number | undefined;
   escrow: Escrow | undefined;
+  /** What `ctx.destroy` does, if the type has an escrow. */
+  destroy?: () => void;
   readonly state: Codec;
   readonly fields: string[];
   readonly tables: string[];

@@ -58,6 +58,12 @@ impl Shop {
         Ok(())
     }
 
+    /// Makes the changes after the pause, from a timer.
+    #[public]
+    fn later(ctx: Context<Self>, order: Order) {
+        ctx.after(Duration::from_millis(order.pause_ms.into()), |me| me.change(order));
+    }
+
     /// Makes the changes here and their opposites at the other shop, or neither.
     #[public]
     async fn trade(ctx: Context<Self>, mut order: Order) -> Result<Answer<()>> {
@@ -147,6 +153,11 @@ impl Till {
     #[public]
     fn reserve(ctx: Context<Self>, order: Order) -> Answer<()> {
         Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).reserve(order))
+    }
+
+    #[public]
+    fn later(ctx: Context<Self>, order: Order) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).later(order))
     }
 
     #[public]

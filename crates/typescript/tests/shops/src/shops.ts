@@ -33,6 +33,11 @@ export class Shop {
     await (commits ? hold.commit() : hold.release());
   }
 
+  /** Makes the changes after the pause, from a timer. */
+  @method later(order: Order): void {
+    ctx.after(order.pause_ms, ctx.me(Shop).change(order));
+  }
+
   /** Makes the changes here and their opposites at the other shop, or neither. */
   @method async trade(order: Order): Promise<void | Undone> {
     const hold = await ctx.escrow.hold(Object.fromEntries(order.changes));
@@ -97,6 +102,10 @@ export class Till {
 
   @method reserve(order: Order): Forward<void> {
     return ctx.nearest(Shop, order.shop).reserve(order).forward();
+  }
+
+  @method later(order: Order): Forward<void> {
+    return ctx.nearest(Shop, order.shop).later(order).forward();
   }
 
   @method trade(order: Order): Forward<void> {

@@ -1,0 +1,98 @@
+//! The end of a split actor and its deposits, in both languages.
+
+use crank_kernel::{ActorId, KernelId};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::network::Weather::Calm;
+use crate::typescript::typescript;
+
+const SHOP: &str = "shop/a";
+
+/// For each language, a cluster with an open shop, and a till on another kernel than the shop's.
+fn shops(stock: &[(String, i64)]) -> [(Cluster, usize, String); 2] {
+    let mut twin = Cluster::new(2, &[], Calm, 0);
+    twin.deploy(&typescript()).unwrap();
+    [Cluster::new(2, &["shops"], Calm, 0), twin].map(|mut cluster| {
+        let mut pages = stock.chunks(400);
+        cluster.call(SHOP, "open", &pages.next()).bytes();
+        pages.for_each(|page| _ = cluster.call(SHOP, "deposit", &page).bytes());
+        let away = 1 - cluster.home(&ActorId::new("shop", "a"));
+        let till = format!("till/{}", cluster.id_on(away, "till", "t"));
+        (cluster, away, till)
+    })
+}
+
+fn order(asset: &str, change: i64, pause_ms: u32) -> Value {
+    json!({"shop": "a", "changes": [[asset, change]], "pause_ms": pause_ms, "commits": false, "other": ""})
+}
+
+fn run(cluster: &mut Cluster, method: &str) {
+    cluster.call(SHOP, method, &()).bytes();
+    cluster.drain();
+}
+
+fn seats(cluster: &Cluster) -> Value {
+    cluster.combined::<Value>(SHOP, "stock")["amounts"]["seats"].clone()
+}
+
+#[test]
+fn an_actor_is_not_destroyed_while_a_hold_is_open_wherever_that_was_taken() {
+    for is_split in [false, true] {
+        for (mut cluster, _, till) in shops(&[("seats".into(), 1000)]) {
+            is_split.then(|| run(&mut cluster, "split"));
+            let hold = cluster.start(&till, "reserve", &order("seats", -100, 60_000));
+            cluster.drain();
+            is_split.then(|| run(&mut cluster, "merge"));
+            assert!(
+                cluster.call(SHOP, "close", &()).failure().message.contains("holds have ended")
+            );
+            cluster.pass_time(60_000);
+            cluster.wait(hold).bytes();
+            run(&mut cluster, "close");
+        }
+    }
+}
+
+#[test]
+fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_cut_off() {
+    for is_cut_off in [false, true] {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            run(&mut cluster, "split");
+            for pause_ms in [30_000, 90_000] {
+                cluster.call(&till, "later", &order("seats", 2, pause_ms)).bytes();
+            }
+            run(&mut cluster, "merge");
+            cluster.pass_time(30_000);
+            assert_eq!(seats(&cluster), 102);
+
+            cluster.network.cut_off = is_cut_off.then_some(KernelId(away as u32));
+            cluster.call(SHOP, "close", &()).bytes();
+            cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
+            (0..30).for_each(|_| cluster.step());
+            cluster.time.0 += 60_000;
+            (0..30).for_each(|_| cluster.step());
+            cluster.network.cut_off = None;
+            cluster.drain();
+            assert_eq!(seats(&cluster), 10);
+
+            run(&mut cluster, "split");
+            cluster.call(&till, "change", &order("seats", -10, 0)).bytes();
+        }
+    }
+}
+
+#[test]
+fn a_burst_of_credits_at_a_branch_leaves_the_home_room_for_deposits() {
+    // With so many assets, the branches begin with no room at all.
+    let stock: Vec<_> = (0..8000).map(|item| (format!("item{item}"), 1_000_000)).collect();
+    for (mut cluster, _, till) in shops(&stock) {
+        run(&mut cluster, "split");
+        for (item, burst) in [("item1", 40), ("item2", 130)] {
+            let credits: Vec<_> =
+                (0..burst).map(|_| cluster.start(&till, "change", &order(item, 1, 0))).collect();
+            credits.into_iter().for_each(|credit| _ = cluster.wait(credit).bytes());
+            cluster.call(SHOP, "deposit", &[(item, (3_i64 << 61) - 2_000_000)]).bytes();
+        }
+    }
+}

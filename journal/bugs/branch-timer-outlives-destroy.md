@@ -1,0 +1,27 @@
+# A timer that was set at a branch changed the actor's successor
+
+Reproduction: `branch-timer-outlives-destroy`
+
+## How it showed
+
+A handler set a timer at a branch. The concert merged, was destroyed, and was opened again with 10 seats. The timer then made them 12.
+
+## Cause
+
+`destroy` removed only the home's timers and rows. A former branch passes its changes to whoever has the home's name.
+
+## Fix
+
+To destroy an actor that has ever split tells the branch on every kernel to drop all that it has (`escrow/ending.rs` and `ending.ts`). A timer may fire before that message
+comes, for instance on a kernel that is cut off. So until all have answered, a change that a branch passes to the home fails, and that timer becomes a dead letter.
+
+Two gaps are left. Both need a timer that fires before its kernel has heard of the `destroy`. What it does apart from the escrow still happens, and its change is
+taken if the successor has split by then.
+
+## Test
+
+`kernel/shops::a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_cut_off`, in both languages. It fails with the Rust SDK as it was.
+
+## Cost
+
+Such a `destroy` sends a message to each kernel, and one row stays until all have answered. The escrow has the new messages `destroyed` and `cleared`.
