@@ -1,6 +1,6 @@
-//! The end of a split actor and its deposits, in both languages.
+//! The end of a split actor its deposits and its reads during a merge, in both languages.
 
-use crank_kernel::{ActorId, KernelId};
+use crank_kernel::{ActorId, Command, KernelId};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -93,6 +93,33 @@ fn a_burst_of_credits_at_a_branch_leaves_the_home_room_for_deposits() {
                 (0..burst).map(|_| cluster.start(&till, "change", &order(item, 1, 0))).collect();
             credits.into_iter().for_each(|credit| _ = cluster.wait(credit).bytes());
             cluster.call(SHOP, "deposit", &[(item, (3_i64 << 61) - 2_000_000)]).bytes();
+        }
+    }
+}
+
+#[test]
+fn an_actor_that_is_paused_at_any_moment_of_a_merge_can_be_read() {
+    // The branches own nothing until they make changes. This many take several pages in TypeScript.
+    let stock: Vec<_> = (0..1000).map(|item| (format!("item{item}"), 1000)).collect();
+    for (mut cluster, _, till) in shops(&stock) {
+        for steps in 0..8 {
+            run(&mut cluster, "split");
+            cluster.pass_time(1_000);
+            for item in ["item0", "item999"] {
+                cluster.call(&till, "change", &order(item, -1, 0)).bytes();
+            }
+            cluster.start(&till, "reserve", &order("item5", -1, 60_000));
+            cluster.drain();
+            let before: Value = cluster.combined(SHOP, "stock");
+            let merge = cluster.start(SHOP, "merge", &());
+            (0..steps).for_each(|_| cluster.step());
+            cluster.pull(SHOP, Command::Pause);
+            cluster.drain();
+            let after: Value = cluster.combined(SHOP, "stock");
+            assert!(after["amounts"] == before["amounts"] && after["holds"] == 1, "{steps} steps");
+            cluster.pull(SHOP, Command::Resume);
+            cluster.wait(merge).bytes();
+            cluster.pass_time(60_000);
         }
     }
 }

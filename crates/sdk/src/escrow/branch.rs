@@ -5,6 +5,7 @@ use super::message::{Action, Changes, Message};
 use super::recovery;
 use super::status::{Stage, Status, branch_net_max};
 use super::store::Store;
+use super::totals::Page;
 
 /// One branch, for the length of a crank. It need not be open: messages may come after it has closed.
 pub struct Branch<'a, S> {
@@ -108,6 +109,7 @@ impl<'a, S: Store> Branch<'a, S> {
                 self.store.send_home(&Message::Counted { generation, changes: status.changes });
             }
             Message::Close => self.close(),
+            Message::Absorbed { page } => self.store.set_page(page, None),
             other => panic!("a branch was sent {other:?}"),
         }
     }
@@ -159,11 +161,20 @@ impl<'a, S: Store> Branch<'a, S> {
             account.recall = None;
         }
         let holds = is_last.then_some(status.holds);
+        let owned = accounts.iter().map(|(asset, account)| (asset.clone(), account.owned));
+        let owned = owned.filter(|(_, amount)| *amount != 0).collect();
+        let Status { generation, pages: number, .. } = status;
+        let page = Page { generation, number, holds: holds.unwrap_or(0), owned };
+        self.store.set_page(number, Some(&page));
         self.store.send_home(&Message::Absorb { accounts, holds });
         if is_last {
             self.store.set_status(None);
         } else {
-            self.store.set_status(Some(&Status { stage: Stage::Moving, ..status }));
+            self.store.set_status(Some(&Status {
+                stage: Stage::Moving,
+                pages: number + 1,
+                ..status
+            }));
             self.store.send_branches(self.number..self.number + 1, &Message::Close);
         }
     }

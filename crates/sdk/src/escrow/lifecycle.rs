@@ -118,8 +118,11 @@ impl<'a, S: Store> Lifecycle<'a, S> {
 
     /// The highest branch has sent some of its accounts or, if its holds come too, the last of them.
     pub(super) fn absorbed(mut self, holds: Option<i64>) {
-        self.status.stage = Stage::Moving;
+        let Status { branches, pages: page, .. } = self.status;
+        self.store.send_branches(branches - 1..branches, &Message::Absorbed { page });
+        (self.status.stage, self.status.pages) = (Stage::Moving, page + 1);
         if let Some(holds) = holds {
+            self.status.pages = 0;
             self.status.holds += holds;
             self.status.branches -= 1;
             if self.status.branches > 0 {

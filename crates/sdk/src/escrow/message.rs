@@ -76,6 +76,8 @@ pub enum Message {
     Close,
     /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
     Absorb { accounts: Vec<(String, Account)>, holds: Option<i64> },
+    /// To a branch: the home has this page, so drop its copy.
+    Absorbed { page: u32 },
 
     /// To a former branch: the actor is gone, so drop its timers and rows.
     Destroyed,

@@ -44,6 +44,8 @@ pub fn begin(store: &mut impl Store, status: Status) {
 
 /// At a branch: sends the next of its accounts home and, once it has none, is gone and says so.
 pub fn surrender(store: &mut impl Store, number: u32, recovery: u64) {
+    let pages: Vec<_> = store.pages().map(|page| page.number).collect();
+    pages.into_iter().for_each(|number| store.set_page(number, None));
     let (accounts, is_last) = store.first_page(1);
     if !accounts.is_empty() {
         accounts.iter().for_each(|(asset, _)| store.set_account(asset, &Account::default()));

@@ -1,4 +1,4 @@
-//! The [`Store`] of the actor that is running: two of its maps, and the kernel.
+//! The [`Store`] of the actor that is running: three of its maps, and the kernel.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use super::account::Account;
 use super::message::Message;
 use super::status::Status;
 use super::store::Store;
+use super::totals::Page;
 use crate::cbor::Integers;
 use crate::encoding::{decode_stored, encode};
 use crate::question::{self, Question, Tag};
@@ -21,12 +22,14 @@ const ACCOUNTS: &str = "escrow";
 /// A map whose only row is the status, under the key `false`.
 const STATUS: &str = "escrow_status";
 const STATUS_KEY: bool = false;
+/// The map of a closing branch's pages, by number.
+const PAGES: &str = "escrow_pages";
 
 /// The running part of an actor of this type.
 pub struct Rows(pub &'static str);
 
-/// The two maps' part of the manifest.
-pub fn maps() -> [crank_abi::Map; 2] {
+/// The three maps' part of the manifest.
+pub fn maps() -> [crank_abi::Map; 3] {
     let map = |name: &str, key_schema, value_schema| crank_abi::Map {
         name: name.into(),
         key_schema,
@@ -35,6 +38,7 @@ pub fn maps() -> [crank_abi::Map; 2] {
     [
         map(ACCOUNTS, schema::<String>(), schema::<Account>()),
         map(STATUS, schema::<bool>(), schema::<Status>()),
+        map(PAGES, schema::<u32>(), schema::<Page>()),
     ]
 }
 
@@ -60,6 +64,14 @@ impl Store for Rows {
 
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
         Scan::new(ACCOUNTS, Some(key::encode(first)), None)
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Page> {
+        Scan::<u32, Page>::new(PAGES, Some(Vec::new()), None).map(|(_, page)| page)
+    }
+
+    fn set_page(&mut self, number: u32, page: Option<&Page>) {
+        question::put(PAGES, &number, page);
     }
 
     fn send_home(&mut self, message: &Message) {

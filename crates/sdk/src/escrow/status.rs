@@ -33,6 +33,9 @@ pub struct Status {
     /// How far a merge has got.
     #[serde(default, skip_serializing_if = "is_default")]
     pub stage: Stage,
+    /// How many pages of accounts the closing branch has sent or, at the home, how many of those have come.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pages: u32,
     /// At the home: how many branches have yet to say how busy they are or, in a recovery or after a `destroy`, that they are gone.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,

@@ -3,6 +3,7 @@
 use super::account::Account;
 use super::message::Message;
 use super::status::Status;
+use super::totals::Page;
 
 /// The stored rows, the clock and the messages of one part of an actor.
 pub trait Store {
@@ -21,6 +22,10 @@ pub trait Store {
     fn set_account(&mut self, asset: &str, account: &Account);
     /// All that are not empty, in the order of their names, from this name on.
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)>;
+    /// The copies that a branch keeps of the pages that it has sent.
+    fn pages(&self) -> impl Iterator<Item = Page>;
+    /// Writes or removes one.
+    fn set_page(&mut self, number: u32, page: Option<&Page>);
 
     /// Sends a one-way message to the home.
     fn send_home(&mut self, message: &Message);

@@ -1,10 +1,11 @@
 //! Adding up what the parts of an actor own, for a combined read.
 //!
 //! The node reads all parts as they were at one moment. Every part shows whole changes, and no change is at two
-//! parts. Two things have all parts read again:
+//! parts. A branch that closes keeps a copy of each page of accounts until the home has taken it over, so what is on its
+//! way is counted too, even if it waits for a home that is paused.
 //!
-//! - A branch was closing, so its accounts may be on their way to the home.
-//! - A sum is negative. No state of the actor has one, so the node will find that its parts did not stand still.
+//! All parts are read again during a recovery, and if they cannot be of one moment: the home has pages that the branch
+//! had not sent, or a sum is negative.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -19,12 +20,38 @@ use crate::bytes::equal;
 pub struct Part<Name = String> {
     /// The split that it belongs to, or 0 for a branch that is not open.
     pub generation: u64,
-    /// Whether some of its accounts are on their way to the home.
-    pub is_moving: bool,
+    /// How many pages of accounts it has sent to the home, while it has more.
+    pub pages: u32,
+    /// Those of them that the home may not have yet.
+    pub sent: Vec<Page<Name>>,
     /// Holds that were taken there, less those that were ended there.
     pub holds: i64,
     /// In the order of the names.
     pub owned: Vec<(Name, i64)>,
+}
+
+/// What a closing branch has sent to the home in one message. Only reads use it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "Page")]
+pub struct Page<Name = String> {
+    /// The split that it belongs to.
+    pub generation: u64,
+    /// Its place among the branch's pages, from 0.
+    pub number: u32,
+    /// The branch's holds if it is the last, and otherwise 0.
+    pub holds: i64,
+    /// In the order of the names.
+    pub owned: Vec<(Name, i64)>,
+}
+
+impl<Name: AsRef<str>> Part<Name> {
+    /// Leaves out all other assets, if one is named.
+    pub fn narrow(mut self, only: Option<&str>) -> Self {
+        let Some(only) = only else { return self };
+        let lists = self.sent.iter_mut().map(|page| &mut page.owned).chain([&mut self.owned]);
+        lists.for_each(|owned| owned.retain(|(asset, _)| asset.as_ref() == only));
+        self
+    }
 }
 
 impl Part {
@@ -35,8 +62,8 @@ impl Part {
             None => store.accounts().map(|(asset, account)| (asset, account.owned)).collect(),
         };
         owned.retain(|(_, amount)| *amount != 0);
-        let Status { generation, holds, stage, .. } = *status;
-        Self { generation, is_moving: stage == Stage::Moving, holds, owned }
+        let Status { generation, holds, pages, .. } = *status;
+        Self { generation, pages, sent: store.pages().collect(), holds, owned }.narrow(only)
     }
 
     /// Adds the branches to the home's own part. Gives nothing if they must be read again.
@@ -50,16 +77,23 @@ impl Part {
         }
         for number in 0..home.branches {
             let part = branch(number);
-            let is_closing = home.stage != Stage::Steady && number + 1 == home.branches;
-            if part.generation != home.generation && !is_closing {
-                // It had yet to open. Whatever an earlier branch there owned has reached the home.
-                continue;
+            let taken = if number + 1 == home.branches { home.pages } else { 0 };
+            let mut pages = 0;
+            // Otherwise it has closed, or has yet to open. Whatever an earlier branch there owned has reached the home.
+            if part.generation == home.generation {
+                (pages, self.holds) = (part.pages, self.holds + part.holds);
+                self.add(&part.owned);
             }
-            if part.generation != home.generation || part.is_moving || self.is_moving {
+            for page in part.sent.iter().filter(|page| page.generation == home.generation) {
+                pages = pages.max(page.number + 1);
+                if page.number >= taken {
+                    self.holds += page.holds;
+                    self.add(&page.owned);
+                }
+            }
+            if pages < taken {
                 return None;
             }
-            self.holds += part.holds;
-            self.add(&part.owned);
         }
         self.owned.iter().all(|(_, amount)| *amount >= 0).then_some(self)
     }

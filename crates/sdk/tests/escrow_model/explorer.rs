@@ -327,7 +327,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
     fn read(&self, rows: Rows, world: &World) -> Part {
         let mut part =
             Part::read(&self.memory(rows, world), &rows.status.unwrap_or_default(), None);
-        part.is_moving &= !self.makes(Mistake::ReadIgnoresMoving);
+        part.sent.retain(|_| !self.makes(Mistake::ReadIgnoresMoving));
         part
     }
 

@@ -6,6 +6,7 @@ use crate::account::Account;
 use crate::message::Message;
 use crate::status::Status;
 use crate::store::Store;
+use crate::totals::Page;
 
 /// The parts are the branches, by their numbers, and then the home.
 pub const BRANCHES: usize = 2;
@@ -21,6 +22,8 @@ pub fn place_of(asset: &str) -> usize {
 pub struct Rows {
     pub status: Option<Status>,
     pub accounts: [Account; 2],
+    /// By number: the generation, holds and amounts of each page that is kept.
+    pub pages: [Option<(u8, i8, [i64; 2])>; 4],
 }
 
 #[derive(Default)]
@@ -60,6 +63,23 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
         let all = ASSETS.into_iter().zip(self.rows.accounts).filter(move |(it, _)| *it >= first);
         all.filter(|(_, it)| *it != Account::default()).map(|(asset, it)| (asset.into(), it))
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Page> {
+        (0..).zip(self.rows.pages).filter_map(|(number, page)| {
+            let (generation, holds, amounts) = page?;
+            let owned = ASSETS.into_iter().zip(amounts).filter(|(_, amount)| *amount != 0);
+            let owned = owned.map(|(asset, amount)| (asset.into(), amount)).collect();
+            Some(Page { generation: generation.into(), number, holds: holds.into(), owned })
+        })
+    }
+
+    fn set_page(&mut self, number: u32, page: Option<&Page>) {
+        self.rows.pages[number as usize] = page.map(|page| {
+            let mut amounts = [0; 2];
+            page.owned.iter().for_each(|(asset, amount)| amounts[place_of(asset)] = *amount);
+            (page.generation as u8, page.holds as i8, amounts)
+        });
     }
 
     fn send_home(&mut self, message: &Message) {

@@ -89,7 +89,9 @@ impl World {
         require(counted.chain(moving).sum::<i64>() == self.holds().count() as i64, Broken::Holds)?;
 
         let mut closed = self.parts[..BRANCHES].iter().filter(|part| part.status.is_none());
-        require(closed.all(|part| *part == Default::default()), Broken::LeftOver)?;
+        require(closed.all(|part| part.accounts == [Default::default(); 2]), Broken::LeftOver)?;
+        let has_pages = self.parts.iter().any(|part| part.pages.iter().any(Option::is_some));
+        require(!self.mail.is_empty() || !has_pages, Broken::LeftOver)?;
         require(!self.mail.is_empty() || home.stage == Stage::Steady, Broken::LeftOver)
     }
 

@@ -66,6 +66,8 @@ export function hear(number: number, message: ToBranch): void {
     store.setStatus({ ...newStatus(), generation, recovery, branch_room: room });
     takeShares(spend);
     for (const asset of recalled) store.setAccount(asset, { ...newAccount(), incoming: room, recall: newRecall() });
+  } else if ("absorbed" in message) {
+    store.setPage(message.absorbed.page, undefined);
   } else if ("shares" in message) {
     takeShares(message.shares.spend);
   } else if ("grant" in message) {
@@ -121,7 +123,9 @@ function close(number: number): void {
     account.recall = undefined;
     return [asset, shortAccount(account)];
   });
+  const owned = page.filter(([, { owned }]) => owned !== 0n).map(([asset, { owned }]): [string, bigint] => [asset, owned]);
+  store.setPage(status.pages, { generation: status.generation, number: status.pages, holds: isLast ? status.holds : 0, owned });
   store.sendHome({ absorb: { accounts, holds: isLast ? status.holds : null } });
-  store.setStatus(isLast ? undefined : { ...status, stage: "moving" });
+  store.setStatus(isLast ? undefined : { ...status, stage: "moving", pages: status.pages + 1 });
   if (!isLast) store.sendBranches(number, number + 1, "close");
 }

@@ -38,6 +38,7 @@ export type ToBranch =
   | { grant: { asset: string; rights: Rights } }
   | { recall: { generation: number; asset: string } }
   | { count: { generation: number } }
+  | { absorbed: { page: number } }
   | { surrender: { recovery: number } }
   | "close"
   | "destroyed"
@@ -47,8 +48,20 @@ export type ToBranch =
 export interface Part {
   /** The split that it belongs to, or 0 for a branch that is not open. */
   generation: number;
-  /** Whether some of its accounts are on their way to the home. */
-  is_moving: boolean;
+  /** How many pages of accounts it has sent to the home, while it has more. */
+  pages: number;
+  /** Those of them that the home may not have yet. */
+  sent: Page[];
+  holds: number;
+  owned: [string, bigint][];
+}
+
+/** What a closing branch has sent to the home in one message. Only reads use it. */
+export interface Page {
+  generation: number;
+  /** Its place among the branch's pages, from 0. */
+  number: number;
+  /** The branch's holds if it is the last, and otherwise 0. */
   holds: number;
   owned: [string, bigint][];
 }
@@ -78,6 +91,7 @@ const messages = someOf({
   count: allOf({ generation }),
   counted: allOf({ generation, changes: count }),
   absorb: allOf({ accounts: byAsset(account), holds: nullable(count) }),
+  absorbed: allOf({ page: count }),
   surrender: allOf({ recovery }),
   surrendered: allOf({ recovery }),
   correct: allOf({ recovery, from: text }),
@@ -85,11 +99,13 @@ const messages = someOf({
 
 export const ACCOUNT = compile(account);
 export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, awaited_counts: count, recovery, useful_share: amount }),
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount }),
 );
 export const MESSAGE = compile({ anyOf: [text, messages] });
 export const VERDICT = compile(someOf({ Ok: count, Err: someOf({ short: text, overflow: text }) }));
-export const PART = compile(allOf({ generation, is_moving: flag, holds: count, owned: byAsset(amount) }));
+const page = allOf({ generation, number: count, holds: count, owned: byAsset(amount) });
+export const PAGE = compile(page);
+export const PART = compile(allOf({ generation, pages: count, sent: { items: page }, holds: count, owned: byAsset(amount) }));
 /** The argument of `escrow_part`: one asset, or null for all. */
 export const ONLY = compile(nullable(text));
 
@@ -108,6 +124,7 @@ export function shortStatus(status: Status): Partial<Status> {
     branch_room: status.branch_room || undefined,
     branches: status.branches || undefined,
     stage: status.stage === "steady" ? undefined : status.stage,
+    pages: status.pages || undefined,
     awaited_counts: status.awaited_counts || undefined,
     recovery: status.recovery || undefined,
     useful_share: status.useful_share || undefined,

@@ -94,8 +94,10 @@ export class Lifecycle {
   /** The highest branch has sent some of its accounts or, if its holds come too, the last of them. */
   absorbed(holds: number | null): void {
     const { status } = this;
+    store.sendBranches(status.branches - 1, status.branches, { absorbed: { page: status.pages++ } });
     status.stage = "moving";
     if (holds !== null) {
+      status.pages = 0;
       status.holds += holds;
       if (--status.branches > 0) this.closeHighestBranch();
       else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery };

@@ -23,6 +23,7 @@ export function begin({ generation, recovery: last }: Status): void {
 
 /** At a branch: sends the next of its accounts home and, once it has none, is gone and says so. */
 export function surrender(number: number, recovery: number): void {
+  for (const { number } of store.pages()) store.setPage(number, undefined);
   const [page, isLast] = store.firstPage(1);
   const accounts = page.map(([asset, { owned }]): [string, Partial<Account>] => {
     store.setAccount(asset, newAccount());

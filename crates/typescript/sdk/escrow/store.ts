@@ -1,4 +1,4 @@
-// All that the protocol uses of the world: two maps of the part that is running, and the kernel.
+// All that the protocol uses of the world: three maps of the part that is running, and the kernel.
 
 import { branchId, homeId } from "../runtime/branch.ts";
 import { type Codec, readStored, writeValue } from "../runtime/codec.ts";
@@ -9,7 +9,7 @@ import { noteChange } from "../runtime/state.ts";
 import * as wire from "../runtime/wire.ts";
 import { Table } from "../table.ts";
 import { type Account, newAccount } from "./account.ts";
-import { ACCOUNT, MESSAGE, type Message, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
+import { ACCOUNT, MESSAGE, type Message, PAGE, type Page, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
 import { newStatus, type Status } from "./status.ts";
 
 /** The method through which the parts of an actor talk. */
@@ -36,6 +36,8 @@ const ACCOUNTS: Rows = { name: "escrow", keyCodec: compileKey({ type: "string" }
 /** Its only row is under the key `false`. */
 const STATUSES: Rows = { name: "escrow_status", keyCodec: compileKey({ type: "boolean" }), valueCodec: STATUS };
 const table = Object.assign(new Table<string, Partial<Account>>(), ACCOUNTS as object);
+const PAGES: Rows = { name: "escrow_pages", keyCodec: compileKey({ type: "integer", format: "uint32" }), valueCodec: PAGE };
+const pageTable = Object.assign(new Table<number, Page>(), PAGES as object);
 
 export function status(): Status | undefined {
   return get(STATUSES, false, newStatus());
@@ -74,6 +76,15 @@ export function firstPage(receivers: number, from = ""): [page: [string, Account
     page.push(row);
   }
   return [page, true];
+}
+
+/** The copies that a branch keeps of the pages that it has sent. */
+export function pages(): Page[] {
+  return pageTable.entries().map(([, page]) => page).toArray();
+}
+
+export function setPage(number: number, page: Page | undefined): void {
+  put(PAGES, number, page);
 }
 
 export function sendHome(message: ToHome): void {

@@ -1,12 +1,12 @@
 // Adding up what the parts of an actor own, for a combined read.
 //
-// The node reads all parts as they were at one moment. All are read again if a branch was closing, or if a sum is
-// negative, which means that the parts did not stand still.
+// The node reads all parts as they were at one moment. What a closing branch has sent is counted from its copies, until
+// the home has it. All are read again during a recovery, and if they cannot be of one moment.
 
 import { writeValue } from "../runtime/codec.ts";
 import { Ask, ask, begin, seek, tell, writeByte, writeString, writeVarint } from "../runtime/wire.ts";
 import { wrap } from "./account.ts";
-import { ONLY, PART, type Part } from "./formats.ts";
+import { ONLY, type Page, PART, type Part } from "./formats.ts";
 import { newStatus, type Status } from "./status.ts";
 import * as store from "./store.ts";
 
@@ -20,12 +20,13 @@ interface Sum {
 
 /** Reads one asset of the part that is running, or all. */
 export function readPart(only: string | null): Part {
-  const { generation, holds, stage } = store.status() ?? newStatus();
+  const { generation, holds, pages } = store.status() ?? newStatus();
   const owned: Part["owned"] = [];
   for (const [asset, account] of only === null ? store.accounts() : [[only, store.account(only)] as const]) {
     if (account.owned !== 0n) owned.push([asset, account.owned]);
   }
-  return { generation, is_moving: stage === "moving", holds, owned };
+  const sent = store.pages().map((page) => ({ ...page, owned: page.owned.filter(([asset]) => only === null || only === asset) }));
+  return { generation, pages, sent, holds, owned };
 }
 
 /** The same, of the whole actor. */
@@ -43,16 +44,21 @@ function addBranches(home: Status, only: string | null): Sum | undefined {
   const parts = Array.from({ length: home.branches }, (_, number) => branchResult(number));
   if (home.stage === "recovering") return undefined;
   const own = readPart(only), sum = { holds: own.holds, owned: new Map(own.owned) };
-  for (const [number, part] of parts.entries()) {
-    const isClosing = home.stage !== "steady" && number + 1 === home.branches;
-    // It had yet to open. Whatever an earlier branch there owned has reached the home.
-    if (part.generation !== home.generation && !isClosing) continue;
-    if (part.generation !== home.generation || part.is_moving || own.is_moving) return undefined;
-    sum.holds += part.holds;
-    for (const [asset, amount] of part.owned) {
+  const add = ({ holds, owned }: Part | Page) => {
+    sum.holds += holds;
+    for (const [asset, amount] of owned) {
       // A view that reads several totals is given all assets.
       if (only === null || only === asset) sum.owned.set(asset, wrap((sum.owned.get(asset) ?? 0n) + amount));
     }
+  };
+  for (const [number, part] of parts.entries()) {
+    const taken = number + 1 === home.branches ? home.pages : 0;
+    // Otherwise it has closed, or has yet to open. Whatever an earlier branch there owned has reached the home.
+    const isOpen = part.generation === home.generation;
+    const sent = part.sent.filter((page) => page.generation === home.generation);
+    if (Math.max(isOpen ? part.pages : 0, ...sent.map((page) => page.number + 1)) < taken) return undefined;
+    if (isOpen) add(part);
+    sent.filter((page) => page.number >= taken).forEach(add);
   }
   return sum.owned.values().every((amount) => amount >= 0n) ? sum : undefined;
 }
