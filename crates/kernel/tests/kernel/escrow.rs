@@ -213,7 +213,7 @@ fn a_split_spreads_a_branchs_rows_over_many_small_batches() {
     assert!(fuel.clone().max().unwrap() * 10 < fuel.clone().sum(), "{:?}", fuel.max());
 
     // The branch has the last symbol's rights by now, so it needs no home.
-    cluster.pull(&firm, Command::Pause);
+    cluster.pause_home_alone(&firm);
     assert_eq!(cluster.trade(&contract, 100, 1), "settled");
     cluster.assert_no_incidents();
 }

@@ -132,7 +132,7 @@ fn a_hold_that_was_open_across_the_loss_frees_nothing_a_second_time() {
         let (seller, survives) = (format!("firm/{seller}"), cluster.batch(1));
         cluster.call(&market.name, "split", &()).bytes();
         cluster.drain();
-        cluster.pull(&seller, Command::Pause);
+        cluster.pause_home_alone(&seller);
         let trade = cluster.offer(&contract, qty, 1);
         cluster.pass_time(100);
         assert_eq!(cluster.books(&market.firm), (60, 60, 1));

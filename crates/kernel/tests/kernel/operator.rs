@@ -31,6 +31,15 @@ impl Cluster {
         assert_eq!(self.direct(self.home(&actor(name)), lever(vat)), Fate::Done);
     }
 
+    /// Pauses the home of a split actor, and lets its branches run.
+    pub fn pause_home_alone(&mut self, name: &str) {
+        self.pull(name, Command::Pause);
+        self.drain();
+        for kernel in 0..self.members.len() {
+            self.pull(&format!("{name}@branch-{kernel}"), Command::Resume);
+        }
+    }
+
     pub fn resolve(&mut self, incident: &Incident, remedy: Remedy) -> Fate {
         let (kernel, key) = (incident.delivery.kernel.0 as usize, self.random.random());
         self.direct(kernel, Command::Resolve { incident: incident.number, key, remedy })

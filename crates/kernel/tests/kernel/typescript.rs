@@ -318,8 +318,7 @@ fn accounts_that_the_home_fails_to_take_over_are_not_lost() {
     cluster.pull(&branch, Command::Pause);
     let merge = cluster.start("shop/a", "merge", &());
     cluster.drain();
-    cluster.pull("shop/a", Command::Pause);
-    cluster.pull(&branch, Command::Resume);
+    cluster.pause_home_alone("shop/a");
     cluster.drain();
     resume_in_typescript(&mut cluster, "shop/a");
     assert_nothing_lost(&cluster);
