@@ -207,7 +207,7 @@ impl Apps {
             matches!(kept.role, Role::Installed | Role::Draining)
                 && has_lapsed
                 && tasks.waiting_on(kept.program.hash) == 0
-                // Until an app's first release has reached this kernel, others' messages run on it.
+                // Until an app's first release has reached this kernel, others' messages may need it.
                 && apps.of_app(kept.app()).any(|kept| kept.role == Role::Active)
         };
         while let Some(place) = self.kept.iter().position(|kept| is_spare(self, kept)) {
@@ -285,15 +285,13 @@ impl Apps {
             let is_released = kept.career.release > 0;
             let later = releases.entry(kept.app().into()).or_default();
             let rank = is_released.then_some(*later);
-            // An app's first release is not announced, so a message may come before it does.
-            let may_run = is_released || *later == 0;
             *later += usize::from(is_released);
             let mut knows_more = false;
             for actor_type in &kept.program.manifest.types {
                 let entry = self.types.entry(actor_type.name.clone());
                 let vats = kept.program.manifest.vat_rule(actor_type);
                 let entry = entry.or_insert_with(|| TypeEntry::new(kept.app(), vats));
-                if may_run {
+                if is_released {
                     entry.add_runner(&kept.program, rank == Some(0));
                 }
                 knows_more |= is_released && entry.add_shapes(&kept.program, actor_type);

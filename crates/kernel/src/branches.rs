@@ -144,13 +144,14 @@ impl State {
     /// It may carry rights or accounts that its sender no longer has, and later ones rely on it. So it must
     /// never become a dead letter, and is [held back](crate::upgrade) if its delivery fails.
     #[cold]
-    pub fn is_between_parts(&self, Start { caller, envelope, manner, .. }: Start<'_>) -> bool {
+    pub fn is_between_parts(&self, start: Start<'_>) -> bool {
+        let Start { caller, envelope, manner, written_for, .. } = start;
         let (Caller::Actor(from), Manner::OneWay, to) = (caller, manner, envelope.to) else {
             return false;
         };
         envelope.method == ESCROW
             && (from.actor_type, home_id(from.id)) == (to.actor_type, home_id(to.id))
-            && self.apps.resolve(None, to, ESCROW_VIEW).is_ok()
+            && self.apps.resolve_for(written_for, None, to, ESCROW_VIEW).is_ok()
     }
 
     /// Tells every part of an actor with an escrow that batches were lost, so that the actor can recover.

@@ -69,6 +69,8 @@ pub(crate) const RANGE_BYTES_MAX: usize = 64 << 10;
 pub(crate) const TASK_CALLS_MAX: usize = 4096;
 /// How large a task's undo calls may be together. A task is one record, which must fit a checkpoint's piece.
 pub(crate) const UNDO_BYTES_MAX: usize = 16 << 20;
+/// The same for the rows of a later shape that it has removed, and may put back.
+pub(crate) const TAKEN_BYTES_MAX: usize = 4 << 20;
 /// How many of a join's replies wait in the kernel, and how large one may be. Beyond that the handler runs.
 pub(crate) const EARLY_REPLIES_MAX: usize = 64;
 pub(crate) const EARLY_REPLY_BYTES_MAX: usize = 4096;

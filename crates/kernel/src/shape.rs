@@ -7,21 +7,26 @@
 //! million rows pays for those that it touches, and a migration that fails has overwritten nothing.
 //!
 //! What an old task writes lacks whatever the new shape added. Where it replaces a value of the new shape,
-//! it is therefore migrated at once, and the migration is shown the value that it replaces.
+//! it is therefore migrated at once, and the migration is shown the value that it replaces. A row that the task has
+//! [taken out](Taken) and puts back replaces what was taken.
 //!
 //! Shape 0 is stored bare, so an app that has never migrated pays one comparison for each value.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use crank_abi::{Address, Conversion, Direction, Entry, Failure, FailureKind};
+use serde::{Deserialize, Serialize};
 
-use crate::CRANK_FUEL;
-use crate::actors::ActorName;
+use crate::actors::{ActorName, RowName};
 use crate::apps::Program;
 use crate::encoding::encode;
 use crate::reader::{Halt, Reader};
+use crate::rules::{ROW_KEY_BYTES_MAX, TAKEN_BYTES_MAX};
 use crate::state::State;
+use crate::stored::Stored;
+use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX};
 
 /// Leads a value that names its shape. No CBOR begins with it.
 const MARK: u8 = 0xff;
@@ -52,6 +57,43 @@ fn mark(shape: Shape, value: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
     [&[MARK, shape.0], &*value].concat().into()
 }
 
+/// The rows that a task has removed, and that had a later shape than its code knows.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Taken {
+    rows: BTreeMap<RowName, Stored>,
+    /// What they count against [`TAKEN_BYTES_MAX`].
+    bytes: usize,
+}
+
+impl Taken {
+    pub fn get(&self, row: &RowName) -> Option<&Stored> {
+        self.rows.get(row)
+    }
+
+    pub fn insert(&mut self, row: RowName, value: Stored) {
+        self.bytes += weight(&value);
+        self.bytes -= self.rows.insert(row, value).as_ref().map_or(0, weight);
+    }
+
+    /// Keeps a crank's rows for the task's later cranks. Beyond its limit, a task is taken to delete them for good.
+    pub fn keep(&mut self, crank: Self) {
+        for (row, value) in crank.rows {
+            if self.bytes < TAKEN_BYTES_MAX || self.rows.contains_key(&row) {
+                self.insert(row, value);
+            }
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        self.rows.values().try_for_each(Stored::check)
+    }
+}
+
+/// A row's name is counted as the longest.
+fn weight(value: &Stored) -> usize {
+    value.len() + NAME_BYTES_MAX + ROW_KEY_BYTES_MAX
+}
+
 /// One actor's state, as one module's code sees it. A `map` of nothing is the root value.
 #[derive(Clone, Copy)]
 pub(crate) struct Lens<'a> {
@@ -77,12 +119,14 @@ impl Lens<'_> {
         self.convert(map, value, (shape, wanted), fuel).map(Cow::Owned)
     }
 
-    /// What to store, for a value that the code writes to a row or to the root.
+    /// What to store, for a value that the code writes to a row or to the root. `taken` has the rows that the
+    /// crank has removed, and then those that its task had.
     #[inline]
     pub fn keep<'v>(
         &self,
         row: Option<(&str, &[u8])>,
         value: &'v [u8],
+        taken: [&Taken; 2],
         fuel: &mut u64,
     ) -> Result<Cow<'v, [u8]>, Halt> {
         let (map, apps) = (row.map(|(map, _)| map), &self.state.apps);
@@ -90,7 +134,11 @@ impl Lens<'_> {
         let is_newer = |active: &Program| self.shape_of(active, map) > own;
         if apps.has_migrations() && apps.active_for(self.actor.actor_type).is_some_and(is_newer) {
             let replaced = match row {
-                Some((map, key)) => self.state.actors.row(self.name, map, key)?,
+                Some((map, key)) => {
+                    let taken = taken.into_iter().find_map(|it| it.get(&RowName::new(map, key)));
+                    let taken = taken.map(Stored::read).transpose()?.map(|it| &it[..]);
+                    self.state.actors.row(self.name, map, key)?.or(taken)
+                }
                 None => self.state.actors.root(self.name)?,
             };
             if let Some(replaced) = replaced.map(unmark).filter(|(shape, _)| *shape > own) {
@@ -98,6 +146,18 @@ impl Lens<'_> {
             }
         }
         Ok(mark(own, value.into()))
+    }
+
+    /// A copy of a row, if it says more than the code's own shape can.
+    #[inline]
+    pub fn later_row(&self, map: &str, key: &[u8]) -> Result<Option<Stored>, Fault> {
+        if !self.state.apps.has_migrations() {
+            return Ok(None);
+        }
+        let row = self.state.actors.row(self.name, map, key)?;
+        Ok(row
+            .filter(|row| unmark(row).0 > self.shape_of(self.program, Some(map)))
+            .map(Stored::new))
     }
 
     #[inline]

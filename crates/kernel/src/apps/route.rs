@@ -5,6 +5,9 @@
 //! whose method [can stand in](super::fit::stands_in) for that module's. That is usually the active one, and at
 //! worst the module itself.
 //!
+//! A module that this kernel has not released runs only the messages that name it. Those show that another kernel has
+//! released it, since an app's first release is not announced.
+//!
 //! No kernel knows what the others still have in flight. So a module is dropped only once a later release can
 //! stand in for all its methods. That release is its *heir*, and takes over the messages that name it.
 
@@ -29,7 +32,7 @@ impl ModuleTag {
 }
 
 /// By the module that a message was written for and its method: the module that must run it, where that is not
-/// the latest to have the method.
+/// the latest release to have the method.
 pub(super) type Detours = BTreeMap<ModuleTag, BTreeMap<String, Arc<Program>>>;
 
 impl Apps {
@@ -65,21 +68,21 @@ impl Apps {
         }
     }
 
-    /// Works out each released module's heir, and the detours of its messages.
+    /// Works out each module's heir, and the detours of its messages.
     pub(super) fn derive_routes(&mut self) {
         for place in 0..self.kept.len() {
             let (later, rest) = self.kept.split_at_mut(place);
             let kept = &mut rest[0];
-            kept.heir = None;
-            if kept.career.release == 0 {
-                continue;
-            }
+            let is_released = kept.career.release > 0;
             let (own, tag) = (&kept.program, ModuleTag::of(kept.program.hash));
-            let later =
-                || later.iter().filter(|it| it.app() == own.manifest.name).map(|it| &it.program);
+            let later = || {
+                let of_app = later.iter().filter(|it| is_released && it.app() == own.manifest.name);
+                of_app.map(|it| &it.program)
+            };
             for (actor_type, method) in methods(&own.manifest) {
                 let mut runners = later().filter(|it| find(it, actor_type, method).is_some());
-                if runners.next().is_some_and(|latest| !can_run(latest, actor_type, method)) {
+                if !runners.next().map_or(is_released, |latest| can_run(latest, actor_type, method))
+                {
                     let runner = runners.find(|it| can_run(it, actor_type, method)).unwrap_or(own);
                     let entry = self.types.get_mut(actor_type).expect("each type has its entry");
                     entry

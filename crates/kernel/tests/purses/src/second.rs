@@ -83,5 +83,5 @@ impl Purse {
 }
 
 crate::purse! {
-    "2", (migrations(Cents<13>, PocketCents<13>), retired(fill, fill_later)),
+    "2", (migrations(Cents<13>, PocketCents<13>), retired(fill, fill_later, repack)),
 }

@@ -1,0 +1,24 @@
+# An old task wiped a field that new code had written
+
+Reproduction: `old-task-wipes-new-field`
+
+## How it showed
+
+A task from before an upgrade took a row out of a map and put it back. The new version's `frozen` was lost.
+
+## Cause
+
+A migration is shown the value that an old task replaces. After a `take` there was none.
+
+## Fix
+
+The kernel keeps each row of a later shape that old code removes, and shows it to the migration if the same task writes that key again, in that crank or a later one (`kernel/src/shape.rs`).
+A task keeps 4 MiB of such rows across its awaits, which is about 3,000 small ones. A row that old code moves to another key is a new row, since the kernel cannot know where its value came from.
+
+## Test
+
+`upgrades::an_old_task_that_takes_a_row_and_puts_it_back_drops_nothing_that_new_code_has_written`. It failed without the fix.
+
+## Cost
+
+A task's record has changed. In an app that has migrations, a removal looks its row up twice, and pays fuel for the bytes that it keeps.
