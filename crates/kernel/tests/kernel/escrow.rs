@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Answer, BranchResults, Command};
+use crank_kernel::{Answer, BranchResults};
 use rand::RngExt;
 use serde_json::{Value, json};
 
