@@ -3,8 +3,8 @@
 //! This wraps raft-rs and leaves it the log's safety and nothing else. It is never ticked: when to
 //! campaign, beat or step down is decided in `replica::office`, from our clock and our seed.
 
+mod entries;
 mod members;
-mod mending;
 mod roll;
 mod store;
 mod wire;
@@ -215,11 +215,6 @@ impl Consensus {
     pub fn holds(&self, Position { term, index }: Position) -> bool {
         let log = &self.raw.raft.raft_log;
         index.0 < log.first_index() || log.match_term(index.0, term)
-    }
-
-    /// The entries after one index and up to another, as of the last [`advance`](Self::advance).
-    pub fn entries(&self, after: BatchIndex, through: BatchIndex) -> impl Iterator<Item = &Entry> {
-        self.raw.store().after(after).take_while(move |entry| entry.position.index <= through)
     }
 
     pub fn step(&mut self, from: NodeId, mut message: RaftMessage) {

@@ -54,7 +54,7 @@ fn flip_is_mended(node: NodeId, has_run: bool, flip: Flip) -> usize {
 }
 
 #[test]
-fn a_flip_in_any_byte_of_a_batch_is_mended_from_a_peer_before_or_after_it_has_run() {
+fn a_flip_in_any_byte_of_a_batch_is_mended_before_or_after_it_has_run() {
     for (node, has_run) in [(0, true), (0, false), (1, true), (1, false)] {
         let (mut byte, mut bytes) = (0, 1);
         while byte < bytes {
@@ -62,6 +62,40 @@ fn a_flip_in_any_byte_of_a_batch_is_mended_from_a_peer_before_or_after_it_has_ru
             (byte, bytes) = (byte + 1, flip_is_mended(NODES[node], has_run, flip) as u32);
         }
     }
+}
+
+#[test]
+fn a_flip_that_has_reached_the_disk_is_mended_from_a_peer_after_a_restart() {
+    // The second byte begins the members, which the log is searched for before anything runs.
+    for (node, byte) in [(0, 1), (0, 30), (1, 1), (1, 30)] {
+        let mut group = Group::start();
+        log_a_call(&mut group, "flipped");
+        wait_until_level(&mut group);
+        let sound = group.tail(NODES[node]).unwrap();
+        let entry = group.disks.get_mut(&NODES[node]).unwrap().entries.last_mut().unwrap();
+        let mut bytes = entry.batch.to_vec();
+        bytes[byte] ^= 1;
+        entry.batch = bytes.into();
+        group.boot(NODES[node]);
+        wait_until_level(&mut group);
+        assert!(group.tail(NODES[node]).unwrap().starts_with(&sound));
+    }
+}
+
+#[test]
+fn a_batch_that_is_damaged_in_every_memory_is_mended_from_the_disks() {
+    let mut group = Group::start();
+    log_a_call(&mut group, "flipped");
+    wait_until_level(&mut group);
+    let sound = group.tail(NODES[0]).unwrap();
+    for (node, bit) in NODES.into_iter().zip(200..) {
+        let flip = Flip { back: 0, in_hash: false, bit };
+        group.post(node, Event::Intervene(KERNEL, Intervention::Flip(flip)));
+    }
+    group.wait_until("all notice", |group| NODES.map(|it| group.tail(it)) == [None, None, None]);
+    group.wait_until("all are mended", |group| NODES.iter().all(|&it| group.tail(it).is_some()));
+    wait_until_level(&mut group);
+    assert!(NODES.into_iter().all(|node| group.tail(node).unwrap().starts_with(&sound)));
 }
 
 #[test]

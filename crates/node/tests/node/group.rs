@@ -10,7 +10,7 @@ use crank_node::archive::{Checkpoint, Order, Recorded, Report};
 use crank_node::sizes::FRAME_BYTES_MAX;
 use crank_node::{
     Config, Effect, Event, Instant, Limits, Node, NodeId, Now, Operation, Placement, Remark,
-    ReplicaState, ReplicaStatus, Reply, Run, Shard, Ticket, Timing, Until,
+    ReplicaState, ReplicaStatus, Reply, Run, SavedLog, Shard, Ticket, Timing, Until,
 };
 
 pub const KERNEL: KernelId = KernelId(0);
@@ -35,6 +35,9 @@ pub struct Group {
     pub samples: BTreeMap<(u8, usize), Vec<u8>>,
     pub replies: Vec<Reply>,
     pub remarks: Vec<(NodeId, Remark)>,
+    pub disks: BTreeMap<NodeId, SavedLog>,
+    limits: Limits,
+    boots: u64,
     nodes: BTreeMap<NodeId, Node>,
     events: VecDeque<(NodeId, Event)>,
     sandbox: Sandbox,
@@ -61,25 +64,33 @@ impl Group {
             samples: BTreeMap::new(),
             replies: Vec::new(),
             remarks: Vec::new(),
+            disks: BTreeMap::new(),
+            limits,
+            boots: 0,
             nodes: BTreeMap::new(),
             events: VecDeque::new(),
             sandbox: Sandbox::new(Optimize::None).unwrap(),
             elapsed: Duration::ZERO,
             tickets: 0,
         };
-        for me in NODES {
-            let config = Config {
-                me,
-                boot: me.0,
-                placement: Placement::spread(&NODES, 1, 3),
-                shard: Shard::whole(),
-                timing: Timing::default(),
-                limits,
-            };
-            group.nodes.insert(me, Node::new(config, BTreeMap::new(), group.now()));
-        }
+        NODES.into_iter().for_each(|node| group.boot(node));
         group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
         group
+    }
+
+    /// Starts a node, or starts it again, with what its disk holds.
+    pub fn boot(&mut self, me: NodeId) {
+        self.boots += 1;
+        let config = Config {
+            me,
+            boot: self.boots,
+            placement: Placement::spread(&NODES, 1, 3),
+            shard: Shard::whole(),
+            timing: Timing::default(),
+            limits: self.limits,
+        };
+        let logs = self.disks.get(&me).map(|log| (KERNEL, log.clone())).into_iter().collect();
+        self.nodes.insert(me, Node::new(config, logs, self.now()));
     }
 
     pub fn status(&self, node: NodeId) -> ReplicaStatus {
@@ -164,7 +175,20 @@ impl Group {
                     self.post(to, Event::Message(node, message));
                 }
             }
-            Effect::Write(write) => self.post(node, Event::Written(write.id)),
+            // No log is ever cut.
+            Effect::Write(write) => {
+                let disk = self.disks.entry(node).or_default();
+                if let Some(first) = write.entries.first() {
+                    disk.entries.retain(|entry| entry.position.index < first.position.index);
+                }
+                disk.entries.extend(write.entries);
+                disk.label = Some(write.label);
+                self.post(node, Event::Written(write.id));
+            }
+            Effect::Read(_, index) => {
+                let entry = self.disks[&node].entries[index.0 as usize - 1].clone();
+                self.post(node, Event::Read(KERNEL, entry));
+            }
             Effect::Run(run) if self.slow == Some(node) => self.waiting.push((node, run)),
             Effect::Run(run) if self.frozen != Some(node) => {
                 self.post(node, Event::Ran(run.perform()));

@@ -1,12 +1,19 @@
-//! Single entries of the log in memory: finding one, and putting an intact copy in its place.
+//! The entries of the log in memory: reading them, and putting an intact copy in the place of a damaged one.
 
 use std::sync::Arc;
+
+use crank_kernel::BatchIndex;
 
 use super::Consensus;
 use super::roll::{self, Roll};
 use crate::{Entry, Position};
 
 impl Consensus {
+    /// The entries after one index and up to another, as of the last [`advance`](Self::advance).
+    pub fn entries(&self, after: BatchIndex, through: BatchIndex) -> impl Iterator<Item = &Entry> {
+        self.raw.store().after(after).take_while(move |entry| entry.position.index <= through)
+    }
+
     /// The entry at a position, as of the last [`advance`](Self::advance).
     pub fn entry(&self, at: Position) -> Option<&Entry> {
         self.raw.store().after(self.base()).find(|entry| entry.position == at)
