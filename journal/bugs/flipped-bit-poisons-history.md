@@ -29,10 +29,13 @@ replaces the entry, and with no peers it waits for good. It gives no wrong answe
 
 ## Test
 
-- `node`, `flips::`: every byte of a batch, at leader and follower, before and after it has run; a flipped hash; a replica with the right root and another history.
+- `node`, `flips::`: every byte of a batch, at leader and follower, before and after it has run; a flipped hash; a flip on a disk, and one in every
+  memory; a replica with the right root and another history.
 - `storage`, `archive`, `flips::`: the vote covers batches and hashes; a false summary is neither loaded nor taken from a peer.
 - `audit`, `a_tail_that_other_replicas_contradict_is_not_exported`.
 - The simulator's fault `flip`.
+
+Each of the named tests failed with the new checks taken out. The simulator's fault was run only with them in.
 
 ## Cost
 

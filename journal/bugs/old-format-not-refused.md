@@ -28,6 +28,8 @@ one that is copied by hand into another folder counts as damaged there, as anoth
 - `cluster`, `formats::`: what was recorded in this format is read exactly; what was recorded in format 1 is refused, and left byte for byte.
 - `node`, `messages::`; `storage`, `a_folder_of_a_later_format_is_refused_as_that_whatever_its_identity_looks_like`; the kernel's table of bad modules.
 
+The three tests of refusals failed with the checks taken out. The recorded history and the recorded messages each failed at a later change of format.
+
 ## Cost
 
 This build reads no data of earlier builds, works with none of their nodes and runs none of their modules, and there is no conversion. The format went from 1 to 2, the
