@@ -19,7 +19,7 @@ clients. A stranger at the door is also read 2 KiB at a turn (`http/meter.rs`), 
 ## Test
 
 `the_threads_that_read_peers_parse_nothing_that_a_stranger_sends`, which looks at which threads spend the time, since a test may not assert that heartbeats
-are punctual. It failed without the fix. `a_stranger_is_read_a_piece_at_a_turn_and_a_client_at_once` guards the turns.
+are punctual. Without the fix it waits in vain. `a_stranger_is_read_a_piece_at_a_turn_and_a_client_at_once` guards the turns.
 
 ## Cost
 

@@ -16,7 +16,7 @@ It reads the file for each application, also while it waits to join. If the file
 
 ## Test
 
-`a_node_whose_certificate_has_expired_shows_the_join_secret_that_it_has_now`. It failed with the secret read once.
+`a_node_whose_certificate_has_expired_shows_the_join_secret_that_it_has_now`. With the secret read once, no certificate came.
 
 ## Cost
 

@@ -20,6 +20,8 @@ this node's start, so it also covers a node that was paused or cut off. An answe
 That last rule alone was not enough: the stale node would keep the forged map, and pass on all its other facts. Nor was a wait at the start that gives up after a
 while, since the thief need only delay the others. Demanding a majority before any message passes would stop restarted kernels in every outage of the control plane.
 
+A member that calls on the seeds hears where others have moved only from a holder of the key.
+
 Two cases remain, in which no node that knows of the removal answers. They look to the node exactly like an outage in which nobody was removed, so no rule can both
 serve in the one and refuse in the other. security.md states them. It also states a third that was not touched: a seed with an empty disk believes any certified node.
 

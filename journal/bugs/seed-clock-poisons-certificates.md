@@ -17,7 +17,7 @@ seed's own is after its clock was mended.
 
 ## Test
 
-`a_node_keeps_its_certificate_rather_than_take_one_that_is_not_valid_yet`. It failed with the check taken out.
+`a_node_keeps_its_certificate_rather_than_take_one_that_is_not_valid_yet`. With the check taken out, the node never asked again.
 
 ## Cost
 

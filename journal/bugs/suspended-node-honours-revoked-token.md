@@ -14,14 +14,21 @@ It noticed an absence only by its steady clock, which stands still in a suspend.
 
 It goes by whichever clock says more, and asks again if it was stopped while it asked.
 
-A node that is **cut off** still goes by what it last heard. If it and a majority of a kernel are cut off from the control plane, nothing can mend that: they see the same as
-in an outage of the control plane, through which they must serve. If it is cut off alone, it changes nothing meanwhile. But what it admits in the last seconds of the cut, or in the first
-second afterwards, can still reach a kernel. That could be mended, by having a kernel's leader refuse a door that knows fewer revocations than it does. It has not been done.
+A node that is **cut off** cannot know what it has missed, so the kernels decide. Each call and command carries the last revocation that its door knew of, and a leader
+refuses one that lacks a revocation which the leader has known for five seconds (`node/src/revocations.rs`). That also covers what waited at the door until the cut
+ended. A token is looked at once more after its request has waited for its body or for the catalog.
+
+If a majority of a kernel is cut off from the control plane together with the door, no fix is possible. Those nodes see the same as in an outage of the control plane
+in which nothing was revoked, and there they must serve.
 
 ## Test
 
 `a_node_that_wakes_from_a_suspend_asks_what_was_revoked_before_it_judges_a_token`. It failed with only the steady clock.
+`a_leader_refuses_what_a_door_admitted_before_it_heard_of_an_old_revocation`. It failed with the leader's check taken out.
 
 ## Cost
 
 Each request reads one more clock and takes a shared lock. When the wall clock is set forward by two seconds or more, tokens wait for one round of questions.
+
+A forwarded operation has one more number. A door that lags a revocation by over five seconds has all its calls refused until it catches up, whatever their tokens. So has a call that
+waits at a door for that long across a revocation.

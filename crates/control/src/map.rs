@@ -126,6 +126,12 @@ impl Map {
         named.filter_map(|(name, (_, value))| Some((name, value.as_ref()?)))
     }
 
+    /// The version that last revoked anything.
+    pub fn last_revocation(&self) -> Version {
+        let revocations = self.notes.iter().filter(|(name, _)| name.starts_with(Self::REVOKED));
+        revocations.map(|(_, (version, _))| *version).max().unwrap_or_default()
+    }
+
     /// What would make these facts the next version.
     pub fn propose(&self, facts: Vec<Fact>) -> Delta {
         let next = Version(self.version.0 + 1);

@@ -10,6 +10,7 @@ use crate::beat::Beat;
 use crate::date::KernelTimes;
 use crate::lag::LagMeter;
 use crate::message::Body;
+use crate::revocations::Revocations;
 use crate::routes::Routes;
 use crate::step::StepId;
 use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally, Write, WriteId};
@@ -20,6 +21,7 @@ pub struct Context {
     pub random: Pcg64Mcg,
     pub routes: Routes,
     pub kernel_times: KernelTimes,
+    pub revocations: Revocations,
     pub disk_full: bool,
     pub draining: bool,
     pub effects: Vec<Effect>,
@@ -41,6 +43,7 @@ impl Context {
             random: rand_core::SeedableRng::seed_from_u64(config.boot ^ config.shard.index as u64),
             routes: Routes::new(&config),
             kernel_times: KernelTimes::default(),
+            revocations: Revocations::default(),
             config,
             now,
             disk_full: false,

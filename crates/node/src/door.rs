@@ -50,6 +50,7 @@ struct Pending {
     arrival: Arrival,
     /// Until it has one, no try can take effect. A read never has.
     date: Option<Date>,
+    revocation: u64,
     /// The latest try, while it is unanswered.
     sent: Option<Sent>,
     /// An earlier try went unanswered, so it may yet take effect.
@@ -151,6 +152,7 @@ impl Door {
             waiter,
             arrival,
             date: None,
+            revocation: cx.revocations.heeded(),
             operation: Arc::new(operation),
             deadline,
             sent: None,
@@ -312,8 +314,9 @@ impl Pending {
         if self.date.is_none() && matches!(*self.operation, Operation::Call(..)) {
             self.date = cx.kernel_times.date(cx, kernel, self.arrival);
         }
-        let (date, operation) = (self.date, Arc::clone(&self.operation));
-        cx.send(to, kernel, Body::Forward(Forward { slip, term, date, operation }));
+        let (date, revocation, operation) =
+            (self.date, self.revocation, Arc::clone(&self.operation));
+        cx.send(to, kernel, Body::Forward(Forward { slip, term, date, revocation, operation }));
     }
 
     /// A client's view, as a combined read.

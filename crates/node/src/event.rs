@@ -30,6 +30,8 @@ pub enum Event {
     /// A later process has taken a node's place, and the earlier one may still run. What the node has
     /// promised so far no longer counts. The driver must pass on nothing that the earlier one says from now on.
     PeerSuperseded(NodeId),
+    /// The door now refuses the tokens of all revocations up to this one. The numbers rise, alike on all nodes.
+    Revoked(u64),
     /// This [`Write`](crate::Write), and all before it, are on disk and synced.
     Written(WriteId),
     /// An entry was read back from the log.

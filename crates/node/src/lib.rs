@@ -25,6 +25,7 @@ mod placement;
 pub mod rejoin;
 mod remark;
 mod replica;
+mod revocations;
 mod routes;
 mod run;
 mod shard;

@@ -175,6 +175,8 @@ pub(crate) struct Forward {
     pub term: Option<u64>,
     /// A call or command without a date is not taken, and only asks the leader for the time.
     pub date: Option<Date>,
+    /// The last [revocation](crate::revocations) that the door knew of when it admitted the operation.
+    pub revocation: u64,
     pub operation: Arc<Operation>,
 }
 

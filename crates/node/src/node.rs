@@ -97,6 +97,7 @@ impl Node {
             Event::Read(kernel, entry) => {
                 self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
             }
+            Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
             Event::DiskFull(full) => self.cx.disk_full = full,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
             Event::Fetched { kernel, term, fetched } => {

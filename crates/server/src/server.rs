@@ -204,6 +204,7 @@ fn start(
     let control =
         Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
     tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
+    tokio::spawn(Arc::clone(&control).announce_revocations());
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
     let desk = Desk {
         me,

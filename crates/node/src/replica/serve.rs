@@ -77,6 +77,13 @@ impl Replica {
             {
                 Response::TooOld(time)
             }
+            (Some(term), Operation::Call(..) | Operation::Directive(_))
+                if term == self.register.term
+                    && cx.revocations.are_missed_by(forward.revocation, cx.now.steady) =>
+            {
+                let detail = "this node had not heard of a revocation; retry, or use another";
+                Response::Reply(Reply::Refused(Problem::new(Code::Unavailable, detail)))
+            }
             (Some(term), operation) if term == self.register.term => {
                 let Err(problem) = self.admit(cx, origin, forward.date, operation) else {
                     return;

@@ -5,4 +5,5 @@ mod group;
 mod messages;
 mod panics;
 mod progress;
+mod revocations;
 mod sizes;

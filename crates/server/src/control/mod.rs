@@ -83,6 +83,15 @@ impl Control {
         let _ = self.watch_kept().wait_for(|kept| kept.version() >= version).await;
     }
 
+    /// Tells the node of each revocation, once the guard heeds it.
+    pub async fn announce_revocations(self: Arc<Self>) {
+        let (mut maps, mut told) = (self.watch_kept(), Version::default());
+        while let Ok(map) = maps.wait_for(|map| map.last_revocation() > told).await {
+            told = map.last_revocation();
+            self.inbox.announce(|| Event::Revoked(told.0));
+        }
+    }
+
     /// Takes in news from the registry or a peer, and tells the node which kernels it concerns.
     pub fn learn(&self, delta: Delta) {
         self.map.send_if_modified(|map| {
@@ -119,6 +128,11 @@ impl Control {
                 let _amending = self.amending.lock().await;
                 if self.sync(deadline).await.map_err(Unamended::Refused)?.is_some() {
                     return Err(Unamended::Refused(unavailable("it is being set up")));
+                }
+                // The author's own token may be among the news.
+                let heeded = self.kept.borrow().last_revocation();
+                if self.map().last_revocation() > heeded {
+                    self.until_kept().await;
                 }
                 let map = self.map();
                 let facts = decide(&map).map_err(Unamended::Refused)?;

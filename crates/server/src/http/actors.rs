@@ -152,6 +152,8 @@ async fn grant(
     wish.check(pass)?;
     let vats = door.catalog.vats(&wish.actor.actor_type, came).await?;
     let kernel = door.kernel_of(&wish.actor, vats);
+    // The token may have been revoked while the body or the catalog was awaited.
+    pass.check()?;
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
     let reply = door.inbox.perform_for(arrival, kernel, wish.into_operation(pass), patience).await;
     door.metrics.reply(&reply, came.elapsed());

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use crank_control::{Fact, Map, Order, Policy};
-use crank_kernel::{KernelId, Problem};
+use crank_kernel::{Code, KernelId, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
 use serde::Deserialize;
@@ -19,6 +19,7 @@ use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{Author, Door, Shared};
 use crate::control::{Unamended, sightings};
+use crate::peer::is_removed;
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
 const EXPEL_SURVEYS: u32 = 4;
@@ -158,10 +159,12 @@ async fn expel(State(door): Shared, by: Author, node: Node) -> Answered {
             survey = sightings(&door.survey_all().await);
         }
     }
-    let map = door
-        .control
-        .amend_for(Some((&by, &format!("Expel({node:?})"))), |map| map.expel(node, &survey))
-        .await?;
+    // A seed that is lost already can still be shut out.
+    let seeds = seeds(&door).await;
+    let leaver = seeds.contains(&(node, true)).then_some(node);
+    let decide =
+        |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| map.expel(node, &survey));
+    let map = door.control.amend_for(Some((&by, &format!("Expel({node:?})"))), decide).await?;
     Ok(Json(json!({"version": map.version()})))
 }
 
@@ -211,9 +214,35 @@ async fn set_policy(State(door): Shared, by: Author, body: Body) -> Result<Json<
 }
 
 async fn obey(door: &Door, by: &Author, order: Order) -> Answered {
-    let map =
-        door.control.amend_for(Some((by, &format!("{order:?}"))), |map| order.facts(map)).await?;
+    let leaver = if let Order::Remove(node) = order { Some(node) } else { None };
+    let seeds = if leaver.is_some() { seeds(door).await } else { Vec::new() };
+    let leaver = leaver.filter(|node| seeds.iter().any(|(seed, _)| seed == node));
+    let decide = |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| order.facts(map));
+    let map = door.control.amend_for(Some((by, &format!("{order:?}"))), decide).await?;
     Ok(Json(json!({"version": map.version()})))
+}
+
+/// The seeds of a secure cluster, each with whether it has just shown the authority's key.
+async fn seeds(door: &Door) -> Vec<(NodeId, bool)> {
+    let Some(trust) = &door.trust else { return Vec::new() };
+    trust.witnesses().seeds(trust.is_issuer()).await
+}
+
+/// Fails if a seed leaves, and no other would be left to renew certificates.
+fn spare_last_issuer(
+    map: &Map,
+    leaver: Option<NodeId>,
+    seeds: &[(NodeId, bool)],
+) -> Result<(), Problem> {
+    let Some(node) = leaver else { return Ok(()) };
+    if seeds.iter().any(|&(seed, has_key)| has_key && seed != node && !is_removed(map, seed)) {
+        return Ok(());
+    }
+    let detail = format!(
+        "without node {node} no certificate would be renewed, since no other seed with the authority's \
+         key answers; start a node that has the key, and restart all nodes with it in --seeds"
+    );
+    Err(Problem::new(Code::Conflict, detail))
 }
 
 impl From<Unamended> for ApiError {

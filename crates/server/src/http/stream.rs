@@ -252,6 +252,16 @@ impl Stream {
                 Err(error) => self.answer(index, &Err(error)),
             }
         }
+        // The token may have been revoked while the catalog was awaited.
+        if let Err(refusal) = self.pass.check() {
+            let refusal = Err(refusal);
+            for errand in errands.drain(..) {
+                if let ReplyTo::Line(_, index, _) = errand.reply_to {
+                    self.places.give_back(self.heavy.remove(&index).unwrap_or(1));
+                    self.answer(index, &refusal);
+                }
+            }
+        }
         if !errands.is_empty() {
             self.unanswered += errands.len();
             self.door.inbox.submit(errands).await;

@@ -76,7 +76,7 @@ async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Valu
     }
     let at_ms = trust.witnesses().now_ms().await;
     by.check()?;
-    door.control.amend(|map| Ok(Vec::from_iter(revoked.fact(map, at_ms)))).await?;
+    door.control.amend(|map| by.check().map(|()| Vec::from_iter(revoked.fact(map, at_ms)))).await?;
     door.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
     Ok(Json(describe_revocation(&revoked, at_ms)))

@@ -74,7 +74,11 @@ pub async fn at(
         handshake::say(&mut stream, &Greeting::Knock(knock.clone())).await?;
         handshake::hear(&mut stream, RECEPTION_BYTES_MAX).await
     };
-    within(PATIENCE, exchange).await
+    match within(PATIENCE, exchange).await? {
+        // Whoever answers at a seed's address may be a node that was removed.
+        Reception::Noted(_) if trust.is_some() && !stream.is_issuers() => Ok(Reception::Again),
+        reception => Ok(reception),
+    }
 }
 
 /// The other side, once it has heard the knock and made up its mind.

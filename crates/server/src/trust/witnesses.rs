@@ -13,6 +13,7 @@ use std::time::Duration;
 use crank_control::{Delta, Map, Version};
 use crank_node::NodeId;
 use crank_trust::{Holder, now_ms};
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -118,6 +119,20 @@ impl Witnesses {
     /// The time by most of the clocks, so that one wrong clock dates no revocation.
     pub async fn now_ms(&self) -> u64 {
         self.consult(Duration::ZERO).await.time_ms(&self.map(), now_ms())
+    }
+
+    /// The seeds, each with whether it has just shown that it has the authority's key.
+    pub async fn seeds(&self, am_issuer: bool) -> Vec<(NodeId, bool)> {
+        let (map, deadline) = (self.map(), Instant::now() + PATIENCE);
+        let ask = async |seed| match seed == self.me {
+            true => (seed, am_issuer),
+            false => (
+                seed,
+                matches!(timeout_at(deadline, self.ask(&map, seed)).await, Ok(Some((true, _)))),
+            ),
+        };
+        let seeds = self.settings.seeds.iter().filter_map(|seed| map.node_at(seed));
+        join_all(seeds.map(ask).collect::<Vec<_>>()).await
     }
 
     /// Whether to hear the process at the other end of a connection, which has proved to be this peer.

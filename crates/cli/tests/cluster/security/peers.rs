@@ -211,3 +211,18 @@ fn a_node_whose_certificate_has_expired_shows_the_join_secret_that_it_has_now() 
     cluster.restart(&[1, 2, 3]).unwrap();
     cluster.wait_for("a new certificate", |cluster| cluster.get(4, "/healthz").ok()).unwrap();
 }
+
+#[test]
+fn the_last_seed_with_the_authoritys_key_is_not_removed() {
+    let mut cluster = start(6, &[]);
+    cluster.expect_to_end(&[1, 2]);
+    let remove = |nodes: &[&str]| {
+        let mut command = cluster.crank();
+        command.args(["nodes", "remove"]).args(nodes).env("CRANK_URL", &cluster.node(6).url);
+        command
+    };
+    assert!(remove(&["1", "2"]).status().unwrap().success());
+    for words in [&["3"][..], &["3", "--force"]] {
+        assert!(refusal_of(&mut remove(words)).contains("no certificate would be renewed"));
+    }
+}

@@ -1,0 +1,46 @@
+//! Keeps a door that was cut off from passing on what it admitted with a token that had been revoked.
+//!
+//! The node knows nothing of tokens. It is only told a number that rises with every revocation that its door
+//! heeds. A call carries the number from when it was admitted, and a leader refuses one whose number is below
+//! what the leader had some seconds ago. The client tries again, and is then judged anew.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Instant;
+
+/// Doors that are in touch hear of a revocation well within this, so their calls are not refused.
+const GRACE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Revocations {
+    heeded: u64,
+    demanded: u64,
+    /// Numbers that are demanded from a later moment on, earliest first. All came within one grace.
+    coming: VecDeque<(Instant, u64)>,
+}
+
+impl Revocations {
+    pub fn heed(&mut self, number: u64, now: Instant) {
+        self.advance(now);
+        self.heeded = number;
+        self.coming.push_back((now + GRACE, number));
+    }
+
+    /// What a call that is admitted now carries.
+    pub fn heeded(&self) -> u64 {
+        self.heeded
+    }
+
+    /// Whether a call that carries this number was admitted without a revocation that is no longer news.
+    pub fn are_missed_by(&mut self, number: u64, now: Instant) -> bool {
+        self.advance(now);
+        number < self.demanded
+    }
+
+    fn advance(&mut self, now: Instant) {
+        while let Some((_, number)) = self.coming.pop_front_if(|(due, _)| *due <= now) {
+            self.demanded = number;
+        }
+    }
+}
