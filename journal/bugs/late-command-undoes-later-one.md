@@ -24,7 +24,7 @@ Not covered: a later order that finds the map as it wants it logs nothing, and s
 
 `absences::a_command_that_waited_at_a_paused_node_is_not_carried_out`, `kernel/commands::a_command_that_was_held_up_is_refused_if_it_would_undo_a_later_one`,
 and the stories `delays::a_resume_that_is_held_up_does_not_lift_a_later_pause` and `delays::a_command_does_not_take_effect_after_its_node_has_given_up`.
-`judge/commands.rs` checks the same in every seed.
+`judge/commands.rs` checks the same in every seed. Each of the four failed with its rule switched off.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Only a release counts (`kernel/src/apps.rs`). Installs are also [dated](late-com
 
 ## Test
 
-`kernel/upgrades::a_late_copy_of_an_install_drops_no_other_module`.
+`kernel/upgrades::a_late_copy_of_an_install_drops_no_other_module`. It failed without the fix.
 
 ## Cost
 

@@ -28,6 +28,7 @@ Not covered: a freeze that neither clock of the machine shows, until the wall cl
 `absences::a_trade_that_waited_at_a_paused_node_does_not_settle_again`, the same for a suspended node, and
 `absences::an_intervention_that_a_paused_node_did_not_answer_is_not_carried_out`; the story
 `delays::a_repeat_that_waited_at_a_paused_node_has_no_second_effect`. The judge now counts from when an attempt was sent.
+With the age left out, all five ways of sending settled twice in both tests, and the story failed. The test of the intervention then did not end within 200 s.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Orders about the cluster map are directives too, since a node that had lost the 
 ## Test
 
 `kernel/commands::a_copy_of_a_resume_does_not_lift_a_later_pause`, `levers::a_command_that_is_repeated_with_its_key_does_not_undo_a_later_one`.
-The simulator's operator now repeats commands, and `judge/commands.rs` checks that each has one effect.
+The simulator's operator now repeats commands, and `judge/commands.rs` checks that each has one effect. Both tests failed with the key ignored.
 
 ## Cost
 

@@ -17,7 +17,7 @@ first install. A module that a later kernel finds unfit is still `refused`: it s
 
 ## Test
 
-`levers::new_rules_that_the_map_has_taken_are_not_called_refused`.
+`levers::new_rules_that_the_map_has_taken_are_not_called_refused`. It failed without the fix.
 
 ## Cost
 

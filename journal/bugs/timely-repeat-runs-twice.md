@@ -21,7 +21,7 @@ Keeping keys for longer was not enough alone: a clock that is fast by any amount
 ## Test
 
 The story `delays::a_repeat_at_the_end_of_the_window_has_no_second_effect_whatever_its_delay_and_its_nodes_clock`, and `keys::tests`. The judge now holds
-the cluster to the whole window, where it allowed a second run after a quarter.
+the cluster to the whole window, where it allowed a second run after a quarter. The story failed with dates from the wall clock, and with keys kept for one window.
 
 ## Cost
 

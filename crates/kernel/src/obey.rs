@@ -78,13 +78,16 @@ impl State {
     }
 
     fn would_undo(&self, command: &Command, other: &Command) -> bool {
-        use Command::{Activate, LimitVat, Pause, Resume, Revise, SetQuotas};
+        use Command::{Activate, LimitVat, Pause, Resolve, Resume, Revise, SetQuotas};
         match (command, other) {
             (Pause(vat), Resume(other)) | (Resume(vat), Pause(other)) => vat.id == other.id,
             (LimitVat(vat, limit), LimitVat(other, its)) => vat.id == other.id && limit != its,
             (SetQuotas(changes), SetQuotas(others)) => changes.contradicts(*others),
             (Activate { module }, Activate { module: other }) => {
                 module != other && !self.apps.are_of_different_apps(*module, *other)
+            }
+            (Resolve { incident, .. }, Resolve { incident: its, .. }) => {
+                incident == its && command != other
             }
             (Revise(revision), Revise(other)) => revision
                 .values

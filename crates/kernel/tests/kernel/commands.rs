@@ -1,8 +1,12 @@
 //! An operator's command takes effect once, and never after a later one that it would undo.
 
-use crank_kernel::{Code, Command, Directive, Input, Key, QuotaChanges, Revision, Vat, Versioned};
+use crank_kernel::{
+    Code, Command, Directive, Input, Invocation, Key, QuotaChanges, Remedy, Revision, Vat,
+    Versioned,
+};
+use probe_actors::Step::{Add, Call, Panic};
 
-use crate::cluster::{Cluster, actor};
+use crate::cluster::{Cluster, actor, encode};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::puppets::stage;
@@ -74,4 +78,21 @@ fn changes_of_different_quotas_both_stand() {
     assert_eq!(give(&mut cluster, &early), Fate::Done);
     let quotas = cluster.standing(0).quotas;
     assert_eq!((quotas.vat_backlog, quotas.window_messages), (7, 9));
+}
+
+#[test]
+fn a_remedy_that_was_held_up_is_not_added_to_a_later_one() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[Call(b.clone(), vec![Add(1)]), Panic]).stall();
+    let incident = cluster.incidents(0)[0].number;
+    let (actor, argument) = (actor(&format!("puppet/{b}")), encode(&[Add(-1)]));
+    let remedy = Remedy::Call(Invocation { actor, method: "perform".into(), argument });
+    let refund = |key| Command::Resolve { incident, key, remedy: remedy.clone() };
+    let early = given_now(&cluster, "early", refund(1));
+    cluster.time.0 += 1_000;
+    assert_eq!(cluster.direct(0, refund(2)), Fate::Done);
+    cluster.drain();
+    let fate = give(&mut cluster, &early);
+    cluster.drain();
+    assert_eq!((cluster.count(&b), fate.refusal().code), (0, Code::Overtaken));
 }

@@ -180,6 +180,7 @@ async fn adopt_rules(State(door): Shared, by: Author, body: Body) -> Answered {
     let NewRules { rules, note } = door.read_json(body).await?;
     // The map goes first. It refuses unless every node knows them, and then lets in none that does not.
     let require = |map: &Map| {
+        by.check()?;
         let policy = *map.policy();
         Order::Set(Policy { rules: rules.max(policy.rules), ..policy }).facts(map)
     };

@@ -75,7 +75,6 @@ async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Valu
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
     }
     let at_ms = trust.witnesses().now_ms().await;
-    by.check()?;
     door.control.amend(|map| by.check().map(|()| Vec::from_iter(revoked.fact(map, at_ms)))).await?;
     door.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
