@@ -23,7 +23,8 @@ in the same words if the kernel loses its majority meanwhile.
 ## Test
 
 `members::no_removal_is_accepted_where_a_kernel_has_lost_its_majority`, which was seen to fail without the fix. Among the control plane's scenarios,
-`no_series_of_expulsions_takes_a_majority_not_even_the_control_kernel_s` and `a_kernel_that_is_moving_keeps_its_majority_through_any_expulsions`.
+`no_series_of_expulsions_takes_a_majority_not_even_the_control_kernel_s` and `a_kernel_that_is_moving_keeps_its_majority_through_any_expulsions`,
+which fail without the check too.
 
 ## Cost
 

@@ -37,6 +37,8 @@ and `a_lost_disk_that_is_found_again_opens_a_shut_kernel_with_no_loss` guard wha
 
 Each rule has a test of its own: `a_new_disk_is_not_heard_until_there_is_a_record_of_it`, `news_of_an_incarnation_travels_ahead_of_the_next_frame`,
 `a_process_that_was_replaced_loses_its_connection_and_is_told_why` and `a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped`.
+All four were seen to fail with the rules taken out. A run by hand with five replicas, in which the old machine was only cut off, spent the same cash twice
+before the fix and not after it.
 The simulator and the model of recovery cannot express the fault: they have one process for each node, and none of the server's handshake.
 
 ## Cost

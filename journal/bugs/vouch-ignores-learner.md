@@ -19,7 +19,7 @@ is no longer wanted. The learner then leads as a caretaker until the voters have
 
 ## Test
 
-`after_a_vouch_what_only_a_learner_holds_is_kept` in `rejoin`, and the simulator's story `vouched_learner`.
+`after_a_vouch_what_only_a_learner_holds_is_kept` in `rejoin`, and the simulator's story `vouched_learner`. Both were seen to fail without the fix.
 
 ## Cost
 

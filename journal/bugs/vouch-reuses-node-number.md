@@ -17,7 +17,7 @@ replicas which it may hold stay in use. Should more than a thousand admissions b
 
 ## Test
 
-`a_node_that_joined_in_lost_batches_keeps_its_number_and_is_listed_again`, among the control plane's scenarios.
+`a_node_that_joined_in_lost_batches_keeps_its_number_and_is_listed_again`, among the control plane's scenarios. It was seen to fail without the skip.
 
 ## Cost
 
