@@ -12,7 +12,7 @@ The store was known by its path. Its owner was checked once, and any courier tha
 
 ## Fix
 
-The store has a random id, and the cluster map names it. Only a cluster whose latest map names none may claim a place. Every operation, in a folder or a
+The store has a random id, and the cluster map names it. Only a node that can get no map that names one may claim a place. Every operation, in a folder or a
 bucket, reads the id before and after (`storage/src/shared.rs`). The cluster's name would not do as an id, and nor would a note on each node's disk: a wiped node
 would claim the mount point in that name. A courier also reports a store that lacks a segment which it once had.
 
@@ -23,5 +23,5 @@ would claim the mount point in that name. A courier also reports a store that la
 
 ## Cost
 
-Each operation on the store takes two small reads more. A cluster begins to archive only once its control plane has been up. A store that is lost for good
+Each operation on the store takes two small reads more. A cluster begins to prune only once its control plane has been up. A store that is lost for good
 must be given the old id by hand. Formats: the store has a new file, `store-id`, and the map a new note, `store`.

@@ -13,8 +13,9 @@ use crank_storage::{
     StoreError, Tuning,
 };
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
 use tracing::Level;
 
 use crate::driver::Hands;
@@ -22,6 +23,9 @@ use crate::http::Door;
 use crate::{Settings, StartError, privacy};
 
 const ROUND: Duration = Duration::from_secs(1);
+
+/// How long a node whose map names no store waits for a later map, before it uses the place that it was given.
+const MAP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The map's note of the shared store's id.
 const STORE_NOTE: &str = "store";
@@ -52,6 +56,9 @@ pub struct Custody {
 
 /// A courier, and whether its last round failed.
 type Trip = (Box<Courier>, bool);
+
+/// Whether the store is ready to be written, once that has been tried.
+type Prepared = Option<Result<(), StoreError>>;
 
 impl Custody {
     /// The shared store is not asked anything yet: a node must start while that is down.
@@ -91,60 +98,72 @@ impl Custody {
     }
 }
 
+fn note_store(id: &str) -> Fact {
+    Fact::Note(STORE_NOTE.into(), Some(id.to_owned().into()))
+}
+
 fn store_id(map: &Map) -> Option<&str> {
     str::from_utf8(map.note(STORE_NOTE)?).ok()
 }
 
-/// Sees that the map names a store, and that this node expects that one. Only a cluster that has none yet
-/// may claim the place: to any other, an empty place means that its store is away.
-async fn agree_on_store(door: &Door, shared: &SharedStore) -> Result<(), StoreError> {
-    let failed = |error: crate::control::Unamended| StoreError::Failed(error.to_string());
-    let mut map = door.control.map();
-    if store_id(&map).is_none() {
-        // This copy may only be old.
-        map = door.control.amend(|_| Ok(Vec::new())).await.map_err(failed)?;
+/// Sees that the map names a store, and that this node expects that one. Says each time whether couriers may set out.
+///
+/// They do not wait for the control plane: history is safer in a store that is not agreed on than in none.
+async fn settle_store(door: Arc<Door>, shared: SharedStore, prepared: watch::Sender<Prepared>) {
+    loop {
+        if store_id(&door.control.map()).is_none() {
+            // This copy may only be old.
+            let _ = timeout(MAP_PATIENCE, door.control.amend(|_| Ok(Vec::new()))).await;
+        }
+        store_id(&door.control.map()).into_iter().for_each(|id| shared.expect(id));
+        let (held, place) = (Arc::clone(&door), shared.clone());
+        let found = spawn_blocking(move || prepare_store(&held.settings, &place));
+        let found = found.await.expect("a panic ends the process");
+        prepared.send_replace(Some(found.clone().map(drop)));
+        match found {
+            Ok(_) if shared.id().is_some() => return,
+            Ok(id) => {
+                let note = |map: &Map| {
+                    Ok(store_id(map).is_none().then(|| note_store(&id)).into_iter().collect())
+                };
+                if door.control.amend(note).await.is_ok() {
+                    continue;
+                }
+            }
+            Err(_) => {}
+        }
+        sleep(ROUND).await;
     }
-    if store_id(&map).is_none() {
-        let (shared, location) = (shared.clone(), door.settings.archiving.store.clone());
-        let claim = move || {
-            location.map(ObjectStore::create).transpose()?;
-            shared.claim()
-        };
-        let id = spawn_blocking(claim).await.expect("a panic ends the process")?;
-        let fact = Fact::Note(STORE_NOTE.into(), Some(id.into()));
-        let note =
-            |map: &Map| Ok(store_id(map).is_none().then(|| fact.clone()).into_iter().collect());
-        map = door.control.amend(note).await.map_err(failed)?;
-    }
-    store_id(&map).into_iter().for_each(|id| shared.expect(id));
-    Ok(())
 }
 
-/// Makes the store ready for this node's couriers. A secure node writes to no folder that is open to all.
-async fn prepare_store(door: &Door, shared: &SharedStore) -> Result<(), StoreError> {
-    agree_on_store(door, shared).await?;
-    let Settings { archiving, security, .. } = &door.settings;
-    let is_open = |location: &String| security.join_secret.is_some() && !location.contains("://");
-    let Some(folder) = archiving.store.clone().filter(is_open) else { return Ok(()) };
-    let shared = shared.clone();
-    // It must be the store that is closed, and not its mount point.
-    let close = move || shared.confirm().and_then(|()| Ok(privacy::close_shared(folder.as_ref())?));
-    spawn_blocking(close).await.expect("a panic ends the process")
+/// Makes the store ready for this node to write to, and returns its id. Only a node that knows of no store may
+/// claim the place: to any other, an empty place means that its store is away.
+fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, StoreError> {
+    let location = settings.archiving.store.as_ref().expect("it has a store");
+    let id = match shared.id() {
+        Some(id) => id.to_owned(),
+        None => ObjectStore::create(location).and_then(|_| shared.claim())?,
+    };
+    if settings.security.join_secret.is_some() && !location.contains("://") {
+        // It must be the store that is closed, and not its mount point.
+        shared.confirm()?;
+        privacy::close_shared(location.as_ref())?;
+    }
+    Ok(id)
 }
 
 /// Sends a courier on a round for each replica here, every second, unless it is still on the last.
 pub async fn carry_history(door: Arc<Door>, hands: Arc<Hands>) {
+    let Some(shared) = door.custody.shared.clone() else { return };
+    let (settled, prepared) = watch::channel(None);
+    tokio::spawn(settle_store(Arc::clone(&door), shared, settled));
     let mut trips = BTreeMap::<KernelId, JoinHandle<Trip>>::new();
-    let mut prepared = None;
-    while let Some(shared) = &door.custody.shared {
-        tokio::time::sleep(ROUND).await;
+    loop {
+        sleep(ROUND).await;
+        let Some(prepared) = prepared.borrow().clone() else { continue };
         // What a halted replica holds may be wrong, and one that is loading has nothing new.
         let mut replicas = door.inbox.status().await;
         replicas.retain(|replica| replica.answers);
-        if !replicas.is_empty() && prepared != Some(Ok(())) {
-            prepared = Some(prepare_store(&door, shared).await);
-        }
-        let Some(prepared) = &prepared else { continue };
         trips.retain(|&kernel, trip| {
             !trip.is_finished() || replicas.iter().any(|it| it.kernel == kernel)
         });

@@ -42,6 +42,8 @@ pub struct Courier {
     store: Arc<dyn Store>,
     /// The store holds our history up to this batch, which has this digest. None until it is asked.
     stored: Option<(BatchIndex, Hash)>,
+    /// Whether the store was known by its id when that was found. If not, it may be the wrong place.
+    is_identified: bool,
     /// So many of the latest batches stay on this disk.
     local_batches: u64,
     /// The segments that are due to be deleted, and whose copies in the store were read back in the last round.
@@ -100,6 +102,7 @@ impl Courier {
             store: shared.kernel(kernel),
             shared,
             stored: None,
+            is_identified: false,
             local_batches,
             compared: Vec::new(),
             unmatched: BTreeSet::new(),
@@ -112,6 +115,10 @@ impl Courier {
 
     /// The store holds every batch up to this one, as this replica has it.
     pub fn stored(&self) -> BatchIndex {
+        if self.is_identified { self.reached() } else { BatchIndex(0) }
+    }
+
+    fn reached(&self) -> BatchIndex {
         self.stored.unwrap_or_default().0
     }
 
@@ -129,6 +136,10 @@ impl Courier {
     /// Does what there is to do, or some of it. `tail` gives the batches since the kept checkpoint.
     pub fn round(&mut self, leads: bool, tail: impl FnOnce() -> Vec<Recorded>) -> Result<()> {
         self.compared.clear();
+        if !self.is_identified && self.shared.id().is_some() {
+            let anew = Self::new(&self.local, self.shared.clone(), self.local_batches);
+            *self = Self { is_identified: true, ..anew };
+        }
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
         let (spares, spans) = self.local.spans(kept.checkpoint.batch)?;
@@ -158,7 +169,7 @@ impl Courier {
             self.unmatched.clear();
         }
         for _ in 0..SEGMENTS_A_ROUND {
-            let next = self.stored().next();
+            let next = self.reached().next();
             let has_moved = match spans.iter().find(|span| span.first == next) {
                 Some(&span) => self.deliver(span, leads)?,
                 None => next <= kept.checkpoint.batch && self.skip_gap(spans, kept)?,
@@ -167,7 +178,7 @@ impl Courier {
                 break;
             }
         }
-        if self.stored() == kept.checkpoint.batch {
+        if self.reached() == kept.checkpoint.batch {
             self.is_carrying = false;
             if self.still >= TAIL_ROUNDS {
                 self.still = 0;
@@ -211,7 +222,7 @@ impl Courier {
     /// Passes over batches that are not on this disk, to the nearest point at which we can compare, if
     /// the store has no gap up to there. Says whether it did.
     fn skip_gap(&mut self, spans: &[Span], kept: &Manifest) -> Result<bool> {
-        let (gap, once_stored) = (self.stored().next(), self.local.stored()?);
+        let (gap, once_stored) = (self.reached().next(), self.local.stored()?);
         let mut next = gap;
         for theirs in reader::spans(&*self.store)? {
             if theirs.first != next {
@@ -280,7 +291,7 @@ impl Courier {
 
     /// Fails if another segment overlaps this one. Readers go by names, and would mix the two histories.
     fn check_unforked(&self, span: Span) -> Result<()> {
-        let stored = self.stored();
+        let stored = self.reached();
         // This sorts before every segment that begins where the span does.
         let before = Span { first: span.first, last: BatchIndex(0) }.name();
         let later = self.store.list_after(segment::FOLDER, &before)?;
@@ -297,7 +308,7 @@ impl Courier {
         let Ok(manifest) = Manifest::decode(self.kernel, &file) else { return Ok(()) };
         // Another replica may have sent the last one.
         if manifest.pieces().any(|id| !self.pieces.contains(&id))
-            && let Some(last) = self.store.get(&landmark::name(self.stored()))?
+            && let Some(last) = self.store.get(&landmark::name(self.reached()))?
             && let Ok(last) = Manifest::decode(self.kernel, &last)
         {
             self.pieces.extend(last.pieces());
@@ -315,7 +326,7 @@ impl Courier {
     }
 
     fn deliver_tail(&mut self, batches: Vec<Recorded>) -> Result<()> {
-        let next = self.stored().next();
+        let next = self.reached().next();
         let Some(ours) = self.local.tail(&batches)?.filter(|it| it.span().first == next) else {
             return Ok(());
         };

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! A path or a URL may lead elsewhere at any moment. So the cluster agrees once on the store's id, and every
-//! operation reads that id before it begins and after it ends.
+//! operation reads that id before it begins and after it ends. A node that has not heard the id yet writes to the
+//! place that it was given, but relies on nothing there.
 
 use std::sync::{Arc, OnceLock};
 
@@ -92,9 +93,9 @@ impl SharedStore {
         self.id.get().map(String::as_str)
     }
 
-    /// Fails unless history may be written here: the cluster has agreed on a store, and this is that one.
+    /// Fails unless history may be written here: this is the store that the cluster has agreed on or, until this
+    /// node knows of one, a place that is claimed in the cluster's name.
     pub fn confirm(&self) -> Result<(), StoreError> {
-        self.id().ok_or(StoreError::Failed("the cluster has not yet agreed on it".into()))?;
         self.check()?;
         self.name_owner()
     }

@@ -254,3 +254,19 @@ fn keys_and_receipts_tell_a_true_history_from_another() {
         (1, &json!(false), &json!(1))
     );
 }
+
+#[test]
+fn a_node_archives_though_it_has_never_reached_the_control_plane_with_its_store() {
+    let mut cluster = setup(3, 1).shape(3, 3, 1).flags(CALM).start().unwrap();
+    let kernels = cluster.wait_until_serving().unwrap().kernels;
+    let (node, store) = (kernels[1].replicas[0].node, path(&cluster, "store"));
+    cluster.kill(&cluster.all()).unwrap();
+    cluster.set_flag(node, "--archive", &store).unwrap();
+    cluster.restart(&[node]).unwrap();
+    let has_batches = |_: &Cluster| {
+        let tail = fs::read(format!("{store}/kernels/1/tail")).ok()?;
+        let segments = Path::new(&store).join("kernels/1/history").exists();
+        (segments || tail.starts_with(b"CWHS")).then_some(())
+    };
+    cluster.wait_for("the store to have the node's batches", has_batches).unwrap();
+}

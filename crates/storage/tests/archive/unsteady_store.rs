@@ -150,3 +150,25 @@ fn a_quiet_kernel_s_tail_is_sent_again_if_it_is_damaged_lost_or_old() {
     store.put("tail", old).unwrap();
     assert_eq!(lead(&mut depot, 0, 15, 11), Some(11));
 }
+
+#[test]
+fn a_place_that_is_not_agreed_on_is_written_but_not_relied_on() {
+    for is_the_store in [true, false] {
+        let (mut depot, place) = (Depot::new(1), Arc::new(MemoryStore::default()));
+        depot.shared = SharedStore::new(place.clone(), "ours".into(), settings(1));
+        let id = depot.shared.claim().unwrap();
+        depot.couriers[0] = depot.courier(0);
+        depot.keep_until(40);
+        depot.round(0, true).unwrap();
+        assert_eq!(
+            (depot.stored("history").len(), depot.group.files(0, "history").len()),
+            (10, 10)
+        );
+        assert_eq!(depot.couriers[0].stored(), BatchIndex(0));
+
+        depot.shared.expect(if is_the_store { &id } else { "another" });
+        assert_eq!(depot.round(0, true).is_ok(), is_the_store);
+        assert_eq!(depot.group.files(0, "history").len(), if is_the_store { 2 } else { 10 });
+        assert_eq!(depot.couriers[0].stored().0, if is_the_store { 40 } else { 0 });
+    }
+}
