@@ -7,6 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{BatchIndex, Kernel, KernelId};
+use crank_storage::Summary;
+use crank_storage::checkpoint::Manifest;
+use crank_storage::segment::Segment;
 
 use crate::receipts::Checklist;
 use crate::streams::{Ledger, Page};
@@ -112,20 +115,26 @@ impl Auditor<'_> {
         }
     }
 
-    /// Reads the files of a kernel that its replay had no need of.
+    /// Checks what a kernel's replay had no need of.
     fn check_the_rest(
         &self,
         run: &Leg,
         restored: &BTreeSet<(KernelId, BatchIndex)>,
     ) -> Result<(), Finding> {
         let (kernel, outline) = (run.kernel, self.history.outline(run.kernel)?);
-        for &span in outline.spans.iter().filter(|it| it.last <= run.from || it.first > run.until) {
+        // No hash covers the summaries, and a restore or an export would go on from a false one.
+        let mut summary = Summary::default();
+        for &span in &outline.spans {
             let segment = self.history.segment(kernel, span)?;
+            let follows = segment.follow(&mut summary);
+            follows.map_err(|damage| Finding::in_file(kernel, span.last, &span.name(), damage))?;
             if outline.checkpoints.contains(&span.last) {
-                let root = self.history.manifest(kernel, span.last)?.checkpoint.root;
-                if segment.root().is_some_and(|theirs| theirs != root) {
-                    return Err(foreign(kernel, span.last));
-                }
+                check_belongs(
+                    kernel,
+                    &self.history.manifest(kernel, span.last)?,
+                    &segment,
+                    &summary,
+                )?;
             }
         }
         let mut seen = BTreeSet::new();
@@ -177,6 +186,18 @@ impl Replay<'_> {
         let (hash, deliveries) = (cursor.kernel.hash(), cursor.kernel.deliveries());
         Ok(Some(Replayed { kernel, batch: until, hash, deliveries, from }))
     }
+}
+
+/// Fails unless a checkpoint is of the history that ends with this segment, and has this summary.
+pub(crate) fn check_belongs(
+    kernel: KernelId,
+    manifest: &Manifest,
+    segment: &Segment,
+    summary: &Summary,
+) -> Result<(), Finding> {
+    let has_root = segment.root().is_none_or(|root| root == manifest.checkpoint.root);
+    let belongs = has_root && manifest.summary == *summary;
+    if belongs { Ok(()) } else { Err(foreign(kernel, summary.batch)) }
 }
 
 fn foreign(kernel: KernelId, batch: BatchIndex) -> Finding {

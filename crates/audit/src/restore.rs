@@ -1,17 +1,33 @@
 //! Turns an export back into archives, for a new cluster to go on from.
 //!
-//! An export's cut is consistent, so the kernels at its end are a state that the cluster could have been
-//! in: as after a power cut, messages are on their way and tasks wait for them. Nothing needs mending.
-//! Each replica runs the last stretch itself, and so has a checkpoint at the very end.
+//! An export's cut is consistent, so the kernels at its end are as after a power cut: messages are on their way and
+//! tasks wait for them. Each replica runs the last stretch itself, and then the [`Sequel`], and so has a checkpoint
+//! at the very end. The history goes straight to the shared store if there is one, since it may not fit on a disk.
 
 use std::sync::Arc;
 
-use crank_kernel::{Batch, BatchIndex, Hash, KernelId};
-use crank_node::archive::{Order, Report};
+use crank_kernel::{Batch, BatchIndex, Hash, Kernel, KernelId};
+use crank_node::archive::{Order, Recorded, Report};
 use crank_storage::checkpoint::MANIFEST;
-use crank_storage::{Archive, ArchiveError, Moment, Store, StoreError};
+use crank_storage::segment::Segment;
+use crank_storage::{Archive, ArchiveError, Moment, Store, StoreError, Summary};
 
-use crate::{Export, Finding};
+use crate::index::INDEX;
+use crate::replay::check_belongs;
+use crate::{Export, Finding, Sequel};
+
+/// A kernel at the end of an export, and the archive that keeps it.
+pub struct Restored {
+    id: KernelId,
+    kernel: Box<Kernel>,
+    archive: Archive,
+}
+
+/// How far the shared store has taken the history. Once it has failed, the rest stays on the disk.
+#[derive(Default)]
+struct Deposits {
+    through: BatchIndex,
+}
 
 /// Why an archive could not be restored. It may be tried again on the same store.
 #[derive(Debug, thiserror::Error)]
@@ -33,31 +49,41 @@ impl Export {
         self.index.hash_of_cut()
     }
 
-    /// Fills a kernel's store with its whole history, and has a fresh archive on that store keep a
-    /// checkpoint at the end. Says where that is.
+    /// Has a fresh archive on a kernel's store keep the whole history, and a checkpoint at the end.
     pub fn restore_into(
         &self,
         id: KernelId,
         store: &Arc<dyn Store>,
         mut archive: Archive,
-    ) -> Result<Moment, RestoreError> {
+    ) -> Result<Restored, RestoreError> {
         let from = self.checkpoints(id).last().copied().unwrap_or_default();
         let (copied, run): (Vec<_>, Vec<_>) =
             self.spans(id).into_iter().partition(|it| it.last <= from);
-        for span in copied {
-            store.put(&span.name(), self.segment(id, span)?.encode())?;
-        }
-        let mut moment = Moment::default();
+        let (mut summary, mut deposits) = (Summary::default(), Deposits::default());
+        let read = |span, summary: &mut Summary| {
+            let segment = self.segment(id, span)?;
+            let false_one = |damage| Finding::in_file(id, span.last, &span.name(), damage);
+            segment.follow(summary).map_err(false_one).map(|()| segment)
+        };
         store.delete(MANIFEST)?;
-        if from > BatchIndex(0) {
-            let manifest = self.manifest(id, from)?;
-            for piece in manifest.pieces() {
-                let file = self.piece(id, piece)?.filter(|file| piece.names(file));
-                store
-                    .put(&piece.name(), file.ok_or_else(|| Finding::in_piece(id, from, piece))?)?;
+        for span in copied {
+            let segment = read(span, &mut summary)?;
+            if deposits.add(&archive, &segment) {
+                // An earlier try may have left it.
+                store.delete(&span.name())?;
+            } else {
+                store.put(&span.name(), segment.encode())?;
             }
-            store.put(MANIFEST, manifest.encode())?;
-            moment = manifest.summary.moment();
+            if span.last == from {
+                let manifest = self.manifest(id, from)?;
+                check_belongs(id, &manifest, &segment, &summary)?;
+                for piece in manifest.pieces() {
+                    let file = self.piece(id, piece)?.filter(|file| piece.names(file));
+                    let file = file.ok_or_else(|| Finding::in_piece(id, from, piece))?;
+                    store.put(&piece.name(), file)?;
+                }
+                store.put(MANIFEST, manifest.encode())?;
+            }
         }
 
         let reports = archive.handle(Order::Load { at_least: from })?.reports;
@@ -66,32 +92,64 @@ impl Export {
             _ => None,
         });
         let unloadable = || Finding::in_checkpoint(id, from, "it cannot be loaded");
-        let mut kernel = loaded.filter(|kernel| kernel.batch() == from).ok_or_else(unloadable)?;
+        let kernel = loaded.filter(|kernel| kernel.batch() == from).ok_or_else(unloadable)?;
+        archive.handle(Order::Stored { through: deposits.through, compared: Vec::new() })?;
+        let mut restored = Restored { id, kernel, archive };
         for span in run {
-            let segment = self.segment(id, span)?;
-            let finding = |batch, error: String| Finding::in_file(id, batch, &span.name(), error);
-            let batches = segment.batches().map_err(|damage| finding(span.first, damage.0))?;
-            for recorded in &batches {
-                let outputs = Batch::decode(&recorded.batch).and_then(|batch| kernel.run(&batch));
-                let outputs =
-                    outputs.map_err(|fault| finding(recorded.index, fault.to_string()))?;
-                if outputs.hash != recorded.hash {
-                    return Err(
-                        finding(recorded.index, "running it gives another hash".into()).into()
-                    );
-                }
-                moment = (outputs.pressure.era, outputs.batch);
-            }
-            archive.handle(Order::Seal { delta: kernel.checkpoint(), batches })?;
-            let reports = archive.handle(Order::Keep(span.last))?.reports;
-            if !reports.iter().any(|report| matches!(report, Report::Kept(_))) {
-                return Err(StoreError::Full.into());
-            }
-            // The old cluster's signatures are worth more than this one replica's.
-            if segment.root().is_some() {
+            let segment = read(span, &mut summary)?;
+            restored.run(&segment)?;
+            if deposits.add(&restored.archive, &segment) {
+                restored.archive.leave_to_store(span)?;
+            } else if segment.root().is_some() {
+                // The old cluster's signatures are worth more than this one replica's.
                 store.put(&span.name(), segment.encode())?;
             }
         }
-        Ok(moment)
+        if summary.digest != self.listing(id).digest.0 {
+            let error = "the history has another digest";
+            return Err(self.listing(id).finding(summary.batch, INDEX, error).into());
+        }
+        Ok(restored)
+    }
+}
+
+impl Restored {
+    /// Runs and keeps the new cluster's first batch. Says where the kernel then stands.
+    pub fn begin(mut self, sequel: &Sequel) -> Result<Moment, RestoreError> {
+        let (batch, index) = (sequel.batch_for(&self.kernel), self.kernel.batch().next());
+        let outputs = self.kernel.run(&batch).map_err(ArchiveError::Machine)?;
+        self.keep(vec![Recorded { index, batch: batch.encode(), hash: outputs.hash }])?;
+        Ok((outputs.pressure.era, index))
+    }
+
+    fn run(&mut self, segment: &Segment) -> Result<(), RestoreError> {
+        let (id, span) = (self.id, segment.span());
+        let finding = |batch, error: String| Finding::in_file(id, batch, &span.name(), error);
+        let batches = segment.batches().map_err(|damage| finding(span.first, damage.0))?;
+        for Recorded { index, batch, hash } in &batches {
+            let outputs = Batch::decode(batch).and_then(|batch| self.kernel.run(&batch));
+            if outputs.map_err(|fault| finding(*index, fault.to_string()))?.hash != *hash {
+                return Err(finding(*index, "running it gives another hash".into()).into());
+            }
+        }
+        self.keep(batches)
+    }
+
+    fn keep(&mut self, batches: Vec<Recorded>) -> Result<(), RestoreError> {
+        self.archive.handle(Order::Seal { delta: self.kernel.checkpoint(), batches })?;
+        let reports = self.archive.handle(Order::Keep(self.kernel.batch()))?.reports;
+        let is_kept = reports.iter().any(|report| matches!(report, Report::Kept(_)));
+        if is_kept { Ok(()) } else { Err(StoreError::Full.into()) }
+    }
+}
+
+impl Deposits {
+    /// Says whether the store now has this segment, and all before it.
+    fn add(&mut self, archive: &Archive, segment: &Segment) -> bool {
+        let span = segment.span();
+        if span.first == self.through.next() && archive.deposit(segment) {
+            self.through = span.last;
+        }
+        self.through == span.last
     }
 }

@@ -19,7 +19,11 @@ pub(crate) fn shortfalls(
         let (kernel, end) = (source.kernel, source.end());
         format!("the tail of kernel {kernel} is damaged or missing, with any batches after {end}")
     });
-    let mut shortfalls: Vec<_> = damaged.collect();
+    let leaderless = sources.iter().filter(|source| source.may_be_behind()).map(|source| {
+        let (kernel, end) = (source.kernel, source.end());
+        format!("no replica of kernel {kernel} hears a leader, so there may be batches after {end}")
+    });
+    let mut shortfalls: Vec<_> = damaged.chain(leaderless).collect();
     let Some(lag_max_ms) = lag_max_ms else { return Ok(shortfalls) };
     for (source, kept) in sources.iter().zip(cut).filter(|(it, kept)| kept.batch < it.end()) {
         let (kernel, first, last) = (source.kernel, kept.batch.next(), source.end());

@@ -140,6 +140,11 @@ impl<'a> Source<'a> {
         &self.inventories[0].1.settings
     }
 
+    /// Whether no replica could make sure that it has every answer.
+    pub fn may_be_behind(&self) -> bool {
+        self.inventories.iter().all(|(_, inventory)| inventory.may_be_behind)
+    }
+
     /// The last batch that any replica knows to be history.
     pub fn end(&self) -> BatchIndex {
         self.end

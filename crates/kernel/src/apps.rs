@@ -185,6 +185,11 @@ impl Apps {
         active.map(|kept| (kept.app().into(), kept.release())).collect()
     }
 
+    /// The file of a module that is kept.
+    pub fn file(&self, module: Hash) -> Result<Option<&[u8]>, Fault> {
+        self.modules.get(&module).map(|file| Ok(&file.read()?[..])).transpose()
+    }
+
     /// A module's app, if that has more than one module to choose from.
     pub fn contested_app(&self, module: Hash) -> Option<&str> {
         self.find(module).ok().map(Kept::app).filter(|app| self.of_app(app).count() > 1)

@@ -130,6 +130,11 @@ pub enum Command {
     },
     /// Write to the registry, if it is still at the version that this starts from.
     Revise(Revision),
+    /// A new cluster goes on from an export here. The old one may have run other batches after the last.
+    Restored {
+        /// Tells this future from any other.
+        mark: u32,
+    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

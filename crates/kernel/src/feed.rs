@@ -21,7 +21,7 @@ use crate::{BatchIndex, Code, Era, Event, Fault, Problem, Time};
 /// A page takes no further event once it is this large. The kernel waits while one is copied.
 const PAGE_BYTES_MAX: u64 = 256 << 10;
 
-/// The place just after one event. It prints and parses as `number`, or `number.era` after a reopening.
+/// The place just after one event. It prints and parses as `number`, or `number.era` after a reopening or a restore.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// How many events the kernel had emitted.
@@ -72,6 +72,8 @@ struct Extent {
     weight: u64,
     /// The first event of each era that has any.
     eras: Vec<Cursor>,
+    /// What the last restore has added to the kernel's era, in the cursors of the events after it.
+    shift: u32,
 }
 
 /// Invariant: the keys of `events` are consecutive, and end with `extent.last`.
@@ -88,6 +90,7 @@ impl Feed {
     }
 
     pub fn publish(&mut self, events: &[Event], (era, batch, time): (Era, BatchIndex, Time)) {
+        let era = self.shifted(era);
         let (extent, mut scratch) = (&mut *self.extent, Vec::new());
         for event in events {
             extent.last += 1;
@@ -104,6 +107,15 @@ impl Feed {
         }
     }
 
+    /// Gives later events cursors that no other future of this history gives.
+    pub fn shift_eras(&mut self, by: u32) {
+        self.extent.shift = by;
+    }
+
+    fn shifted(&self, era: Era) -> Era {
+        Era(era.0.wrapping_add(self.extent.shift))
+    }
+
     /// The next events, or why they cannot be had.
     pub fn page(&self, since: Since, era: Era) -> Result<Result<FeedPage, Problem>, Fault> {
         let (forgotten, end) = (self.forgotten(), self.cursor(self.extent.last));
@@ -112,7 +124,7 @@ impl Feed {
             Since::Now => end,
             Since::After(cursor) => cursor,
         };
-        if let Some(problem) = self.objection(after, era) {
+        if let Some(problem) = self.objection(after, self.shifted(era)) {
             return Ok(Err(problem));
         }
         let (mut events, mut bytes) = (Vec::new(), 0);
@@ -133,8 +145,8 @@ impl Feed {
 
     fn objection(&self, after: Cursor, era: Era) -> Option<Problem> {
         let exists = after.number <= self.extent.last && after == self.cursor(after.number);
-        let (code, detail) = if !exists && after.era < era {
-            (Code::CursorExpired, "is of batches that were given up when this kernel was reopened")
+        let (code, detail) = if !exists && after.era != era && era != Era(0) {
+            (Code::CursorExpired, "is of batches that were given up in a reopening or a restore")
         } else if !exists {
             return Some(Problem::new(Code::BadCursor, format!("{after} is not of this kernel")));
         } else if after.number < self.forgotten() {

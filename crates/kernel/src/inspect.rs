@@ -6,7 +6,8 @@ use crank_abi::VatId;
 use crate::actors::{ActorName, Place};
 use crate::shape::bare;
 use crate::{
-    ActorId, Alarm, Fault, Finished, Kernel, KernelId, NAME_BYTES_MAX, RequestId, StreamPosition,
+    ActorId, Alarm, Fault, Finished, Hash, Kernel, KernelId, NAME_BYTES_MAX, RequestId,
+    StreamPosition, Version,
 };
 
 /// All that an actor has stored.
@@ -51,6 +52,16 @@ impl Kernel {
     /// The outcome that an operator gave to a stalled request, while the logbook remembers it.
     pub fn decision_on(&self, request: RequestId) -> Option<&Finished> {
         self.state.logbook.decision_on(request).map(|decision| &decision.finished)
+    }
+
+    /// The modules that it keeps.
+    pub fn versions(&self) -> Vec<Version> {
+        self.state.apps.versions(&self.state.tasks)
+    }
+
+    /// The file of one of those.
+    pub fn module(&self, module: Hash) -> Result<Option<Bytes>, Fault> {
+        Ok(self.state.apps.file(module)?.map(Bytes::copy_from_slice))
     }
 
     /// Where its streams stand. Those that were never used are left out.

@@ -111,6 +111,10 @@ impl State {
         match command {
             // These are the cluster's own business, or too large for the logbook.
             Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
+            Command::Restored { mark } => {
+                self.feed.shift_eras(*mark);
+                return Ok(());
+            }
             Command::Revise(revision) if note.is_empty() => {
                 return Ok(self.registry.revise(revision)?);
             }

@@ -63,17 +63,12 @@ type Prepared = Option<Result<(), StoreError>>;
 impl Custody {
     /// The shared store is not asked anything yet: a node must start while that is down.
     pub fn open(settings: &Settings, node: NodeId, map: &Map) -> Result<Self, StartError> {
-        let Archiving { store, signing_key, .. } = &settings.archiving;
-        let key = signing_key.clone().unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
+        let key = settings.archiving.signing_key.clone();
+        let key = key.unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
         let signer = Signer::from_file(node, &key).map_err(|error| {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
-        let store =
-            store.clone().map(ObjectStore::on_demand).transpose().map_err(StartError::storage)?;
-        let (cluster, kernels) = (map.charter().to_string(), &settings.kernel);
-        let shared = store.map(|store| SharedStore::new(store, cluster, kernels.clone()));
-        shared.iter().zip(store_id(map)).for_each(|(shared, id)| shared.expect(id));
-        Ok(Self { node, signer, shared })
+        Ok(Self { node, signer, shared: shared_store(settings, map)? })
     }
 
     /// A kernel's archive, and a reader of it.
@@ -87,6 +82,12 @@ impl Custody {
         }
     }
 
+    /// The same, but without the shared store unless the map names it and it is ready to be written.
+    pub fn with_certain_store(&self, settings: &Settings) -> Self {
+        let is_ready = |it: &SharedStore| it.id().is_some() && prepare_store(settings, it).is_ok();
+        Self { shared: self.shared.clone().filter(is_ready), ..self.clone() }
+    }
+
     /// Whether history is also kept off this node's disk.
     pub fn has_shared_store(&self) -> bool {
         self.shared.is_some()
@@ -96,6 +97,21 @@ impl Custody {
     fn shared_for(&self, kernel: KernelId) -> Option<&SharedStore> {
         self.shared.as_ref().filter(|shared| kernel.0 < shared.settings().kernels)
     }
+}
+
+fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
+    let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
+    let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
+    let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
+    store_id(map).into_iter().for_each(|id| shared.expect(id));
+    Ok(Some(shared))
+}
+
+/// Claims the store for a cluster that is being founded, if it can be reached, and gives the note that says so.
+pub fn claim_store(settings: &Settings, map: &Map) -> Result<Option<Fact>, StartError> {
+    let claimed = shared_store(settings, map)?.map(|shared| prepare_store(settings, &shared));
+    let warn = |error: &_| tracing::warn!("cannot use the shared store yet: {error}");
+    Ok(claimed.and_then(|id| id.inspect_err(warn).ok()).map(|id| note_store(&id)))
 }
 
 fn note_store(id: &str) -> Fact {

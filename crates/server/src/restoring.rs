@@ -7,15 +7,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_audit::Export;
+use crank_audit::{Auditor, Export, Progress};
 use crank_control::{Fact, Map};
-use crank_kernel::{BatchIndex, Hash, KernelId, Sandbox};
+use crank_kernel::{Hash, KernelId, Sandbox};
 use crank_node::SavedLog;
 use crank_storage::{ArchiveConfig, Folder, Store};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
 
-use crate::custody::Custody;
+use crate::custody::{Custody, claim_store};
 use crate::trust::Revoked;
 use crate::{Settings, StartError};
 
@@ -34,7 +36,10 @@ pub fn note_origin(settings: &Settings, mut map: Map) -> Result<Map, StartError>
     let note = serde_json::to_vec(&origin).expect("it is plain data");
     // No export says which of the old cluster's tokens were revoked, least of all after it was made.
     let old_tokens = Revoked::everything(crank_trust::now_ms());
-    map.apply(map.propose(vec![Fact::Note(NOTE.into(), Some(note.into())), old_tokens]));
+    let mut facts = vec![Fact::Note(NOTE.into(), Some(note.into())), old_tokens];
+    // The founders send the history there before there is a control plane.
+    facts.extend(claim_store(settings, &map)?);
+    map.apply(map.propose(facts));
     Ok(map)
 }
 
@@ -67,19 +72,37 @@ pub fn restore(
         let words = format!("{location} is not the export that the cluster was founded on");
         return Err(StartError::Settings(words));
     }
+    let _until_done = exit_on_signals()?;
+    tracing::info!("restoring {} kernels from {location}", due.len());
+    let (custody, progress) = (custody.with_certain_store(settings), Progress::default());
+    let sequel = Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32);
+    let sequel = sequel.map_err(StartError::storage)?;
     due.into_par_iter().try_for_each(|(&kernel, log)| {
         let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
         let (tuning, sandbox) = (settings.archiving.tuning, sandbox.clone());
         let config = ArchiveConfig { kernel, settings: settings.kernel.clone(), sandbox, tuning };
         let (archive, _) = custody.archive(config, Arc::clone(&store));
+        let restored = export.restore_into(kernel, &store, archive);
         let (era, batch) =
-            export.restore_into(kernel, &store, archive).map_err(StartError::storage)?;
+            restored.and_then(|it| it.begin(&sequel)).map_err(StartError::storage)?;
         tracing::info!("kernel {kernel}: restored up to batch {batch} from {location}");
-        if batch > BatchIndex(0) {
-            *log = SavedLog::beginning_after(era, batch, founders(kernel));
-        }
+        *log = SavedLog::beginning_after(era, batch, founders(kernel));
         Ok(())
     })
+}
+
+/// A restore can take hours, and begins again at the next start. So until this is dropped, a signal ends the process.
+fn exit_on_signals() -> Result<JoinSet<()>, StartError> {
+    let mut watchers = JoinSet::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let mut signal = signal(kind)?;
+        watchers.spawn(async move {
+            signal.recv().await;
+            tracing::info!("stopped before the restore was done");
+            std::process::exit(0)
+        });
+    }
+    Ok(watchers)
 }
 
 fn open(location: &str, settings: &Settings) -> Result<Export, StartError> {

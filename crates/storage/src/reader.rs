@@ -43,6 +43,8 @@ pub struct Inventory {
     pub landmarks: Vec<BatchIndex>,
     /// The file of a segment that is not in the archive: the batches since that checkpoint.
     pub tail: Option<Bytes>,
+    /// Whether its replica could not make sure that it has every batch from which anyone had an answer.
+    pub may_be_behind: bool,
 }
 
 /// Why something could not be read.
@@ -76,6 +78,11 @@ impl Reader {
 
     /// An encoded [`Inventory`]. Take the node's tail first: then the history reaches at least to its start.
     pub fn inventory(&self, tail: Vec<Recorded>) -> Result<Bytes, ReadError> {
+        Ok(self.take_stock(tail)?.encode())
+    }
+
+    /// The same, not yet encoded.
+    pub fn take_stock(&self, tail: Vec<Recorded>) -> Result<Inventory, ReadError> {
         let (tail, manifest) = (self.tail(&tail)?.map(|tail| tail.encode()), self.manifest()?);
         let kept = manifest.as_ref().map_or(BatchIndex(0), |manifest| manifest.checkpoint.batch);
         let (mut spares, mut spans) = self.spans(kept)?;
@@ -100,7 +107,7 @@ impl Reader {
             landmarks.dedup();
         }
         let settings = self.settings.clone();
-        Ok(Inventory { settings, manifest, spans, spares, landmarks, tail }.encode())
+        Ok(Inventory { settings, manifest, spans, spares, landmarks, tail, may_be_behind: false })
     }
 
     /// An intact segment, landmark or piece, or the evidence of a divergence. The name may come from anyone.

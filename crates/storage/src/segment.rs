@@ -181,6 +181,13 @@ impl Segment {
         Ok(summary)
     }
 
+    /// Moves a summary over it, if it goes on from there and its digest is that of its batches.
+    pub fn follow(&self, summary: &mut Summary) -> Result<(), Damage> {
+        Damage::unless(self.before == *summary, "it does not follow from the batches before it")?;
+        *summary = self.summary(self.span.last)?;
+        Damage::unless(summary.digest == self.digest, "its digest is not that of its batches")
+    }
+
     /// Its batches.
     pub fn batches(&self) -> Result<Vec<Recorded>, Damage> {
         self.batches_within(BYTES_MAX)

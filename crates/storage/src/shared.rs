@@ -150,7 +150,15 @@ impl SharedStore {
         let tail = tail::read(&*store)?;
         let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
         let settings = self.settings().clone();
-        Ok(Inventory { settings, manifest: None, spans, spares: Vec::new(), landmarks, tail })
+        Ok(Inventory {
+            settings,
+            manifest: None,
+            spans,
+            spares: Vec::new(),
+            landmarks,
+            tail,
+            may_be_behind: false,
+        })
     }
 }
 

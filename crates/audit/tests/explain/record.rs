@@ -103,6 +103,8 @@ impl History for Record {
         let (mut manifest, kept) = (Manifest::genesis(kernel), &self.kernels[kernel.0 as usize]);
         let root = kept.checkpoints[&batch].1.root();
         manifest.checkpoint = Checkpoint { batch, root, ..manifest.checkpoint };
+        let segment = kept.segments.values().find(|it| it.span().last == batch).unwrap();
+        manifest.summary = segment.summary(batch).unwrap();
         Ok(manifest)
     }
 

@@ -197,6 +197,9 @@ fn a_replica_that_is_alone_does_not_sign_that_its_end_is_the_latest() {
     let paused = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
     let answer = cluster.get(follower, &path).unwrap();
     assert!(answer.status != 200 || body(&answer, 200)["as_of"].as_u64() < Some(paused));
+    let (export, url) = (self::path(&cluster, "export"), &cluster.node(follower).url);
+    let (status, report) = offline(&cluster, &["history", "export", &export, "--url", url]);
+    assert_eq!(status, 1, "{report}");
     cluster.resume(&others).unwrap();
 }
 

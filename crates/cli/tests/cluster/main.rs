@@ -36,6 +36,7 @@ mod operations;
 mod outbound;
 mod packaging;
 mod refusals;
+mod restores;
 mod security;
 mod split_firms;
 mod stage;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId, Query, Time};
 use crank_node::archive::Recorded;
 use crank_node::{Freshness, Operation, Reply};
-use crank_storage::{Reader, Statement};
+use crank_storage::{Inventory, Reader, Statement};
 use crank_trust::Need;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -70,11 +70,12 @@ async fn inventory(
 ) -> Result<Bytes, ApiError> {
     let kernel = KernelId(kernel?.0);
     let history = history_of(&door, kernel)?;
-    // A kernel that has no leader can still be exported, though nobody will sign that nothing is missing.
-    catch_up(&door, kernel).await;
+    // A kernel that has no leader can still be exported, though that export counts as short.
+    let may_be_behind = !catch_up(&door, kernel).await;
     // The tail comes first: batches move from it to the files, never back.
     let tail = tail_of(&door, kernel).await?;
-    on_disk(move || history.inventory(tail)).await
+    let inventory = on_disk(move || history.take_stock(tail)).await?;
+    Ok(Inventory { may_be_behind, ..inventory }.encode())
 }
 
 async fn file(

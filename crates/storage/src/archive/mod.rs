@@ -235,6 +235,7 @@ impl Archive {
 
     /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
     fn erase(&mut self) -> Result {
+        self.save_unconfirmed()?;
         for name in [MANIFEST, pruning::STORED] {
             if self.store.get(name)?.is_some() {
                 self.store.delete(name)?;

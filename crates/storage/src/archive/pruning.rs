@@ -24,8 +24,8 @@ pub(crate) fn stored(disk: &dyn Store) -> std::result::Result<BatchIndex, StoreE
 }
 
 impl Archive {
-    /// Tells it of its kernel's folder in the shared store. It reads there only as a last resort: to
-    /// rebuild a checkpoint that no disk has.
+    /// Tells it of its kernel's folder in the shared store. It goes there only when it keeps no
+    /// kernel: to rebuild a checkpoint that no disk has, for a restore, and before it is erased.
     pub fn sharing(mut self, shared: Arc<dyn Store>) -> Self {
         self.shared = Some(shared);
         self
@@ -81,6 +81,50 @@ impl Archive {
         let Some(last) = pruned else { return Ok(()) };
         self.remark(Remark::Pruned(last));
         self.forget_landmarks(last)
+    }
+
+    /// Sees that the shared store holds a segment, and reads it back. This is for a restore, whose history may not
+    /// fit on the disk. Says whether the store has it.
+    pub fn deposit(&self, segment: &Segment) -> bool {
+        let Some(shared) = &self.shared else { return false };
+        let send = || shared.put_new(&segment.span().name(), segment.encode());
+        let held = self
+            .is_shared(segment)
+            .and_then(|is_there| Ok(is_there || send().and_then(|_| self.is_shared(segment))?));
+        held.inspect_err(|error| tracing::warn!("the history stays on this disk: {error}"))
+            == Ok(true)
+    }
+
+    /// Deletes a segment that has just been [deposited](Self::deposit), as have all before it.
+    pub fn leave_to_store(&mut self, span: Span) -> Result {
+        if self.note_stored(span.last)? {
+            self.store.delete(&span.name())?;
+            self.history.remove(span);
+            self.forget_landmarks(span.last)?;
+        }
+        Ok(())
+    }
+
+    /// Before an erasure, sets aside the segments that count as stored but cannot be read back from the store.
+    /// No peer has fetched those, so they may be the last intact copies.
+    pub(super) fn save_unconfirmed(&mut self) -> Result {
+        let (stored, mut is_reachable) = (self.history.stored(), true);
+        for span in reader::spans(&*self.store)?.into_iter().filter(|span| span.last <= stored) {
+            let Some((_, ours)) = self.read_segment(span)? else { continue };
+            let found = is_reachable.then(|| self.is_shared(&ours).ok()).flatten();
+            is_reachable = found.is_some();
+            if found != Some(true) {
+                self.set_aside(&[span])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_shared(&self, segment: &Segment) -> std::result::Result<bool, StoreError> {
+        let (Some(shared), span) = (&self.shared, segment.span()) else { return Ok(false) };
+        let theirs = |file| Segment::decode_as(self.config.kernel, span, file).ok();
+        let file = shared.get(&span.name())?;
+        Ok(file.as_deref().and_then(theirs).is_some_and(|it| it.digest() == segment.digest()))
     }
 
     /// The segments in the shared store, or none if it cannot be reached.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use crank_kernel::BatchIndex;
+use crank_node::archive::Order;
 use crank_storage::segment::Segment;
 use crank_storage::{CourierError, MemoryStore, SharedStore, Store, StoreError};
 
@@ -171,4 +172,19 @@ fn a_place_that_is_not_agreed_on_is_written_but_not_relied_on() {
         assert_eq!(depot.group.files(0, "history").len(), if is_the_store { 2 } else { 10 });
         assert_eq!(depot.couriers[0].stored().0, if is_the_store { 40 } else { 0 });
     }
+}
+
+#[test]
+fn a_replica_that_is_erased_keeps_the_segments_that_it_cannot_read_back() {
+    let (mut depot, name) = stored_but_not_yet_pruned();
+    depot.disk.flip(&format!("kernels/0/{name}"));
+    depot.group.order(0, Order::Erase);
+    let kept = depot.group.files(0, "given-up");
+    assert!(kept.len() == 1 && kept[0].contains(&name["history".len()..]), "{kept:?}");
+    assert!(depot.group.files(0, "history").is_empty());
+
+    let (mut depot, _) = stored_but_not_yet_pruned();
+    depot.disk.delete("store-id").unwrap();
+    depot.group.order(0, Order::Erase);
+    assert_eq!(depot.group.files(0, "given-up").len(), 2);
 }

@@ -1,0 +1,23 @@
+# An export of a kernel without a leader passed, though it might lack answers
+
+Reproduction: none but the test. It is what the fix of `export-omits-answers` had left.
+
+## How it showed
+
+With only a follower in reach, `crank history export` wrote what that had and exited with 0. It said only that the end was not signed.
+
+## Cause
+
+The follower knew that it had not caught up, but its inventory did not say so.
+
+## Fix
+
+The inventory says so. If all of a kernel's inventories do, the export is short: it is written, names the kernel, and exits with 1.
+
+## Test
+
+The end of `a_replica_that_is_alone_does_not_sign_that_its_end_is_the_latest`.
+
+## Cost
+
+Formats: an inventory has a new field.
