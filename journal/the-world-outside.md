@@ -55,6 +55,7 @@ price is that a graceful handover throws away answers that are about to come, an
 - **The list of origins is the node's, not the kernel's.** A refusal is then an answer like any other, so replay needs no configuration, and a list can be
   changed without a new kind of input. Against that, nothing makes the nodes' lists agree.
 - **The key is a hash of the batch's seed, the crank and the call.** A counter would repeat in a second cluster that shares a payment provider, and after lost batches.
+  It now follows from what caused the call: see [restore-repeats-outside-call](bugs/restore-repeats-outside-call.md).
 - **A full kernel fails new calls at once, and does not queue them.** A queue shared by all origins lets one dead server hold up the rest. It still can, by filling
   the bound, but then visibly.
 

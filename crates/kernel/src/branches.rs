@@ -30,7 +30,7 @@ const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 /// CBOR's null, the argument whose results serve for any other.
 const EVERYTHING: &[u8] = &[0xf6];
 /// The escrow library's method and view, the map and key of a part's status, and the message `"lost"` as CBOR.
-const ESCROW: &str = "escrow";
+pub(crate) const ESCROW: &str = "escrow";
 pub(crate) const ESCROW_VIEW: &str = "escrow_part";
 pub(crate) const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
 const LOST: &[u8] = b"\x64lost";

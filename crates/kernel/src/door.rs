@@ -12,6 +12,7 @@ use crate::actors::ActorName;
 use crate::apps::Target;
 use crate::branches::{BranchResults, Branches, refuse_branch};
 use crate::keys::{Claim, Known, Owner};
+use crate::lineage::Lineage;
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::shape::Lens;
 use crate::state::State;
@@ -60,7 +61,8 @@ impl State {
         }
         let envelope = Envelope { to, method, argument };
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
-        let body = Body::Start(Start::new(caller, envelope, manner));
+        let lineage = Lineage::of_request(claim, work.seed, attempt);
+        let body = Body::Start(Start { lineage, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
         work.needs.note(vat, &body);
         self.mail.post(Message::new(

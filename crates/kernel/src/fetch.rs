@@ -20,7 +20,8 @@ use crate::table::Table;
 use crate::work::Work;
 use crate::{DeliveryId, Fault, Source};
 
-/// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key.
+/// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
+/// from its task's lineage.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FetchKey(pub [u8; 16]);
 
@@ -72,15 +73,21 @@ fn weight(call: &Stored) -> u64 {
     FETCH_ENTRY_BYTES + call.len() as u64
 }
 
-impl Crank<'_> {
-    /// A name that no other call has: the seed differs between clusters, and between a lost batch and its successor.
-    pub fn fetch_key(&mut self, waiter: Waiter) -> FetchKey {
-        let hash = blake3::hash(encode(&mut self.work.scratch, &(self.work.seed, self.id, waiter)));
-        FetchKey(*hash.as_bytes().first_chunk().expect("a hash is longer than a key"))
+impl FetchKey {
+    pub(crate) fn of(parts: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        parts.iter().for_each(|part| _ = hasher.update(part));
+        Self(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer than a key"))
     }
+}
 
+impl Crank<'_> {
     /// Lists a call of a crank that is being committed, or fails it if too many are open.
-    pub fn open_fetch(&mut self, fetch: Fetch, waiter: Waiter) -> Result<(), Fault> {
+    pub fn open_fetch(&mut self, mut fetch: Fetch, waiter: Waiter) -> Result<(), Fault> {
+        // After a reopening one message may run twice, and each of its tasks needs an answer.
+        while self.state.fetches.open.contains(&fetch.key) {
+            fetch.key = FetchKey::of(&[&fetch.key.0]);
+        }
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
         let fetches = &mut self.state.fetches;

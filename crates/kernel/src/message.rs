@@ -10,6 +10,7 @@ use crate::apps::ModuleTag;
 use crate::encoding::{decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
+use crate::lineage::Lineage;
 use crate::stored::Stored;
 use crate::{Attempt, Fault, KeyDigest, Source, Time};
 
@@ -76,6 +77,7 @@ pub(crate) struct Start<'a> {
     #[serde(borrow)]
     pub envelope: Envelope<'a>,
     pub manner: Manner,
+    pub lineage: Lineage,
     /// It was forwarded by a handler that left effects, so it can no longer fail cleanly.
     pub after_effects: bool,
     /// The module whose method its sender had in mind.
@@ -85,7 +87,14 @@ pub(crate) struct Start<'a> {
 impl<'a> Start<'a> {
     /// A message for the active module, which comes after no effects.
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
-        Self { caller, envelope, manner, after_effects: false, written_for: ModuleTag::default() }
+        Self {
+            caller,
+            envelope,
+            manner,
+            lineage: Lineage::default(),
+            after_effects: false,
+            written_for: ModuleTag::default(),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use crank_abi::Caller;
 use serde::{Deserialize, Serialize};
 
 use crate::incident::Kind;
+use crate::lineage::Lineage;
 use crate::logbook::Decision;
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Waiter};
 use crate::obey::{Objection, require};
@@ -89,7 +90,8 @@ impl State {
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let start = Start::new(caller, invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
-            let body = Body::Start(Start { written_for, ..start });
+            let lineage = Lineage::fresh(work.seed, attempt, incident.repairs.len() as u64);
+            let body = Body::Start(Start { lineage, written_for, ..start });
             let letter = Letter { source: Source::Request(attempt), body };
             let lane = Lane { to, from: Sender::Vat(incident.vat) };
             self.mail.post(Message::new(lane, &letter, &mut work.scratch));

@@ -74,7 +74,7 @@ impl Crank<'_> {
 
     fn send_undos(&mut self, task: &mut Task) -> Result<(), Fault> {
         let actor = open_start(&task.start)?.envelope.to;
-        for undo in task.undos.list().iter().rev() {
+        for (place, undo) in task.undos.list().iter().enumerate().rev() {
             // One that is not sent takes an id too, so that an id gives an undo's place.
             let id = CallId(task.next_call);
             task.next_call += 1;
@@ -84,6 +84,7 @@ impl Crank<'_> {
             task.calls.push(OpenCall::plain(id, Wait::LateReply));
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
             let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
+            let start = Start { lineage: task.lineage.undo(place), ..start };
             let message = self.address(Start { written_for: undo.written_for, ..start });
             self.fuel += EFFECT_FUEL;
             self.post(message)?;

@@ -1,7 +1,9 @@
 //! Calls to the world outside, with the test in the leader's place.
 
+use std::collections::BTreeSet;
+
 use crank_abi::{HttpAnswer, HttpResponse};
-use crank_kernel::{Answer, Fetch, Fetched, Input, Query};
+use crank_kernel::{Answer, Fetch, FetchKey, Fetched, Input, Key, Query, Request};
 use probe_actors::Step;
 
 use crate::cluster::{Cluster, encode};
@@ -53,4 +55,54 @@ fn calls_beyond_the_bound_fail_unsent_until_others_are_answered() {
     answer(&mut cluster, &full[0], "");
     cluster.begin(&a, &[post()]);
     cluster.run_until(|cluster| open(cluster).iter().any(|fetch| !full.contains(fetch)));
+}
+
+/// Answers calls until so many have come, and gives their keys.
+fn keys(cluster: &mut Cluster, count: usize) -> BTreeSet<FetchKey> {
+    let mut keys = BTreeSet::new();
+    while keys.len() < count {
+        cluster.run_until(|cluster| !open(cluster).is_empty());
+        let fetch = open(cluster).remove(0);
+        assert!(keys.insert(fetch.key), "two calls have one key");
+        answer(cluster, &fetch, "");
+        cluster.run_until(|cluster| !open(cluster).contains(&fetch));
+    }
+    keys
+}
+
+#[test]
+fn what_was_saved_before_a_kernel_went_back_calls_out_under_the_same_keys_again() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let other = |name: &str| Step::Send(name.into(), vec![post(), post()]);
+    let call = Step::Call("c".into(), vec![other("b"), post()]);
+    let script = [Step::Sleep(1000), post(), other("b"), other("b"), call, post()];
+    cluster.begin("a", &script);
+    cluster.drain();
+    let saved = cluster.batch(0);
+    cluster.pass_time(1000);
+    let first = keys(&mut cluster, 9);
+    cluster.drain();
+
+    cluster.forget_after(0, saved);
+    cluster.tell("d", &[Step::Add(1)]);
+    assert_eq!(keys(&mut cluster, 9), first);
+    cluster.begin("a", &script[1..]);
+    assert!(keys(&mut cluster, 9).is_disjoint(&first));
+}
+
+#[test]
+fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_used_anew() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let uuid = (u128::from(cluster.time.0) << 80 | 0x7000_8000 << 48).to_be_bytes();
+    for (key, is_same) in [(Key::Uuid(uuid), true), (Key::Text("order".into()), false)] {
+        let request = Request { key, ..cluster.request("puppet/a", "perform", encode(&[post()])) };
+        let saved = cluster.batch(0);
+        let [first, again] = [(); 2].map(|()| {
+            cluster.forget_after(0, saved);
+            cluster.submit(request.clone());
+            keys(&mut cluster, 1)
+        });
+        assert_eq!(first == again, is_same);
+        cluster.drain();
+    }
 }
