@@ -289,3 +289,20 @@ The same check found the changed fixture of `crates/audit/tests/tampering.rs`, w
 
 The form with the second call was checked by reading, by someone who did not write it: *at least as strict as the first form, and it can fail.* It repeats when a lead moves, so it could
 also run out of patience on an unlucky run, and one pass may cover only a silent cut.
+
+## The shared store's id, and checksums in batches
+
+These were checked by reading, by someone who did not write the changes.
+
+| Test | Verdict |
+|---|---|
+| `storage/tests/archive/shared.rs` | *Weaker in one case, which was put back*: the courier of another cluster had only to fail, and must again name that cluster. The count of writes is one higher for the blank tail, and still exact |
+| `audit/tests/explain/cuts.rs` | *As strict*. Its store is claimed first |
+| `storage/tests/disk/log.rs` | *As strict*. Only its helpers were made public |
+| The forgeries in `explain/proofs.rs`, `tampering.rs` and `replay.rs` | *As strict*. The forger now also mends the checksum or the fingerprint, so the same lies reach the same checks |
+| The kernel's fuzzer | *As strict*. Bent bytes would now all fail the checksum, so it bends the batch's value, a quarter of the time through its bytes |
+| `garbage_costs_only_its_own_connection` | *As strict*. Its garbled greeting follows the current version, and its other version can be no real one |
+| The simulator's `flip` | *As strict*. No judge excuses anything for it, and a run must also end with intact tails. It draws one more number for each mix, so the seeds of `failed-seeds.txt` run differently, as that file says they do after any change |
+
+Two more changes have not been checked independently. The test of a false summary now demands that replay and restore both refuse it. The history in memory of
+`explain/record.rs` gives its checkpoints true summaries, since replay now checks them.

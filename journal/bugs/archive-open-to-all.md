@@ -22,3 +22,7 @@ nodes of several users share a folder that way.
 ## Cost
 
 A secure node does not archive to an open folder that it does not own. It warns, and keeps its history on its disk.
+
+## Independent check
+
+The code was read, and no fault was found. A restore now writes to the store before the node runs, and closes it first in the same way.

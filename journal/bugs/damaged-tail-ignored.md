@@ -23,3 +23,7 @@ when it begins, so a tail that is missing is known to be lost too. While the clu
 ## Cost
 
 Formats: a tail in the store may be blank (`CWBT`), and the export's report has a new member, `short`.
+
+## Independent check
+
+By reading, a damaged or missing segment fails the export too, with one exception: the newest segment, if it is deleted and the tail is older. The store then looks as it once was.

@@ -21,3 +21,7 @@ A secure node closes its data folder at every start (`server/src/privacy.rs`).
 ## Cost
 
 Access that an operator has granted on purpose is withdrawn at the next start. A secure node does not start on an open folder that it does not own.
+
+## Independent check
+
+The code was read, and no fault was found: the folder is closed before anything is read from it or added to it.

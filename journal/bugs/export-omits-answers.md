@@ -23,3 +23,7 @@ killed the leader just after an answer passed without the fix as well, and was d
 ## Cost
 
 An export, and a trace of a running cluster, take a linearizable read for each replica, and wait up to 4 s for each replica of a kernel that has no leader.
+
+## Independent check
+
+An export of a kernel without a leader could still lack an answer and exit with 0: see [leaderless-export-passes](leaderless-export-passes.md).

@@ -42,3 +42,8 @@ Each of the named tests failed with the new checks taken out. The simulator's fa
 A batch is 8 bytes longer, and is checksummed each time that it is sent, received, run or sealed. The check of a checkpoint's batches, or of a tail, runs on the
 node's thread. Each checkpoint in a testimony or verdict is 32 bytes longer. None of this was measured. A replica with a damaged batch stops serving until it has
 loaded again. The formats of batches, manifests and peer messages changed.
+
+## Independent check
+
+The mending and the export's comparison were read, and no wrong answer was found. A summary that is false in an export was still believed: see
+[false-summary-restored](false-summary-restored.md). A lone replica whose only copy is damaged still waits for good. It cannot drop the batch, which may have been confirmed.

@@ -23,3 +23,7 @@ Both kinds of segment now set their rivals aside in the same way, damaged ones i
 ## Cost
 
 `given-up/` takes room until an operator removes it.
+
+## Independent check
+
+Every deletion of a segment in the archive was read. The one fault found is [erased-on-old-comparison](erased-on-old-comparison.md).

@@ -22,3 +22,7 @@ The store waits outside that budget (`storage/src/store/object.rs`), so it may b
 ## Cost
 
 None.
+
+## Independent check
+
+A restore could not be stopped: see [restore-ignores-sigterm](restore-ignores-sigterm.md).

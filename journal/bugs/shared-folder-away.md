@@ -25,3 +25,8 @@ would claim the mount point in that name. A courier also reports a store that la
 
 Each operation on the store takes two small reads more. A cluster begins to prune only once its control plane has been up. A store that is lost for good
 must be given the old id by hand. Formats: the store has a new file, `store-id`, and the map a new note, `store`.
+
+## Independent check
+
+The fix had made all archiving wait for the control plane: see [archive-waits-for-control-plane](archive-waits-for-control-plane.md). A mount *below* the store's root is not
+covered by the id. By reading, a courier then reports a lost segment and prunes nothing if its kernel was ever pruned before, and otherwise fills the wrong place. That was not run.

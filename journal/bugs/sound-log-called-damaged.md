@@ -28,3 +28,8 @@ both failed without the fix. `a_failed_rotation_hides_no_damage_to_a_synced_writ
 ## Cost
 
 A start reads all of the log's files once more. Damage to the very last write passes for a torn tail also when an unused file follows it, as it always did when none does.
+
+## Independent check
+
+The layout and the judgement were read against failed rotations, recycled files and moved stamps, and no fault was found. Damage to the last write is still taken for a torn
+tail. Nothing on the disk tells the two apart unless each write is followed by a second sync, which was not built. Peers make up for that loss, and a lone replica cannot.

@@ -25,3 +25,8 @@ have to delete from the store. An export whose cut leaves out more than 20 s of 
 ## Cost
 
 A leader reads the store's tail before each write of it, and every 15 s while its kernel is quiet. A bucket must support `If-Match` on writes.
+
+## Independent check
+
+The swap and the comparison were read against paused writers and changes of era, and no way to set a tail back was found. A store that has only stopped being written, for a kernel
+that others do not hear from, looks like that of an idle kernel, and its export passes.

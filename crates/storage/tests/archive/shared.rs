@@ -168,8 +168,8 @@ fn nothing_is_pruned_for_a_copy_that_is_damaged_or_a_store_that_is_another_s() {
     assert_eq!(depot.group.files(1, "history").len(), 5);
 
     let theirs = SharedStore::new(depot.disk.clone(), "theirs".into(), settings(1));
-    let error = theirs.claim().unwrap_err();
-    assert!(Courier::new(&depot.reader(2), theirs, 0).round(true, Vec::new).is_err());
+    assert!(theirs.claim().is_err());
+    let error = Courier::new(&depot.reader(2), theirs, 0).round(true, Vec::new).unwrap_err();
     assert!(error.to_string().contains("another cluster"), "{error}");
 }
 
