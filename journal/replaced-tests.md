@@ -178,7 +178,6 @@ Checked by someone who wrote neither the tests nor the fixes. The first three we
 | `full_disk`, and the kernel tests' cluster | *Stricter* (read): the first fails where it cannot mount, and the second also compares with a restored kernel |
 | The simulator does not demand the remark `stuck` | *A gap* (read): no seed makes a leader step down for it, so only the node's own tests cover that |
 
-
 ## Pausing a node in the harness
 
 **`a_principal_that_fills_a_kernels_queue_is_the_only_one_refused`** failed on a crowded machine: a trade settled while both followers were meant to be paused.
@@ -306,3 +305,16 @@ These were checked by reading, by someone who did not write the changes.
 
 Two more changes have not been checked independently. The test of a false summary now demands that replay and restore both refuse it. The history in memory of
 `explain/record.rs` gives its checkpoints true summaries, since replay now checks them.
+
+## Dates and keys of calls and commands
+
+Checked by someone who did not write the change, by reading, and by running the tests in a build with the fixes switched off.
+
+| Change | Verdict |
+|---|---|
+| The judge of attempts allows a second run if the attempt was sent a whole window after the first ended. It was a quarter, counted to its arrival | *Stricter* on both counts. It caught the second run in two stories |
+| The simulated server tells the door how long an operation waited | *Sound*, though more exact than the real server, whose measure the tests in `absences` check |
+| A simulated deploy tries again after `overtaken` | *As strict*. The code is new, and the deploy must still end. A false `overtaken` would pass, so a story now checks that |
+| The simulated operator repeats commands, and `judge/commands.rs` is new | *Stricter*: they only add demands |
+| `keys::tests` runs half as long again, with limits on memory that are half as high again | *As strict*. Keys are kept for that much longer, and the exact millisecond at which one is forgotten is still demanded |
+| `levers`, `operator`, `remedies`, `sizes` and `group` give keys, ages and partial quotas | *As strict*: no assertion changed |

@@ -21,3 +21,7 @@ Only a release counts (`kernel/src/apps.rs`). Installs are also [dated](late-com
 ## Cost
 
 Results: a module that is never released is kept until an hour after the app's next release, however many others are installed.
+
+## Independent check
+
+With an install counted as a deploy again, the test failed with the refusal of the seed. Nothing else was found by reading.

@@ -35,3 +35,12 @@ With the age left out, all five ways of sending settled twice in both tests, and
 One more thread, and one lock and four readings of a clock for each call or chunk of lines. A connection is closed once the node has been
 away for a quarter of the key window in its lifetime, and a wall clock that jumps forward counts as that. Peer protocol: `Question::Deadline`, and
 a deadline in `Question::Intervene`. An intervention at a node that does not answer is now 503 `refused`.
+
+## Independent check
+
+The reproduction is gone. With the age left out, all five ways of sending settled twice, for a paused and a suspended node, and the story failed.
+One sibling was found and fixed: [lines that wait in a stream which the node does not read](unread-stream-applies-twice.md).
+
+By reading: TLS and HTTP/2 share the connection's mark, pauses of 250 ms or more add up, and a pause between reading a call and forwarding it is counted.
+Shorter pauses are not counted, but the node reads its sockets between them. On a busy machine a command is refused falsely only once its own
+connection has seen a second of such gaps, and it passes on a new one. A request that is pipelined over HTTP/1.1 is still dated from when its turn comes.

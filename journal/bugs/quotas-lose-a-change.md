@@ -21,3 +21,7 @@ The command names only the quotas that change, and the kernel applies it to thos
 ## Cost
 
 Format of batches and of the logbook: `SetQuotas` holds `QuotaChanges`. The logbook shows only the quotas that were named.
+
+## Independent check
+
+The reproduction is gone. By reading, changes of the policy are worked out anew from the latest map and saved by compare-and-set, so they lose nothing.

@@ -23,3 +23,9 @@ The simulator's operator now repeats commands, and `judge/commands.rs` checks th
 ## Cost
 
 Format of batches: `Directive` has `key` and `given`. A directive leaves a key in its kernel's state, and an order an entry in the control kernel's logbook.
+
+## Independent check
+
+The reproduction is gone, and both tests failed with the key ignored. Three kinds of repeat were not covered, and are now:
+[an order that had changed nothing, one that could no longer be given](idle-order-overtakes-nothing.md), and [a revocation](revocation-applied-twice.md).
+Interventions have a deadline but no key, and `crank` sends each once.

@@ -22,3 +22,7 @@ first install. A module that a later kernel finds unfit is still `refused`: it s
 ## Cost
 
 None.
+
+## Independent check
+
+The reproduction is gone, and the test failed with the kernel's refusal passed on. By reading, `crank` does not call a command refused after a try whose outcome is unknown.

@@ -27,3 +27,8 @@ the cluster to the whole window, where it allowed a second run after a quarter. 
 
 Keys take half as much memory and checkpoint space again. A call takes one more round trip to the leader if its door has had no answer from
 that kernel for four election timeouts. Peer protocol: `Forward` has a `Date`, and `Return` the leader's time. Results: a key expires later.
+
+## Independent check
+
+The reproduction is gone. With keys kept for one window, the story and three of `keys::tests` failed. Commands were still dated by the wall clock:
+see [fast-clock-hides-late-command](fast-clock-hides-late-command.md).

@@ -54,6 +54,24 @@ impl Order {
             Self::Set(policy) => set(map, policy),
         }
     }
+
+    /// Empty notes that name what it is about. With them even an order that changes nothing is saved,
+    /// so that it spends its key and overtakes earlier orders about the same things.
+    pub fn subjects(self, map: &Map) -> Vec<Fact> {
+        let note = |subject: String| Fact::Note(format!("ordered/{subject}"), None);
+        let of_kernel = |kernel: KernelId| note(format!("kernel/{kernel}"));
+        match self {
+            Self::Drain(node) | Self::Activate(node) | Self::Remove(node) => {
+                vec![note(format!("node/{node}"))]
+            }
+            Self::Move(kernel, ..)
+            | Self::Lead(kernel, _)
+            | Self::Unpin(kernel)
+            | Self::Resize(Some(kernel), _) => vec![of_kernel(kernel)],
+            Self::Resize(None, _) => (0..map.control().0).map(KernelId).map(of_kernel).collect(),
+            Self::Set(_) => vec![note("policy".to_owned())],
+        }
+    }
 }
 
 impl Map {

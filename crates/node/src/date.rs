@@ -10,13 +10,16 @@ use std::time::Duration;
 use crank_kernel::{Input, KernelId, Time, delay_max_ms};
 use serde::{Deserialize, Serialize};
 
+use crate::Now;
 use crate::context::Context;
-use crate::{Now, Operation};
 
 /// A leader's word is good for so many election timeouts, which leaves the door's clock no time to drift.
 const WORD_LASTS: u32 = 4;
 
-/// When an operation reached the cluster. Every try says the same.
+/// Two dates of one operation differ by so much only if a word was held up.
+const HELD_UP_MS: u64 = 50;
+
+/// When an operation reached the cluster, at the earliest.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Date {
     /// When it may have reached the door's machine.
@@ -41,6 +44,11 @@ pub struct Arrival {
 pub struct KernelTimes(BTreeMap<KernelId, (Time, Now)>);
 
 impl Date {
+    /// Whether this is nearer the truth than another date of the same operation.
+    pub fn is_better_than(self, other: Self) -> bool {
+        self.given.0 > other.given.0.saturating_add(HELD_UP_MS)
+    }
+
     /// Whether a batch with this time may carry the input.
     ///
     /// A copy must reach the log while the key of the original is kept. A command must also reach it
@@ -58,21 +66,8 @@ impl Date {
 }
 
 impl Arrival {
-    /// The date of an operation, from a time that its kernel's leader has just told in answer to it.
-    pub fn date(self, operation: &Operation, told: Time, now: Now) -> Date {
-        let date = self.date_from(told, now);
-        // A slow answer makes the date too early, and a command would then seem overtaken by one that came
-        // before it. The wall clock knows better, if it is within what the leader's word allows.
-        let is_plausible = (date.taken..=told).contains(&self.at.wall);
-        match operation {
-            Operation::Directive(_) if is_plausible => {
-                Date { given: before(self.at.wall, self.age), ..date }
-            }
-            _ => date,
-        }
-    }
-
-    fn date_from(self, time: Time, now: Now) -> Date {
+    /// The date of an operation, from a time that its kernel has reached by now.
+    pub fn date(self, time: Time, now: Now) -> Date {
         let taken = before(time, elapsed(self.at, now));
         let patience_ms = self.patience.as_millis() as u64;
         Date { given: before(taken, self.age), taken, patience_ms }
@@ -84,12 +79,12 @@ impl KernelTimes {
         self.0.insert(kernel, (time, now));
     }
 
-    /// The date of a call, if a leader has told the time lately.
+    /// The date of an operation, if a leader has told the time lately.
     pub fn date(&self, cx: &Context, kernel: KernelId, arrival: Arrival) -> Option<Date> {
         let &(Time(time), at) = self.0.get(&kernel)?;
         let time = Time(time.saturating_add(cx.since(at.steady).as_millis() as u64));
         let is_recent = elapsed(at, cx.now) <= cx.config.timing.election * WORD_LASTS;
-        is_recent.then(|| arrival.date_from(time, cx.now))
+        is_recent.then(|| arrival.date(time, cx.now))
     }
 }
 

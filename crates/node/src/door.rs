@@ -4,7 +4,7 @@
 //! when the leader changes or stays silent. That is safe because calls and directives have keys. What the door
 //! must get right is the word `refused`: it says so only if *every* try is known to have come to nothing.
 //!
-//! A key protects only while it is kept. So every try of a call or command has the same [date](crate::date),
+//! A key protects only while it is kept. So every try of a call or command has the [date](crate::date) of its arrival,
 //! and a leader logs none that is too old, wherever it was held up. A door that does not know the kernel's
 //! time first sends a try without a date, which the leader answers with the time.
 //!
@@ -182,7 +182,7 @@ impl Door {
                 true
             }
             Response::TooOld(time) if pending.date.is_none() => {
-                pending.date = Some(pending.arrival.date(&pending.operation, time, cx.now));
+                pending.date = Some(pending.arrival.date(time, cx.now));
                 pending.sent = None;
                 pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
@@ -191,6 +191,14 @@ impl Door {
             Response::TooOld(_) => {
                 let detail = "this request was held up for too long to run; send it again";
                 pending.give_up(cx, kernel, Problem::new(Code::Timeout, detail))
+            }
+            // A word that was held up dates a command too early, so one that came before it seems later.
+            Response::Reply(Reply::Refused(Problem { code: Code::Overtaken, .. }))
+                if let Some(date) = cx.kernel_times.date(cx, kernel, pending.arrival)
+                    && pending.date.is_some_and(|old| date.is_better_than(old)) =>
+            {
+                (pending.date, pending.sent) = (Some(date), None);
+                pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
             // The earlier try may still answer, or a later one get through.
             Response::Reply(Reply::Refused(problem)) if pending.maybe_saved => {

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(50);
 /// A shorter gap is the scheduler's doing.
-const GAP_MIN: Duration = Duration::from_millis(250);
+pub const GAP_MIN: Duration = Duration::from_millis(250);
 
 static ABSENCES: LazyLock<Absences> = LazyLock::new(|| {
     let keep_looking = || {
@@ -128,10 +128,10 @@ impl Moment {
 }
 
 impl Arrival {
-    /// Of what has just been read from a connection that was opened at this mark.
-    pub fn on(opened: Mark) -> Self {
+    /// Of what has just been read from a connection that was opened at this mark, and left unread for so long.
+    pub fn on(opened: Mark, unread: Duration) -> Self {
         let (read, now) = Mark::look();
-        Self { read, waited: now.0 - opened.0 }
+        Self { read, waited: now.0 - opened.0 + unread }
     }
 
     /// Of what this node has just made itself.

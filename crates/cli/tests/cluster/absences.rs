@@ -67,6 +67,16 @@ fn call(cluster: &Cluster, (actor_type, id): (&str, &str), method: &str, args: V
     cluster.send(&Request::call(actor_type, id, method).args(&args).unwrap()).unwrap();
 }
 
+fn wait_until_forgotten(cluster: &mut Cluster, answer: &Value) {
+    let request = format!("/v1/requests/{}", answer["request"].as_str().unwrap());
+    let is_forgotten = |cluster: &Cluster| {
+        // Keys age only while their kernel is in use.
+        let _ = cluster.http(1, (Method::POST, "/v1/actors/firm/a/open"), &[], r#"{"cash": 1}"#);
+        (cluster.get(1, &request).ok()?.status == 404).then_some(())
+    };
+    cluster.wait_for("the keys to be forgotten", is_forgotten).unwrap();
+}
+
 fn no_trade_settles_twice(is_suspended: bool) {
     let mut cluster = setup(3, 1).flags(["--key-window-ms", "4000"]).start().unwrap();
     let mishaps = is_suspended.then(|| Mishaps::of(&mut cluster, SLEEPER));
@@ -114,13 +124,7 @@ fn no_trade_settles_twice(is_suspended: bool) {
         };
         last = cluster.wait_for("the repeat to settle", repeat).unwrap();
     }
-    let request = format!("/v1/requests/{}", last["request"].as_str().unwrap());
-    let is_forgotten = |cluster: &Cluster| {
-        // Keys age only while their kernel is in use.
-        let _ = cluster.http(1, (Method::POST, "/v1/actors/firm/a/open"), &[], r#"{"cash": 1}"#);
-        (cluster.get(1, &request).ok()?.status == 404).then_some(())
-    };
-    cluster.wait_for("the keys to be forgotten", is_forgotten).unwrap();
+    wait_until_forgotten(&mut cluster, &last);
 
     mishaps.inspect(|it| {
         it.set(Mishap::SteadyClockBehindSeconds, paused.elapsed().as_secs() as i64 + 1)
@@ -148,6 +152,36 @@ fn a_trade_that_waited_at_a_paused_node_does_not_settle_again() {
 #[test]
 fn a_trade_that_waited_at_a_suspended_node_does_not_settle_again() {
     no_trade_settles_twice(true);
+}
+
+#[test]
+fn a_trade_that_waited_in_a_stream_which_the_node_did_not_read_does_not_settle_again() {
+    let mut cluster = setup(3, 1).flags(["--key-window-ms", "4000"]).start().unwrap();
+    for firm in ["a", "b"] {
+        call(&cluster, ("firm", firm), "open", json!({"cash": 1000, "holdings": {"X": 100}}));
+    }
+    call(&cluster, ("contract", "c"), "open", json!({"buyer": "a", "seller": "b", "symbol": "X"}));
+    // The refusals of the first lines are more than may be left unread.
+    let trade = format!(r#""type": "contract", "id": "c", "method": "settle", "args": {TRADE}"#);
+    let lines = format!("{}{{{trade}, \"key\": \"once\"}}\n", "x\n".repeat(500_000));
+    let mut socket = stream(&cluster);
+    let mut writer = socket.try_clone().unwrap();
+    let sender = thread::spawn(move || {
+        let _ = writer.write_all(format!("{:x}\r\n{lines}\r\n0\r\n\r\n", lines.len()).as_bytes());
+        let _ = writer.shutdown(Shutdown::Write);
+    });
+
+    let repeat = |cluster: &Cluster| {
+        let path = "/v1/actors/contract/c/settle";
+        let answer = cluster.http(1, (Method::POST, path), &[("idempotency-key", "once")], TRADE);
+        answer.ok()?.json::<Value>().ok()
+    };
+    let settled = cluster.wait_for("the repeat to settle", repeat).unwrap();
+    wait_until_forgotten(&mut cluster, &settled);
+    let _ = std::io::copy(&mut socket, &mut std::io::sink());
+    sender.join().unwrap();
+    let summary: Value = cluster.result(&Request::view("contract", "c", "summary")).unwrap();
+    assert_eq!(summary["settled_count"], 1);
 }
 
 #[test]

@@ -1,5 +1,10 @@
 //! An operator looks into kernels under load, and sets them. All of it outlasts a crash, and replays.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
+
 use crank_client::Method;
 use crank_client::api::Outcome::{Refused, Unknown};
 use crank_harness::Cluster;
@@ -130,6 +135,55 @@ fn a_command_that_is_repeated_with_its_key_does_not_undo_a_later_one() {
     }
     assert_eq!(column(&crank(&cluster, &["quotas"])["quotas"], "vat_backlog"), [2000]);
     assert_eq!(body(&cluster.get(3, "/v1/policy").unwrap(), 200)["heal_after_s"], 2000);
+}
+
+fn order(cluster: &Cluster, path: &str, key: &str, order: Value) -> Value {
+    let headers = [("idempotency-key", key)];
+    body(&cluster.http(1, (Method::POST, path), &headers, order.to_string()).unwrap(), 200)
+}
+
+#[test]
+fn an_order_that_changed_nothing_has_spent_its_key() {
+    let cluster = setup(3, 1).flags(CALM).start().unwrap();
+    for (key, seconds) in [("before", 1000), ("first", 1000), ("second", 2000), ("first", 1000)] {
+        order(&cluster, "/v1/policy", key, json!({"heal_after_s": seconds}));
+    }
+    assert_eq!(body(&cluster.get(1, "/v1/policy").unwrap(), 200)["heal_after_s"], 2000);
+}
+
+#[test]
+fn an_order_that_changed_nothing_overtakes_an_earlier_one() {
+    let cluster = setup(3, 1).flags(CALM).start().unwrap();
+    let late = r#"{"heal_after_s": 2000}"#;
+    order(&cluster, "/v1/policy", "before", json!({"heal_after_s": 1000}));
+    // The node asks for the body once it has dated the order.
+    let mut socket = TcpStream::connect(cluster.node(1).url.trim_start_matches("http://")).unwrap();
+    let head = "POST /v1/policy HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue";
+    write!(socket, "{head}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", late.len())
+        .unwrap();
+    socket.read_exact(&mut [0]).unwrap();
+    // This is the fault's length, and no wait for a condition.
+    thread::sleep(Duration::from_millis(500));
+    order(&cluster, "/v1/policy", "later", json!({"heal_after_s": 1000}));
+    socket.write_all(late.as_bytes()).unwrap();
+    socket.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(body(&cluster.get(1, "/v1/policy").unwrap(), 200)["heal_after_s"], 1000);
+}
+
+#[test]
+fn a_repeat_of_an_order_is_done_although_it_could_not_be_given_now() {
+    let mut cluster = setup(3, 1).shape(3, 1, 1).flags(CALM).start().unwrap();
+    let holder =
+        body(&cluster.get(1, "/v1/cluster").unwrap(), 200)["kernels"][0]["wanted"][0].clone();
+    let other = holder.as_u64().unwrap() % 3 + 1;
+    order(&cluster, "/v1/kernels/0/leader", "first", json!({"node": holder}));
+    let moves = |cluster: &Cluster| {
+        let shift = json!({"from": holder, "to": other}).to_string();
+        let answer = cluster.http(1, (Method::POST, "/v1/kernels/0/move"), &[], shift).ok()?;
+        (answer.status == 200).then_some(())
+    };
+    cluster.wait_for("the move to be saved", moves).unwrap();
+    order(&cluster, "/v1/kernels/0/leader", "first", json!({"node": holder}));
 }
 
 #[test]

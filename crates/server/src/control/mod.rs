@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_control::{Delta, Fact, Map, Version};
-use crank_kernel::{Answer, Code, Command, KernelId, Problem, Query};
+use crank_kernel::{Answer, Code, Command, KernelId, Problem, Query, Revision};
 use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
 use crank_storage::Memo;
 use tokio::sync::watch;
@@ -135,10 +135,21 @@ impl Control {
                     self.until_kept().await;
                 }
                 let map = self.map();
-                let facts = decide(&map).map_err(Unamended::Refused)?;
+                let facts = match (decide(&map), order) {
+                    (Ok(facts), _) => facts,
+                    (Err(problem), Some(order))
+                        if problem.code == Code::Conflict
+                            && self.was_obeyed(order, deadline).await =>
+                    {
+                        Vec::new()
+                    }
+                    (Err(problem), _) => return Err(Unamended::Refused(problem)),
+                };
                 match order {
                     _ if facts.is_empty() => {}
-                    Some(order) => self.direct(order, map.propose(facts), deadline).await?,
+                    Some(order) => {
+                        self.direct(order, map.propose(facts).to_revision(), deadline).await?
+                    }
                     None => self.commit(&map, facts, deadline).await?,
                 }
                 Ok(self.map())
@@ -228,13 +239,19 @@ impl Control {
         Ok(())
     }
 
+    /// Whether an order is a repeat. A revision that follows no version is done only if its key is spent.
+    async fn was_obeyed(&self, order: (&Author, &str), deadline: Instant) -> bool {
+        let revision = Revision { after: u64::MAX, values: Vec::new() };
+        self.direct(order, revision, deadline).await.is_ok()
+    }
+
     async fn direct(
         &self,
         (author, words): (&Author, &str),
-        delta: Delta,
+        revision: Revision,
         deadline: Instant,
     ) -> Result<(), Unamended> {
-        let revise = Command::Revise(delta.to_revision());
+        let revise = Command::Revise(revision);
         let operation = author.directive(words, revise).map_err(Unamended::Refused)?;
         let (control, patience) = (self.map().control(), deadline - Instant::now());
         match self.inbox.perform_for(author.arrival, control, operation, patience).await {

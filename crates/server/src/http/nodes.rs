@@ -208,7 +208,7 @@ async fn set_policy(State(door): Shared, by: Author, body: Body) -> Result<Json<
             repair_halted: changes.repair_halted.unwrap_or(was.repair_halted),
             ..was
         };
-        Order::Set(policy).facts(map)
+        facts_of(Order::Set(policy), map)
     };
     Ok(Json(*door.control.amend_for(Some((&by, &format!("{changes:?}"))), set).await?.policy()))
 }
@@ -217,9 +217,14 @@ async fn obey(door: &Door, by: &Author, order: Order) -> Answered {
     let leaver = if let Order::Remove(node) = order { Some(node) } else { None };
     let seeds = if leaver.is_some() { seeds(door).await } else { Vec::new() };
     let leaver = leaver.filter(|node| seeds.iter().any(|(seed, _)| seed == node));
-    let decide = |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| order.facts(map));
+    let decide =
+        |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| facts_of(order, map));
     let map = door.control.amend_for(Some((by, &format!("{order:?}"))), decide).await?;
     Ok(Json(json!({"version": map.version()})))
+}
+
+fn facts_of(order: Order, map: &Map) -> Result<Vec<Fact>, Problem> {
+    Ok([order.facts(map)?, order.subjects(map)].concat())
 }
 
 /// The seeds of a secure cluster, each with whether it has just shown the authority's key.

@@ -157,9 +157,15 @@ impl Stream {
         });
         let is_limited = pass.allowance().is_limited();
         let unread_max = if is_limited { LIMITED_UNREAD_BYTES_MAX } else { UNREAD_BYTES_MAX };
-        let (mut reading, mut ready) = (true, Vec::new());
+        let (mut reading, mut ready, mut unread_since) = (true, Vec::new(), None);
         while reading || !self.lines.is_hungry() || self.unanswered > 0 || !self.unread.is_empty() {
             let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < unread_max;
+            let wants_more = has_room && self.lines.is_hungry();
+            if !wants_more {
+                unread_since.get_or_insert_with(Instant::now);
+            } else if let Some(since) = unread_since.take() {
+                visit.note_unread(since.elapsed(), &door.settings);
+            }
             tokio::select! {
                 // Finishing work comes before taking on more.
                 biased;
@@ -180,7 +186,7 @@ impl Stream {
                     self.submit().await;
                 }
                 () = &mut closing, if reading => reading = false,
-                frame = body.frame(), if has_room && reading && self.lines.is_hungry() => {
+                frame = body.frame(), if wants_more && reading => {
                     reading = matches!(frame, Some(Ok(_)));
                     (self.came, self.arrival) = (Instant::now(), visit.arrival());
                     match frame {

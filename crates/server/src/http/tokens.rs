@@ -4,6 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use crank_control::Map;
 use crank_trust::{Grant, Need};
 use serde_json::{Value, json};
 
@@ -75,10 +76,11 @@ async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Valu
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
     }
     let at_ms = trust.witnesses().now_ms().await;
-    door.control.amend(|map| by.check().map(|()| Vec::from_iter(revoked.fact(map, at_ms)))).await?;
+    let decide = |map: &Map| by.check().map(|()| Vec::from_iter(revoked.fact(map, at_ms)));
+    let map = door.control.amend_for(Some((&by, &format!("Revoke({revoked:?})"))), decide).await?;
     door.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
-    Ok(Json(describe_revocation(&revoked, at_ms)))
+    Ok(Json(describe_revocation(&revoked, revoked.time(&map).unwrap_or(at_ms))))
 }
 
 fn trust_of(door: &Door) -> Result<&Trust, ApiError> {

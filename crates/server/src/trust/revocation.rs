@@ -32,6 +32,11 @@ impl Revoked {
         is_news.then(|| Fact::Note(self.note(), Some(now_ms.to_be_bytes().to_vec().into())))
     }
 
+    /// As of when a map has it revoked.
+    pub fn time(&self, map: &Map) -> Option<u64> {
+        map.note(&self.note()).map(|note| time_in(note))
+    }
+
     /// What revokes every token that was made until now.
     pub fn everything(now_ms: u64) -> Fact {
         Fact::Note(EVERYONE.to_owned(), Some(now_ms.to_be_bytes().to_vec().into()))

@@ -107,13 +107,24 @@ fn a_repeat_that_waited_at_a_paused_node_has_no_second_effect() {
     }
 }
 
-/// The head starts put the delay before, between and after the door's tries.
 #[test]
 fn a_resume_that_is_held_up_does_not_lift_a_later_pause() {
+    resume_is_held_up(0);
+}
+
+/// The door's clock is ahead by less than the delay, so its date would look true.
+#[test]
+fn a_fast_clock_does_not_let_a_resume_lift_a_later_pause() {
+    resume_is_held_up(1_500);
+}
+
+/// The head starts put the delay before, between and after the door's tries.
+fn resume_is_held_up(clock_ms: i64) {
     let app = tidewater();
     let vat = app.vat(&call("firm/a", "", json!(null)).actor);
     for head_start_ms in 0..6 {
         let mut stage = Stage::with_a_door(&app, 900_000);
+        stage.world.set_clock(DOOR.0, clock_ms);
         stage.hold_up(
             directive("resume", Command::Resume(vat.clone())),
             ms(head_start_ms),
@@ -143,6 +154,23 @@ fn a_command_does_not_take_effect_after_its_node_has_given_up() {
         let when_given_up = stage.standing(MEMBER).paused.len();
         stage.ignore_answers(2 * PATIENCE);
         assert_eq!(stage.standing(MEMBER).paused.len(), when_given_up, "after {head_start_ms} ms");
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn a_command_that_is_held_up_is_not_overtaken_by_one_that_came_before_it() {
+    let app = tidewater();
+    let vat = app.vat(&call("firm/a", "", json!(null)).actor);
+    // One of the head starts holds up the answer in which the leader tells the time.
+    for head_start in (0..20).map(|step| Duration::from_micros(100 * step)) {
+        let mut stage = Stage::with_a_door(&app, 900_000);
+        let paused = stage.ask(MEMBER, KERNEL, directive("pause", Command::Pause(vat.clone())));
+        assert!(matches!(paused, Reply::Done(_)), "{paused:?}");
+        let resume = directive("resume", Command::Resume(vat.clone()));
+        stage.hold_up(resume, head_start, ms(600));
+        stage.ignore_answers(PATIENCE);
+        assert_eq!(stage.standing(MEMBER).paused.len(), 0, "after {head_start:?}");
         stage.world.audit();
     }
 }

@@ -180,3 +180,17 @@ fn the_client_says_why_it_is_shut_out_and_goes_on_with_a_new_token() {
     let unverified = cluster.crank().arg("status").env_remove("CRANK_CA_CERT").output().unwrap();
     assert!(String::from_utf8_lossy(&unverified.stderr).contains("unknown authority"));
 }
+
+#[test]
+fn a_repeat_of_a_revocation_spares_the_tokens_that_were_made_since() {
+    let cluster = start(3, &[]);
+    let admin = Token::new(&cluster, "--principal boss --role admin");
+    let revoke = || {
+        let route = (Method::POST, "/v1/revocations");
+        body(&admin.send(&cluster, 1, route, r#"{"principal": "firm/a"}"#), 200)
+    };
+    let first = revoke();
+    let token = Token::of_firm(&cluster, "a", "");
+    assert_eq!(revoke(), first);
+    assert_eq!(token.get(&cluster, 1, "/v1/token").status, 200);
+}

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::allowance::Places;
 use super::{Pass, too_many};
 use crate::Settings;
-use crate::absence::{Arrival, Mark};
+use crate::absence::{Arrival, GAP_MIN, Mark};
 use crate::http::error::ApiError;
 
 /// Signatures that one connection may have checked in vain, in each period.
@@ -26,7 +26,9 @@ const GRACE: Duration = Duration::from_secs(10);
 pub struct Visit {
     /// From before it was opened.
     opened: Mark,
-    /// A command on it was refused for its age, as every later one would be.
+    /// For how long the node has left its streams unread, in all.
+    unread: Mutex<Duration>,
+    /// What it brings is refused for its age, or soon would be.
     stale: watch::Sender<bool>,
     /// The first good token that it showed, and its place among that principal's connections.
     first: OnceLock<(Pass, Places)>,
@@ -51,7 +53,18 @@ impl Visit {
 
     /// Of what has just been read from it.
     pub fn arrival(&self) -> Arrival {
-        Arrival::on(self.opened)
+        Arrival::on(self.opened, *self.unread.lock())
+    }
+
+    /// The node has not read a stream for so long. Lines wait through that as they do through an absence.
+    pub fn note_unread(&self, span: Duration, settings: &Settings) {
+        if span >= GAP_MIN {
+            let mut unread = self.unread.lock();
+            *unread += span;
+            if *unread + self.opened.absent() > wait_max(settings) {
+                self.stale.send_replace(true);
+            }
+        }
     }
 
     /// Fails, and ends the connection, if the node has been away for longer than this since it was opened.
@@ -67,10 +80,9 @@ impl Visit {
 
     /// Returns once the node has been away for so long that what the connection brings may be refused for its age.
     pub async fn gone_stale(&self, settings: &Settings) {
-        let limit = Duration::from_millis(delay_max_ms(settings.kernel.key_window_ms) / 2);
         let mut stale = self.stale.subscribe();
         tokio::select! {
-            () = self.opened.absent_for(limit) => {}
+            () = self.opened.absent_for(wait_max(settings)) => {}
             _ = stale.wait_for(|&is_stale| is_stale) => {}
         }
     }
@@ -153,6 +165,11 @@ impl Visit {
         }
         check().inspect_err(|_| *count += 1)
     }
+}
+
+/// Half of what a call may take to the log, which leaves the other half for the way there.
+fn wait_max(settings: &Settings) -> Duration {
+    Duration::from_millis(delay_max_ms(settings.kernel.key_window_ms) / 2)
 }
 
 async fn outlast(pass: &Pass) {
