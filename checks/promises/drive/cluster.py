@@ -40,15 +40,15 @@ def _free_address():
 class Cluster:
     def __init__(self, programs, folder, record):
         self.programs, self.folder, self.record = programs, folder, record
-        self.nodes, self.processes, self.dev = {}, {}, None
+        self.nodes, self.processes, self.paused, self.dev = {}, {}, set(), None
         # A user's own CRANK_* settings must not reach the nodes.
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("CRANK_")}
         self.tls, self.headers, self.credentials = None, {}, {}
         self.witness, self.store = open_witness(record), folder / "store"
 
-    def found(self, story):
+    def found(self, story, network=Network):
         flags = dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0, dir=self.folder / "dev", app=self.programs.app)
-        flags |= {"checkpoint-bytes": 30_000, "key-window-ms": KEY_WINDOW_MS, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
+        flags |= {"checkpoint-bytes": 30_000, "key-window-ms": story.key_window_ms, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
         flags |= {"allow-outbound": self.witness} | ({"archive": self.store, "local-batches": 20} if story.archived else {})
         command = [self.programs.crank, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
         with open(self.folder / "dev.log", "w") as log:
@@ -62,13 +62,13 @@ class Cluster:
             self.credentials = {"CRANK_TOKEN": description["token"], "CRANK_CA_CERT": description["ca_cert"]}
         self.nodes = {node["id"]: node for node in description["nodes"]}
         self.ids, self.kernels = sorted(self.nodes), range(story.kernels)
-        self.network = Network({id: node["peer"] for id, node in self.nodes.items()})
+        self.network = network({id: node["peer"] for id, node in self.nodes.items()})
         self.record.wait("commands", "a second app is deployed", lambda: self.crank("deploy", self.programs.crier)["exit"] == 0)
 
-    def add_node(self):
+    def add_node(self, disk=None):
         """Starts a newcomer with the last founder's command. It has no clients of its own, and no proxies."""
         id, last = max(self.nodes) + 1, self.nodes[self.ids[-1]]
-        own = {"--data-dir": str(self.folder / f"newcomer-{id}"), "--http": _free_address(), "--advertise": _free_address()}
+        own = {"--data-dir": str(disk or self.folder / f"newcomer-{id}"), "--http": _free_address(), "--advertise": _free_address()}
         command = [own.get(flag, word) for flag, word in zip([None, *last["command"]], last["command"])]
         self.nodes[id] = {"command": command, "data_dir": own["--data-dir"], "url": f"{'https' if self.tls else 'http'}://{own['--http']}"}
         self.set_machine(id)
@@ -111,12 +111,14 @@ class Cluster:
     def pause(self, *ids):
         for id in ids:
             self.record.add("fault", what="pause", node=id)
+            self.paused.add(id)
             self.processes[id].send_signal(signal.SIGSTOP)
             self._await_threads(self.processes[id].pid, "TtZX")
 
     def resume(self, *ids):
         for id in ids:
             self.processes[id].send_signal(signal.SIGCONT)
+            self.paused.discard(id)
             self.record.add("fault", what="resume", node=id)
 
     def set_machine(self, id, clock_offset_s=0, syncs_fail=False):

@@ -7,8 +7,8 @@ from .client import read
 
 
 class Stage:
-    def __init__(self, traffic, chance):
-        self.traffic, self.chance = traffic, chance
+    def __init__(self, traffic, chance, has_gap=False):
+        self.traffic, self.chance, self.has_gap = traffic, chance, has_gap
         self.client, self.cluster, self.record = traffic.client, traffic.cluster, traffic.record
         self.network, self.nodes = self.cluster.network, self.cluster.ids
         self.wait("recovers", "every group is whole", self.find_groups)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 
 from . import audit, changes, closing, contract, disks, divergence, incidents, outages
 from .client import Client
-from .cluster import Cluster
+from .cluster import KEY_WINDOW_MS, Cluster
 from .record import Record
 from .stage import Stage
 from .traffic import Traffic
@@ -25,6 +25,8 @@ class Story:
     afterwards: tuple = ()
     secure: bool = False
     archived: bool = False
+    key_window_ms: int = KEY_WINDOW_MS
+    beforehand: tuple = ()
 
 
 FAILURES = (
@@ -44,7 +46,6 @@ BETWEEN = (
     outages.kill_minority, outages.kill_majority, outages.partition, outages.slow_a_leader, outages.storm,
     disks.wipe_minority, disks.roll_back_minority, disks.forget_by_old_disk, divergence.diverge_leader, outages.cut_between_leaders,
 )
-EVERY_FAULT = (*FAILURES, *CHANGES, changes.orders_outlast_a_crash, outages.cut_between_leaders)
 
 THREE = Story("three", 3, 3, 4, FAILURES, (disks.lose_most_disks, disks.leave_a_disk_out))
 FIVE = Story("five", 5, 5, 3, FAILURES, (disks.lose_most_disks, disks.leave_a_disk_out))
@@ -69,15 +70,22 @@ def _on_interruption(handler):
         signal.signal(number, handler)
 
 
-def _leave(*_):
-    """A second signal must not cut short the stopping of the nodes."""
+def ignore_interruptions():
     _on_interruption(signal.SIG_IGN)
-    sys.exit(1)
+
+
+def leave_on_interruption():
+    def leave(*_):
+        """A second signal must not cut short the stopping of the nodes."""
+        ignore_interruptions()
+        sys.exit(1)
+
+    _on_interruption(leave)
 
 
 def tell(story, programs, folder, seed):
     """Runs one cluster from start to end, and leaves `record.jsonl` in `folder`."""
-    _on_interruption(_leave)
+    leave_on_interruption()
     folder.mkdir()
     record = Record(folder / "record.jsonl")
     record.add("begin", story=story.name, seed=seed, wall_s=time.time())
@@ -114,6 +122,6 @@ def tell(story, programs, folder, seed):
     except Exception:
         record.add("trouble", what=traceback.format_exc())
     finally:
-        _on_interruption(signal.SIG_IGN)
+        ignore_interruptions()
         traffic.abandon()
         cluster.stop()

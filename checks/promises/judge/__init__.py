@@ -4,7 +4,7 @@ A rule is a function of one cluster's `History`. It yields once for each piece o
 where the promise held, and a description where it did not.
 """
 
-from . import answers, availability, messages, order, outside, reads, requests
+from . import answers, availability, hard, messages, order, outside, reads, requests
 from .history import History
 from .observed import observed, together
 
@@ -56,14 +56,35 @@ RULES = {
     "http": ("odd and wrong requests", observed("http")),
     "commands": ("commands and their exit statuses", observed("commands")),
 }
+# The hard cases are part of the full run only.
+HARD_RULES = {
+    "sagas": ("1: a saga is whole if it succeeds, and undone if it fails", hard.sagas("teller")),
+    "typescript": ("1: so is one in TypeScript", hard.sagas("clerk")),
+    "short-keys": ("1: a key has one answer to the end of its window", hard.short_keys),
+    "late-copies": ("1: a copy that waits beyond the key window has no effect", together(hard.late_copies, observed("late-copies"))),
+    "split-books": ("1: a trade between split firms is whole or absent", hard.split_books),
+    "split-reads": ("4: reads of a firm that splits by itself are linearizable", hard.split_reads),
+    "frozen-firms": ("a pause stops a split firm's branches too", together(hard.frozen_firms, observed("frozen-firms"))),
+    "commands-once": ("an operator's command takes effect once, and never late", together(hard.commands_once, observed("commands-once"))),
+    "rollbacks": ("a rollback misreads no message in flight", together(hard.rollbacks, observed("rollbacks"))),
+    "replaced": ("a machine that was replaced never serves again", observed("replaced")),
+    "full-disks": ("full disks refuse input, and spoil no log", availability.shut("full-disks")),
+    "costly-floods": ("3: a costly flood arrives in order, and neighbours have turns", observed("costly-floods")),
+    "vouches": ("after a vouch across a gap, new requests are right", together(hard.after_a_vouch, observed("vouches"))),
+}
+# These take it that no key expires and no firm splits. Every other rule judges the hard cases too.
+ORDINARY_ONLY = {"saved", "all-or-nothing", "one-answer", "right-answer", "named-batch", "notices", "delayed", "shape", "events", "numbers", "calls-out"}
+ALL_RULES = RULES | HARD_RULES
 
 
 def weigh(name, histories):
     """A rule's count of evidence, and its complaints. To have had no evidence is a complaint."""
     evidence, complaints = 0, []
     for history in histories:
+        if name in (ORDINARY_ONLY if history.is_hard else HARD_RULES):
+            continue
         try:
-            for complaint in RULES[name][1](history):
+            for complaint in ALL_RULES[name][1](history):
                 evidence += 1
                 if complaint:
                     complaints.append(f"{history.name}: {complaint}")
@@ -72,4 +93,4 @@ def weigh(name, histories):
     return evidence, complaints if evidence or complaints else ["never exercised"]
 
 
-__all__ = ["RULES", "History", "weigh"]
+__all__ = ["ALL_RULES", "HARD_RULES", "RULES", "History", "weigh"]

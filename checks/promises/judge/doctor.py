@@ -5,7 +5,7 @@ A forgery returns the event that it objects to (or `None`, to add one) and what 
 
 import copy
 
-from . import RULES, History, weigh
+from . import ALL_RULES, HARD_RULES, History, hard, weigh
 
 FORGERIES = []
 
@@ -235,6 +235,88 @@ def an_answer_is_made_up(history):
     return _changed(_answered(history, "ask").answer, "body", "result", 1, to=0)
 
 
+def _saga(history, type, status, is_chosen=lambda saga: True):
+    return next(each for each in history.requests.values() if each.actor.startswith(f"{type}/") and each.answer and each.answer["status"] == status and is_chosen(each))
+
+
+def _retallied(history, saga, to):
+    return _changed([each for each in history.of["tallies"] if each["actor"] == saga.actor][0], "tallies", saga.args["tag"], to=to)
+
+
+def _spoils_sagas(type, *rules):
+    @forges(*rules)
+    def a_failed_saga_keeps_an_effect(history):
+        return _retallied(history, _saga(history, type, 422), [1, 0])
+
+    @forges(*rules)
+    def a_saga_loses_an_effect(history):
+        return _retallied(history, _saga(history, type, 200), [0, 0])
+
+    @forges(*rules)
+    def a_saga_is_answered_before_its_undo(history):
+        return _changed(next(each for each in history.of["tally"] if each["actor"].startswith(type) and each["tally"] == [1, 1]), "tally", to=[1, 0])
+
+
+_spoils_sagas("teller", "sagas", "vouches")
+_spoils_sagas("clerk", "typescript")
+
+
+@forges("late-copies")
+def a_late_copy_runs_again(history):
+    saga = _saga(history, "teller", 200, lambda saga: hard.had_a_late_copy(history, saga))
+    return _retallied(history, saga, [2, 0])
+
+
+@forges("short-keys")
+def a_repeat_runs_as_another_request(history):
+    return _changed(next(each for each in history.requests.values() if each.answers[1:]).answers[1], "body", "request", to="another")
+
+
+@forges("rollbacks")
+def old_code_misreads_a_message(history):
+    return _retallied(history, _saga(history, "clerk", 200, lambda saga: saga.key in history.of["rolled back"][0]["keys"]), [0, 0])
+
+
+@forges("split-books")
+def a_contract_lacks_a_trade_that_its_firms_made(history):
+    return _shift(*_closing_summary(history), -1)
+
+
+@forges("split-reads")
+def a_read_has_a_trade_but_not_one_that_ended_before_it_began(history):
+    """The read is stretched over both trades, so it is neither stale nor early, and only their order is wrong."""
+    read, first = next(
+        (read, first) for read, shown, _ in history.views if "batches" in read["body"]
+        for first in shown if first.answer and any(first.answer["end"] < second.start for second in shown)
+    )
+    symbol, sign = first.actor.split("/")[1], 1 if first.actor.split("/")[1] in history.openings[read["actor"]].args["holdings"] else -1
+    forged = copy.deepcopy(read) | {"start": first.start}
+    forged["body"]["result"]["holdings"][symbol] += sign * first.args["qty"]
+    forged["body"]["result"]["cash"] -= sign * first.args["qty"] * first.args["price"]
+    return read, forged
+
+
+@forges("frozen-firms")
+def a_paused_firm_spends(history):
+    read = next(reads[1] for reads in hard.reads_of_frozen_firms(history) if reads[1:])
+    return _changed(read, "body", "result", "cash", to=lambda cash: cash - 1)
+
+
+def _logbook(history):
+    vat = history.of["command"][0]["vat"]
+    return [each for each in history.of["logbook"] if each["kernel"] == history.kernel_of[vat]][0]
+
+
+@forges("commands-once")
+def commands_take_effect_twice(history):
+    return _changed(_logbook(history), "logbook", to=lambda lines: lines * 2)
+
+
+@forges("commands-once")
+def a_command_takes_effect_after_a_later_one(history):
+    return _changed(_logbook(history), "logbook", to=lambda lines: [line | {"batch": -line["batch"]} for line in lines])
+
+
 def _answers_in_an_outage(promise):
     def a_trade_settles_in_an_outage(history):
         outage = next(each for each in history.of["outage"] if each["promise"] == promise)
@@ -252,10 +334,10 @@ def _sees_otherwise(promise):
     forges(promise)(something_else_is_seen)
 
 
-for _promise in ("no-majority", "no-agreement", "bad-disks", "lost-disks"):
+for _promise in ("no-majority", "no-agreement", "bad-disks", "lost-disks", "full-disks"):
     _answers_in_an_outage(_promise)
 # Every rule without a forgery so far rests on observations alone.
-for _promise in RULES.keys() - {rule for rule, _, _ in FORGERIES}:
+for _promise in ALL_RULES.keys() - {rule for rule, _, _ in FORGERIES}:
     _sees_otherwise(_promise)
 
 
@@ -269,9 +351,11 @@ def _is_caught(rule, forgery, history):
     return any("lacks what this rule needs" not in complaint for complaint in fresh)
 
 
-def examine(histories):
+def examine(histories, rules):
     """Like a rule: yields `None` for each lie that was caught."""
     for rule, name, forgery in FORGERIES:
-        yield None if any(_is_caught(rule, forgery, history) for history in histories) else f"`{rule}` does not notice that {name}"
-    for rule in RULES:
+        if rule in rules:
+            suited = [history for history in histories if history.is_hard == (rule in HARD_RULES)]
+            yield None if any(_is_caught(rule, forgery, history) for history in suited) else f"`{rule}` does not notice that {name}"
+    for rule in rules:
         yield None if weigh(rule, [History("empty", [])])[1] else f"`{rule}` passes with no evidence"

@@ -55,6 +55,11 @@ def one_answer(history):
                 yield f"it had ended, and runs again: {history.tell(attempt)}"
 
 
+def is_beyond_the_buyer(history, trade):
+    cash = history.openings[f"firm/{history.openings[trade.actor].args['buyer']}"].args["cash"]
+    return trade.args["qty"] * trade.args["price"] > 2 * cash
+
+
 def right_answer(history):
     """The market is such that each call has one right answer, whatever the order."""
     for request in history.requests.values():
@@ -62,8 +67,7 @@ def right_answer(history):
             continue
         status, result, args = request.answer["status"], request.result or {}, request.args
         if request.name == "settle":
-            cash = history.openings[f"firm/{history.openings[request.actor].args['buyer']}"].args["cash"]
-            right = result.get("status") == ("rejected" if args["qty"] * args["price"] > 2 * cash else "settled")
+            right = result.get("status") == ("rejected" if is_beyond_the_buyer(history, request) else "settled")
         elif request.name == "open":
             right = status == (200 if history.openings[request.actor] is request else 422)
         elif request.name == "cry":

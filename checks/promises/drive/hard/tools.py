@@ -1,0 +1,70 @@
+"""What the hard cases need beyond the ordinary programs: two versions of the clerk, a full disk, and slow links."""
+
+import contextlib
+import queue
+import shutil
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from ..network import Network
+
+HERE = Path(__file__).resolve().parent
+# The next clerk sends its tags in a new field. The first one, given such a message, would count the wrong tag.
+NEXT_CLERK = (
+    ("  fails: boolean;", "  fails: boolean;\n  label?: string;"),
+    ("Plan => plan;", 'Plan => ({ ...plan, tag: "misread", label: plan.label ?? plan.tag });'),
+    ("string => plan.tag;", "string => plan.label ?? plan.tag;"),
+)
+
+
+def _build_clerk(crank, folder, changes):
+    shutil.copytree(HERE.parents[1] / "clerk", folder, ignore=shutil.ignore_patterns("target", ".crankworks"))
+    source = folder / "src/clerk.ts"
+    for old, new in changes:
+        assert old in source.read_text(), old
+        source.write_text(source.read_text().replace(old, new))
+    subprocess.run([crank, "build"], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+    return folder / "target/apps/clerk.wasm"
+
+
+def build(programs, folder):
+    """The programs of a hard case. Its Tidewater splits a firm above 16 changes a second, which a small machine reaches."""
+    full_disk = folder / "full_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-O", "-o", full_disk, HERE / "full_disk.c"], check=True)
+    clerks = {name: _build_clerk(programs.crank, folder / name, changes) for name, changes in [("clerk", ()), ("next_clerk", NEXT_CLERK)]}
+    return SimpleNamespace(**vars(programs) | clerks | {"app": programs.eager_app, "machine": f"{programs.machine}:{full_disk}"})
+
+
+class SlowNetwork(Network):
+    """A link can also take a while to deliver, at its full rate."""
+
+    def __init__(self, peers):
+        self.delays_s = {}
+        super().__init__(peers)
+
+    def _pump(self, source, sink, link):
+        near, far = socket.socketpair()
+        on_the_way = queue.SimpleQueue()
+
+        def take():
+            with contextlib.suppress(OSError):
+                while data := source.recv(1 << 16):
+                    on_the_way.put((time.monotonic() + self.delays_s.get(link, 0), data))
+            on_the_way.put(None)
+
+        def give():
+            with near, contextlib.suppress(OSError):
+                for due, data in iter(on_the_way.get, None):
+                    time.sleep(max(0, due - time.monotonic()))
+                    near.sendall(data)
+
+        for work in (take, give):
+            threading.Thread(target=work, daemon=True).start()
+        with far:
+            super()._pump(far, sink, link)
+        with contextlib.suppress(OSError):
+            source.shutdown(socket.SHUT_RDWR)
