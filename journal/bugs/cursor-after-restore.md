@@ -19,6 +19,7 @@ cursor from before the cut still works. A reopening would have changed the era t
 ## Test
 
 `restores::a_cursor_from_after_the_cut_has_expired_in_every_other_future`.
+It failed with the fix taken out.
 
 ## Cost
 

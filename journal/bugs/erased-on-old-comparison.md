@@ -17,6 +17,7 @@ An erasure reads back each segment that counts as stored. It moves to `given-up/
 ## Test
 
 `a_replica_that_is_erased_keeps_the_segments_that_it_cannot_read_back`.
+It failed with the fix taken out.
 
 ## Cost
 

@@ -18,6 +18,7 @@ A replay and a restore both carry the summary through every segment (`Segment::f
 
 `a_checkpoint_with_a_false_summary_is_not_passed_and_then_restored`, which was marked as expected to fail and now demands both refusals, and
 `a_segment_with_a_false_summary_is_neither_passed_nor_restored`.
+Both failed with the fix taken out.
 
 ## Cost
 

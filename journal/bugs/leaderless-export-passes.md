@@ -17,6 +17,7 @@ The inventory says so. If all of a kernel's inventories do, the export is short:
 ## Test
 
 The end of `a_replica_that_is_alone_does_not_sign_that_its_end_is_the_latest`.
+It failed with the fix taken out.
 
 ## Cost
 

@@ -34,3 +34,7 @@ The three tests of refusals failed with the checks taken out. The recorded histo
 
 This build reads no data of earlier builds, works with none of their nodes and runs none of their modules, and there is no conversion. The format went from 1 to 2, the
 peer protocol from 2 to 3, and the guest ABI from none to 2. The recording of a format takes about 4 MB, most of it copies of one module.
+
+## Independent check
+
+The order of the checks in a data folder, a store and an export was read, and no way was found to change data of another format before it is refused. No older build was run.

@@ -19,6 +19,7 @@ if a kernel had lost the module in a recovery it would hold every later export b
 ## Test
 
 `restores::a_restore_gives_every_kernel_the_releases_that_one_has`, which puts its store together from two exports, and so has no race.
+It failed with the fix taken out.
 
 ## Cost
 

@@ -17,6 +17,7 @@ During a restore, either signal ends the process. The next start begins again, a
 ## Test
 
 `restores::a_node_that_is_restoring_stops_when_it_is_told_to`, whose export has a pipe in the place of a segment.
+It hung with the fix taken out.
 
 ## Cost
 

@@ -18,6 +18,7 @@ That holds too for the segments that they run because no checkpoint follows them
 ## Test
 
 `audit`, `a_restore_leaves_on_the_disk_only_what_the_shared_store_does_not_take`. The test `disaster` restores into a bucket.
+The first failed with the fix taken out.
 
 ## Cost
 

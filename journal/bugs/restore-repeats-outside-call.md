@@ -21,6 +21,7 @@ server could answer a new request with the response to another.
 
 `what_was_saved_before_a_kernel_went_back_calls_out_under_the_same_keys_again` and
 `a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_used_anew`.
+Both failed with the fix taken out.
 
 ## Cost
 

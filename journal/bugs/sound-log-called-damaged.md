@@ -31,5 +31,5 @@ A start reads all of the log's files once more. Damage to the very last write pa
 
 ## Independent check
 
-The layout and the judgement were read against failed rotations, recycled files and moved stamps, and no fault was found. Damage to the last write is still taken for a torn
-tail. Nothing on the disk tells the two apart unless each write is followed by a second sync, which was not built. Peers make up for that loss, and a lone replica cannot.
+The layout and the judgement were read against failed rotations, recycled files and moved stamps, and no fault was found. Damage to the last write was taken for a torn
+tail however old that write was: see [idle-write-taken-for-torn](idle-write-taken-for-torn.md).

@@ -22,6 +22,9 @@ use crate::metrics::Metrics;
 /// Between looks at the free space, and between tries at a write that found none.
 const SPACE_PAUSE: Duration = Duration::from_millis(250);
 
+/// After so long without a write, the last is sealed.
+const SEAL_AFTER: Duration = Duration::from_millis(250);
+
 /// Hands work to the log's thread.
 #[derive(Clone)]
 pub struct LogWriter(mpsc::Sender<Job>);
@@ -39,6 +42,8 @@ struct Writer {
     metrics: Arc<Metrics>,
     /// Taken from the queue, and not yet synced.
     pending: Vec<Write>,
+    /// When the last write was synced, unless it has been sealed.
+    unsealed: Option<Instant>,
     /// What the node was last told.
     full: bool,
 }
@@ -47,7 +52,8 @@ impl LogWriter {
     /// Starts the thread.
     pub fn start(log: Log, space: Space, inbox: Inbox, metrics: Arc<Metrics>) -> io::Result<Self> {
         let (sender, jobs) = mpsc::channel();
-        let writer = Writer { log, space, inbox, metrics, pending: Vec::new(), full: false };
+        let writer =
+            Writer { log, space, inbox, metrics, pending: Vec::new(), unsealed: None, full: false };
         std::thread::Builder::new().name("log".to_owned()).spawn(move || writer.run(&jobs))?;
         Ok(Self(sender))
     }
@@ -92,6 +98,11 @@ impl Writer {
             self.report_space(stuck || short);
             if stuck {
                 std::thread::sleep(SPACE_PAUSE);
+            } else if !short
+                && self.unsealed.take_if(|at| at.elapsed() >= SEAL_AFTER).is_some()
+                && let Err(error) = self.log.seal()
+            {
+                fail(format_args!("the log cannot be written: {error}"));
             }
         }
     }
@@ -117,6 +128,7 @@ impl Writer {
         self.metrics.log_syncs.count(began.elapsed(), 1);
         self.metrics.log_writes.add(count as u64);
         self.pending.drain(..count);
+        self.unsealed = Some(Instant::now());
         true
     }
 

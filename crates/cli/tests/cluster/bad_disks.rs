@@ -8,8 +8,10 @@ use crank_client::api::ReplicaState;
 use crank_harness::Cluster;
 use crank_kernel::KernelId;
 use crank_storage::segment::Segment;
+use crank_storage::{Folder, LogError, OnDamage, envelope};
+use serde_json::Value;
 
-use crate::stage::{Act, Trading, is_open, open_firm_on, replica, start, try_to_open};
+use crate::stage::{Act, Trading, is_open, open_firm_on, replica, setup, start, try_to_open};
 
 const KERNELS: u32 = 2;
 const VICTIM: u64 = 3;
@@ -155,4 +157,36 @@ fn a_damaged_or_missing_history_segment_heals() {
         fs::remove_file(&files(&disk.join("kernels/1/history"))[0]).unwrap();
     });
     assert!(log.lines().any(|line| line.contains("history/") && line.contains("damaged")), "{log}");
+}
+
+#[test]
+fn damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let firm = open_firm_on(&cluster, 0);
+    let (disk, copy) = (cluster.node(1).data_dir.clone(), cluster.folder().join("copy"));
+    let is_noticed = |_: &Cluster| {
+        // The copy is what a crash would leave.
+        let _ = fs::remove_dir_all(&copy);
+        Command::new("cp")
+            .arg("-a")
+            .arg(&disk)
+            .arg(&copy)
+            .status()
+            .unwrap()
+            .success()
+            .then_some(())?;
+        let mut logs = files(&copy.join("log"));
+        logs.retain(|file| file.extension().is_some_and(|it| it == "raftlog"));
+        let mut bytes = fs::read(logs.last()?).unwrap();
+        let at = bytes.windows(firm.len()).rposition(|it| it == firm.as_bytes())?;
+        bytes[at] ^= 4;
+        fs::write(logs.last()?, bytes).unwrap();
+
+        let identity = fs::read(copy.join("identity.json")).unwrap();
+        let identity = envelope::unwrap_json::<Value>(&identity).unwrap()["identity"].take();
+        let folder = Folder::open(&copy, &serde_json::from_value(identity).unwrap()).unwrap();
+        let opened = folder.open_log(&[KernelId(0)], OnDamage::Refuse);
+        matches!(opened, Err(LogError::Damaged(..))).then_some(())
+    };
+    cluster.wait_for("the damage to be noticed", is_noticed).unwrap();
 }

@@ -108,20 +108,21 @@ impl Log {
         engine::guard(|| engine::entry(&self.engine, kernel, index.0)).ok()?.ok()
     }
 
-    /// Closes the log with one more stamp, so that damage to the last write cannot pass for a torn tail.
+    /// Closes the log, and seals it.
     pub fn close(mut self) -> Result<(), LogError> {
-        self.flush_if_room()
+        self.seal()
     }
 
-    fn mark_damaged(&mut self, kernels: &[KernelId]) {
-        self.unwritten.extend(kernels.iter().map(|&kernel| self.ledger.mark_damaged(kernel)));
-    }
-
-    fn flush_if_room(&mut self) -> Result<(), LogError> {
+    /// Writes one more stamp if there is room, so that damage to the last write cannot pass for a torn tail.
+    pub fn seal(&mut self) -> Result<(), LogError> {
         match self.flush() {
             Err(LogError::Full) => Ok(()),
             other => other,
         }
+    }
+
+    fn mark_damaged(&mut self, kernels: &[KernelId]) {
+        self.unwritten.extend(kernels.iter().map(|&kernel| self.ledger.mark_damaged(kernel)));
     }
 
     fn flush(&mut self) -> Result<(), LogError> {

@@ -52,7 +52,7 @@ pub(crate) fn open(
     layout.remove_unused(&files)?;
     let mut log = Log::start(folder, &files, sizes, salt, serial, ledger)?;
     // The node is about to rely on the last write, so damage to that must not pass for a torn tail.
-    log.flush_if_room()?;
+    log.seal()?;
     for &kernel in hosted {
         logs.entry(kernel).or_default();
     }

@@ -1,0 +1,28 @@
+# Damage to an idle node's last write was taken for a torn tail
+
+Reproduction: none but the test.
+
+## How it showed
+
+A lone node confirmed a request and fell idle. In a copy of its folder, as a crash would leave it, one bit of that request was flipped. The log opened without a word.
+
+## Cause
+
+Damage is told from a torn tail by the stamp of a later write. Only a start and a clean stop wrote one for that purpose, so an idle node's last write lacked it for as long as it stayed idle.
+
+## Fix
+
+The log's thread writes that stamp once it has had nothing to write for 250 ms, unless the disk is short of room.
+
+## Test
+
+`bad_disks::damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail`, which waited in vain without the fix.
+
+## Cost
+
+A node syncs once more each time that it falls idle. A lone replica with such damage now refuses to start, as it does for any other.
+
+## Still open
+
+The last write before a crash, if that comes within half a second of it, or on a disk that is short of room. To close that window every answer would have to wait for a second sync.
+It loses data only where no peer has the batch.
