@@ -157,7 +157,7 @@ These rates are from seed 0, in the dev profile.
 |---|---|---|---|
 | `recalled-rights-counted-twice` | 4 | 20 / 168 | a settlement that the firm could not afford |
 | `refusal-before-rights-return` | 3 | 20 / 219 | a rejection that nothing explains, 6 of them with exact funding |
-| `read-counts-merged-branch-twice` | 41 | 3 / 400 | a read that no set of trades gives |
+| `read-counts-merged-branch-twice`, which fences have made harmless; `fence-holds-nothing` and `read-misses-closing-branch` replace it | 41 | 3 / 400 | a read that no set of trades gives |
 | `held-up-call-is-logged` | 37 | 8 / 793 | a timely repeat that ran again |
 
 The 24 earlier planted bugs were run again with this workload, on `eccecf9` in the dev profile, each until its first failure. So no rates were measured.
