@@ -1,5 +1,8 @@
 # A split actor after lost batches
 
+Holds are no longer forgotten, and `owned` is no longer simply added up: see [vouch-settles-unpaid](bugs/vouch-settles-unpaid.md) and
+[vouch-repeats-a-merge](bugs/vouch-repeats-a-merge.md). This is the first design.
+
 **The problem.** The home counts its branches' answers, and each account records the rights that were lent. A forced recovery loses or repeats
 messages and puts parts back in time, so a count never reaches zero, rights exist twice or not at all, and a sum may stay negative.
 About one simulator seed in 1,000 did not work again.

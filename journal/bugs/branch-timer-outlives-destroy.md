@@ -15,8 +15,7 @@ A handler set a timer at a branch. The concert merged, was destroyed, and was op
 To destroy an actor that has ever split tells the branch on every kernel to drop all that it has (`escrow/ending.rs` and `ending.ts`). A timer may fire before that message
 comes, for instance on a kernel that is cut off. So until all have answered, a change that a branch passes to the home fails, and that timer becomes a dead letter.
 
-Two gaps are left. Both need a timer that fires before its kernel has heard of the `destroy`. What it does apart from the escrow still happens, and its change is
-taken if the successor has split by then.
+One gap is left. What such a timer does apart from the escrow still happens, if it fires before its kernel has heard of the `destroy`.
 
 ## Test
 
@@ -24,4 +23,4 @@ taken if the successor has split by then.
 
 ## Cost
 
-Such a `destroy` sends a message to each kernel, and one row stays until all have answered. The escrow has the new messages `destroyed` and `cleared`.
+Such a `destroy` sends a message to each kernel, and the actor's status stays as a row. The escrow has the new messages `destroyed` and `cleared`.

@@ -12,8 +12,7 @@ A shop held 1,000, was destroyed, and was opened again with 10. When the old hol
 
 ## Fix
 
-`destroy` fails while a hold is open (`escrow/ending.rs` and `ending.ts`). A whole actor's count of holds is exact, also for those that were taken at a branch. The number of
-the last recovery outlives the actor, so a hold that a recovery has freed is still known for one.
+`destroy` fails while a hold is open (`escrow/ending.rs` and `ending.ts`). A whole actor's count of holds is exact, also for those that were taken at a branch.
 
 ## Test
 
@@ -21,4 +20,4 @@ the last recovery outlives the actor, so a hold that a recovery has freed is sti
 
 ## Cost
 
-An actor with a hold that a stalled task has left open cannot be destroyed. One that has been through a recovery leaves one row behind.
+An actor with a hold that a stalled task has left open cannot be destroyed until that incident is closed.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
-use crank_kernel::{Gap, LOST_REPLY_PATIENCE_MS, Recovery};
+use crank_kernel::{Gap, Recovery};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -182,8 +182,7 @@ fn what_was_found(id: u32, recovery: &Recovery) -> String {
     }
     words
         + &format!(
-            "  {written_off} waiting messages and tasks were given up, and any call that is now open \
-             will stall unless it is answered within {} s.\n  The app's books may no longer balance.\n",
-            LOST_REPLY_PATIENCE_MS / 1000
+            "  {written_off} waiting messages and tasks were given up. Any call that was lost will stall, \
+             within 30 s unless a kernel is down.\n  The app's books may no longer balance.\n"
         )
 }

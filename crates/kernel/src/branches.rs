@@ -1,5 +1,4 @@
-//! What the kernel does for split actors: it finds the nearest part, runs the steps of a combined read, and
-//! tells the parts when batches were lost.
+//! What the kernel does for split actors: it finds the nearest part, and runs the steps of a combined read.
 //!
 //! All else is ordinary messages between ordinary actors, which the SDK's escrow library sends.
 //!
@@ -12,28 +11,27 @@
 //! The node sees to it that all the parts are read as they were at one moment.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_abi::{Address, Caller, Envelope, Location, MethodKind, VatId, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
-use crate::actors::{ActorName, RowName};
+use crate::actors::{ActorName, Place};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::{Halt, check_size};
 use crate::state::State;
 use crate::work::Work;
-use crate::{Answer, Attempt, Code, Fault, NAME_BYTES_MAX, Problem, Source};
+use crate::{Answer, Attempt, Code, Fault, Invocation, NAME_BYTES_MAX, Problem, Source};
 
 /// The largest argument for the view of a branch. It is sent to every kernel.
 const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 /// CBOR's null, the argument whose results serve for any other.
 const EVERYTHING: &[u8] = &[0xf6];
-/// The escrow library's method and view, the map and key of a part's status, and the message `"lost"` as CBOR.
+/// The escrow library's method and view, the map and key of a part's status, and the map of what merges have moved.
 pub(crate) const ESCROW: &str = "escrow";
 pub(crate) const ESCROW_VIEW: &str = "escrow_part";
 pub(crate) const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
-const LOST: &[u8] = b"\x64lost";
+const MOVED: &str = "escrow_moved";
 
 /// What a view wants to read from its actor's branches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,12 +66,13 @@ impl BranchRead {
 pub(crate) struct Branches<'a> {
     given: Option<&'a BranchResults>,
     wanted: Cell<Option<BranchRead>>,
+    was_asked: Cell<bool>,
     kernels: u32,
 }
 
 impl<'a> Branches<'a> {
     pub fn new(given: Option<&'a BranchResults>, kernels: u32) -> Self {
-        Self { given, wanted: Cell::new(None), kernels }
+        Self { given, wanted: Cell::new(None), was_asked: Cell::new(false), kernels }
     }
 
     /// Ends the run, unless the results that it asks for were given.
@@ -84,6 +83,7 @@ impl<'a> Branches<'a> {
         argument: &[u8],
         again: bool,
     ) -> Result<(), Halt> {
+        self.was_asked.set(true);
         check_size("a view's name", view, NAME_BYTES_MAX)?;
         check_size("the argument for a branch's view", argument, ARGUMENT_BYTES_MAX)?;
         if branches > self.kernels {
@@ -109,6 +109,11 @@ impl<'a> Branches<'a> {
         Ok(result.ok_or_else(|| Halt::violation("that branch was not read"))?)
     }
 
+    /// Whether the view has used the actor's totals.
+    pub fn was_asked(&self) -> bool {
+        self.was_asked.get()
+    }
+
     /// What the run was ended for, if it was.
     pub fn into_wanted(self) -> Option<BranchRead> {
         self.wanted.into_inner()
@@ -116,24 +121,23 @@ impl<'a> Branches<'a> {
 }
 
 impl State {
-    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has anything stored.
+    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status.
     pub fn nearest(&self, actor: Address<'_>) -> (Location, Option<VatId>) {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
-        let is_stored =
-            |vat, id: &str| self.actors.exists(&ActorName::new(vat, Address { id, ..actor }));
+        let name = |vat, id: &str| ActorName::new(vat, Address { id, ..actor });
         if self.actors.may_have_branch(actor) {
             let branch = branch_id(actor.id, self.id.0);
             let vat = rule.vat_of(&branch);
-            if is_stored(vat, &branch) {
+            if !matches!(self.actors.row(&name(vat, &branch), STATUS.0, STATUS.1), Ok(None)) {
                 return (Location::Branch(self.id.0), Some(vat));
             }
         }
         let vat = rule.vat_of(actor.id);
         let location = match self.mail.slots.owner(vat) == self.id {
             false => Location::Elsewhere,
-            true if is_stored(vat, actor.id) => Location::Here,
+            true if self.actors.exists(&name(vat, actor.id)) => Location::Here,
             true => Location::Absent,
         };
         (location, Some(vat))
@@ -154,35 +158,24 @@ impl State {
             && self.apps.resolve_for(written_for, None, to, ESCROW_VIEW).is_ok()
     }
 
-    /// Tells every part of an actor with an escrow that batches were lost, so that the actor can recover.
-    ///
-    /// That includes a branch that has nothing stored, but has a message or a task waiting: it may be about to open.
-    pub fn tell_parts_of_loss(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
-        self.repeat_pauses()?;
-        // The recovery replaces these messages. One that came after it could open a branch that the home does not know.
-        let apps = &self.apps;
-        self.incidents.drop_arguments(|call| {
-            call.method == ESCROW && apps.resolve(None, call.actor.address(), ESCROW_VIEW).is_ok()
-        });
-        let mut parts = BTreeSet::from_iter(self.actors.with_row(RowName::new(STATUS.0, STATUS.1)));
-        for message in self.mail.queued().chain(self.tasks.sorted().map(|(_, task)| &task.start)) {
-            if let Body::Start(Start { envelope: Envelope { to, .. }, .. }) = message.open()?.body
-                && home_id(to.id) != to.id
-                && self.apps.resolve(None, to, ESCROW).is_ok()
-            {
-                parts.insert(ActorName::new(message.lane.to, to));
-            }
-        }
-        for to in parts.iter().filter_map(ActorName::address) {
-            let Ok(target) = self.apps.resolve(None, to, ESCROW) else { continue };
-            let (caller, envelope) =
-                (Caller::Actor(to), Envelope { to, method: ESCROW, argument: LOST });
-            let start = Start::new(caller, envelope, Manner::OneWay);
-            let letter = Letter { source: Source::Request(at), body: Body::Start(start) };
-            let lane = Lane { to: target.vat, from: Sender::Clock };
-            self.mail.post(Message::new(lane, &letter, &mut work.scratch));
-        }
-        Ok(())
+    /// Whether an actor's type has an escrow.
+    pub fn has_escrow(&self, actor: Address<'_>) -> bool {
+        self.apps.resolve(None, actor, ESCROW_VIEW).is_ok()
+    }
+
+    /// Whether a call is of the method that the parts of an actor keep for each other.
+    pub fn is_escrows_own(&self, call: &Invocation) -> bool {
+        call.method == ESCROW && self.has_escrow(call.actor.address())
+    }
+
+    /// Sends one of the escrow library's messages to a part on this kernel, in that part's own name.
+    pub fn tell_part(&mut self, to: Address<'_>, argument: &[u8], at: Attempt, work: &mut Work) {
+        let Ok(target) = self.apps.resolve(None, to, ESCROW) else { return };
+        let envelope = Envelope { to, method: ESCROW, argument };
+        let start = Start::new(Caller::Actor(to), envelope, Manner::OneWay);
+        let letter = Letter { source: Source::Request(at), body: Body::Start(start) };
+        let lane = Lane { to: target.vat, from: Sender::Clock };
+        self.mail.post(Message::new(lane, &letter, &mut work.scratch));
     }
 
     /// Runs a view of an actor's branch on this kernel, with that actor as the caller.
@@ -218,6 +211,11 @@ impl State {
         }
         self.view(principal, envelope, Some(&given))
     }
+}
+
+/// Whether `destroy` leaves this row of an actor with an escrow. Both ends of a merge must keep their count of it.
+pub(crate) fn outlives_its_actor(place: &Place) -> bool {
+    matches!(place, Place::Row(row) if row.map_and_key().0 == MOVED.as_bytes())
 }
 
 /// Why an id that comes from outside the runtime may not be used, if it is a branch's.

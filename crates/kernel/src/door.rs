@@ -169,6 +169,10 @@ impl State {
         };
         let branches = Branches::new(given, self.mail.slots.kernels);
         let answer = self.run_view(&target, caller, envelope, Some(&branches))?;
+        if branches.was_asked() && self.has_yet_to_hear_of_loss(target.vat)? {
+            let detail = "this kernel was reopened, and the actor has yet to recover; retry later";
+            return Ok(Answer::Refused(Problem::new(Code::Unavailable, detail)));
+        }
         Ok(branches.into_wanted().map_or(answer, Answer::NeedsBranches))
     }
 

@@ -1,11 +1,12 @@
 //! What a kernel remembers of reopenings, its own and its peers'. [`recovery`](crate::recovery) is
 //! how it finds out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Code, KernelId, Problem, Time};
+use crate::roll_call::RollCall;
+use crate::{ActorId, BatchIndex, Code, KernelId, Problem, Time};
 
 /// The stretch of a kernel's life between two reopenings. The first is 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,6 +61,17 @@ pub(crate) struct Eras {
     pub ask_at: Option<Time>,
     /// A key from before this may have been used in a lost batch, with effects on other kernels.
     pub keys_lost_until: Time,
+    /// The first and last of each run of numbers that lost tasks may have had.
+    pub lost_numbers: Vec<(u64, u64)>,
+    /// The actors here of which a tally has shown a branch, until they have been told.
+    pub branched: BTreeSet<ActorId>,
+    /// How many calls and replies from peers' lost batches wait here, by their checksums.
+    pub orphans: BTreeMap<u64, u32>,
+    /// The highest number of a roll call that a tally has named.
+    pub peers_roll_number: u32,
+    /// The number of the last roll call that this kernel has begun, and its part in that until it is over.
+    pub roll_number: u32,
+    pub roll_call: Option<RollCall>,
 }
 
 impl Tally {

@@ -12,7 +12,7 @@ use crate::chain::Link;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::crank::Crank;
 use crate::encoding::{Word, decode_own, encode};
-use crate::message::{Body, Lane, Letter, Message, Sender, Verdict, Waiter};
+use crate::message::{Body, Handle, Lane, Letter, Message, Sender, Verdict, Waiter};
 use crate::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX};
 use crate::state::State;
 use crate::stored::Stored;
@@ -62,6 +62,12 @@ impl Fetches {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let open = Table::restore(Section::Fetches, saved)?;
         Ok(Self { weight: open.range(..).map(|(_, call)| weight(call)).sum(), open })
+    }
+
+    /// Who waits for each.
+    pub fn handles(&self) -> Result<Vec<Handle>, Fault> {
+        let handle = |(_, vat, waiter): Open| Handle { vat, waiter };
+        self.open.range(..).map(|(_, call)| decode_own(call.read()?).map(handle)).collect()
     }
 
     pub fn all(&self) -> Result<Vec<Fetch>, Fault> {

@@ -9,9 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::apps::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::keys::Owner;
+use crate::message::Waiter;
 use crate::table::Table;
 use crate::{
-    ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, Outcome, REMEDY_BYTES_MAX, RequestId, Time,
+    ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, OpenHold, Outcome, REMEDY_BYTES_MAX, RequestId,
+    Time,
 };
 
 /// How many incidents one answer lists.
@@ -50,7 +52,7 @@ pub struct Incident {
     pub delivery: DeliveryId,
     /// When.
     pub time: Time,
-    /// What failed. Nothing if it was a call whose caller had ended without waiting for it.
+    /// What failed. Nothing if it was a call whose caller had ended without waiting for it, or if it went with lost batches.
     /// A dead letter's argument is left empty if it is over 16 KiB, or if a retry would not be safe.
     pub invocation: Option<Invocation>,
     /// How.
@@ -65,6 +67,8 @@ pub struct Incident {
     pub request: Option<RequestId>,
     /// What operators have tried, oldest first.
     pub repairs: Vec<Repair>,
+    /// The holds that a stalled task has left open. To close the incident ends them.
+    pub holds: Vec<OpenHold>,
     pub(crate) owner: Owner,
     /// From where repairs are sent.
     pub(crate) vat: VatId,
@@ -150,6 +154,14 @@ impl Incidents {
         let found = |kind, incident: &Arc<Incident>| (kind, Incident::clone(incident));
         let dead = self.dead_letters.get(&number).map(|letter| found(Kind::DeadLetter, letter));
         dead.or_else(|| self.stalled.get(&number).map(|task| found(Kind::Stalled, task)))
+    }
+
+    /// The repairs that wait for their outcome, each with the vat that is to hear of it.
+    pub fn open_repairs(&self) -> impl Iterator<Item = (Waiter, VatId)> {
+        self.dead_letters.range(..).chain(self.stalled.range(..)).flat_map(|(&number, incident)| {
+            let open = (0..).zip(&incident.repairs).filter(|(_, repair)| repair.outcome.is_none());
+            open.map(move |(place, _)| (Waiter::Repair(number, place), incident.vat))
+        })
     }
 
     /// Replaces an incident or, with nothing, closes it.

@@ -12,7 +12,7 @@ use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::lineage::Lineage;
 use crate::stored::Stored;
-use crate::{Attempt, Fault, KeyDigest, Source, Time};
+use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time};
 
 /// Names the FIFO from one sender to one vat.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +44,12 @@ impl Message {
 
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
         decode_own(self.letter.read()?)
+    }
+
+    /// Whether a crank of that kernel sent it, in the given batch or a later one.
+    pub fn is_from(&self, kernel: KernelId, first: BatchIndex) -> bool {
+        let source = self.open().map(|letter| letter.source);
+        matches!(source, Ok(Source::Delivery(id)) if id.kernel == kernel && id.batch >= first)
     }
 
     /// How much backlog it makes: one, and one more for each KiB, so that quotas bound memory.
@@ -116,7 +122,7 @@ pub(crate) struct Handle {
 }
 
 /// Who waits for an answer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Waiter {
     Client(KeyDigest),
     Task(TaskId, CallId),

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::congestion::Load;
 use crate::encoding::append;
 use crate::message::Message;
+use crate::roll_call::Roll;
 use crate::stored::Stored;
-use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
+use crate::{BatchIndex, Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,14 +16,16 @@ pub(crate) enum Frame {
     Message(Message),
     /// News of one of the sender's vats, or of a third kernel's for which the sender's messages pile up.
     Load(VatId, Load),
-    /// The sender has lost batches that some kernel had heard from.
-    Loss,
+    /// The sender has lost batches that some kernel had heard from. This is the first of them.
+    Loss(BatchIndex),
     /// Whatever follows may come from this release of the named app.
     Release(String, Release),
     /// An operator has paused the home of this branch, which lives on the receiver.
     Pause(Box<Pause>),
     /// An operator has resumed it.
     Resume(VatId),
+    /// A step of the roll call that follows a loss.
+    Roll(Box<Roll>),
 }
 
 impl Frame {

@@ -128,11 +128,7 @@ impl Queue {
         let (lane, weight, ticket) = (message.lane, message.weight(), self.clock.next_ticket());
         let vat = self.vat_places.get(&lane.to).copied();
         let vat = vat.unwrap_or_else(|| self.open_vat(lane.to, ticket));
-        let place = match self.vats[vat].first_lane {
-            Some((from, place)) if from == lane.from => Some(place),
-            _ => self.lane_places.get(&lane).copied(),
-        };
-        let place = place.unwrap_or_else(|| self.open_lane(vat, lane, ticket));
+        let place = self.place_of(vat, lane).unwrap_or_else(|| self.open_lane(vat, lane, ticket));
         let (vat, messages) = (&mut self.vats[vat], &mut self.lanes[place].messages);
         if !messages.back().is_some_and(|(_, last)| last.is_young()) {
             self.young.push(place);
@@ -142,6 +138,13 @@ impl Queue {
         self.spread_backlog += weight.min(self.vat_backlog_max.saturating_sub(vat.backlog));
         vat.backlog += weight;
         vat.backlog
+    }
+
+    fn place_of(&self, vat: usize, lane: Lane) -> Option<usize> {
+        match self.vats[vat].first_lane {
+            Some((from, place)) if from == lane.from => Some(place),
+            _ => self.lane_places.get(&lane).copied(),
+        }
     }
 
     fn open_vat(&mut self, vat: VatId, ticket: u64) -> usize {
@@ -313,6 +316,11 @@ impl Queue {
         self.lanes.iter().filter_map(|(_, LaneQueue { messages, .. })| {
             Some((&*messages.front()?.1, messages.len() as u64))
         })
+    }
+
+    pub fn lane(&self, lane: Lane) -> impl Iterator<Item = &Message> {
+        let place = self.vat_places.get(&lane.to).and_then(|&vat| self.place_of(vat, lane));
+        place.into_iter().flat_map(|it| self.lanes[it].messages.iter()).map(|(_, it)| &**it)
     }
 
     pub fn messages(&self) -> impl Iterator<Item = &Message> {

@@ -9,7 +9,8 @@
 //!    may have been lost.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
 //! 3. If there is no gap anywhere, no kernel ever saw the lost batches, and it goes on as if it had only
-//!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight.
+//!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight,
+//!    and a [roll call](crate::roll_call) finds the calls that are gone.
 //!
 //! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
 
@@ -20,7 +21,7 @@ use crate::era::{Era, Recovery, Tally};
 use crate::parcel::Frame;
 use crate::state::State;
 use crate::work::Work;
-use crate::{Attempt, Fault, KernelId, Packet, Release, Time};
+use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, Time};
 
 /// How long a peer has to answer before it is asked again.
 const ASK_AGAIN_MS: u64 = 500;
@@ -41,7 +42,9 @@ impl State {
         (self.eras.own, self.eras.ask_at) = (era, Some(time));
         self.eras.recovery().awaited = self.peers().collect();
         // A reply to a task that is lost must not find a new task of the same number.
+        let first_lost = self.head.number + 1;
         self.head.skip_numbers_to(u64::from(era.0) << 30);
+        self.eras.lost_numbers.push((first_lost, self.head.number));
         self.resume_if_reconciled(at, work)
     }
 
@@ -65,18 +68,21 @@ impl State {
             if self.eras.is_reconciling() {
                 return Ok(());
             }
-            let news = self.mail.receive(packet, &mut work.needs);
+            let lists = self.eras.roll_call.as_ref().is_some_and(|call| call.listens_to(peer));
+            let news = self.mail.receive(packet, &mut work.needs, lists);
             news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             if news.has_lost_batches {
-                self.limit_waits(peer, at, work);
+                self.mark_orphans(&news.orphans)?;
                 self.tell_parts_of_loss(at, work)?;
             }
+            self.hear_roll_call((peer, news.messages, news.rolls), at, work)?;
         } else if packet.probe {
             let mut tally = Vec::new();
             append(&mut tally, &(packet.era, self.mail.streams.tally(peer), self.apps.releases()));
+            append(&mut tally, &(self.eras.roll_number, self.branched_on(peer)?));
             work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
-        } else if let Some((era, tally, releases)) =
-            decode::<(Era, Tally, Vec<(String, Release)>)>(&packet.messages)
+        } else if let Some((era, tally, releases, roll_number, branched)) =
+            decode::<(Era, Tally, Vec<(String, Release)>, u32, Vec<ActorId>)>(&packet.messages)
             && era == self.eras.own
             && self.eras.is_reconciling()
             && self.eras.recovery().awaited.contains(&peer)
@@ -84,6 +90,8 @@ impl State {
         {
             let gap = self.mail.streams.reconcile(peer, tally)?;
             releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
+            self.eras.peers_roll_number = self.eras.peers_roll_number.max(roll_number);
+            self.eras.branched.extend(branched);
             let recovery = self.eras.recovery();
             recovery.awaited.retain(|&awaited| awaited != peer);
             recovery.gaps.push(gap);
@@ -116,24 +124,28 @@ impl State {
         self.eras.ask_at = None;
         self.mail.streams.announce();
         self.follow_pending();
+        let first_lost = self.eras.recovery().batch;
         let gaps = &mut self.eras.recovery().gaps;
         // Acting on a message again repeats nothing, unless a peer saw the first time.
         let was_seen = gaps.iter().any(|gap| gap.orphaned > 0);
         gaps.iter_mut().for_each(|gap| gap.in_doubt *= u64::from(was_seen));
         gaps.retain(|gap| (gap.lost, gap.orphaned, gap.in_doubt) != (0, 0, 0));
         if gaps.is_empty() {
+            self.eras.branched.clear();
             return Ok(());
         }
         for peer in self.peers() {
             self.mail.forget_loads_of(peer);
-            self.mail.streams.send(peer, Frame::Loss);
+            self.mail.streams.send(peer, Frame::Loss(first_lost));
         }
         if was_seen {
             self.eras.keys_lost_until = self.eras.recovery().time;
             self.eras.recovery().written_off = self.write_off(work)?;
         }
-        self.limit_waits(self.id, at, work);
-        self.tell_parts_of_loss(at, work)
+        self.remind_homes(at, work);
+        self.tell_parts_of_loss(at, work)?;
+        let number = self.eras.roll_number.max(self.eras.peers_roll_number).saturating_add(1);
+        self.begin_roll_call(number, self.id)
     }
 
     /// The control kernel has none.

@@ -31,9 +31,10 @@ pub enum Remedy {
     Retry,
     /// Make a call in the name of a stalled task's actor, such as a commit that it still owes.
     Call(Invocation),
-    /// Close a stalled task, and give this outcome to whoever asks after its request from now on.
+    /// Close a stalled task, and give this outcome to whoever asks after its request from now on. Its holds are
+    /// committed if that is a result, and otherwise released.
     Decide(Outcome),
-    /// Close it, and do nothing more.
+    /// Close it, and release its holds.
     Discard,
 }
 
@@ -71,11 +72,17 @@ impl State {
 
         if let Remedy::Decide(_) | Remedy::Discard = remedy {
             let decision = self.decide(&incident, remedy)?;
+            let commits = matches!(remedy, Remedy::Decide(Outcome::Returned(_)));
+            self.end_holds(&incident, commits, attempt, work);
             self.incidents.set(kind, number, None);
             return Ok(decision);
         }
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
         require(incident.repairs.len() < REPAIRS_MAX, Code::Conflict, advice)?;
+        let is_escrows = matches!(remedy, Remedy::Call(it) if self.is_escrows_own(it));
+        let advice =
+            "only the escrow may send that; to end a stalled task's holds, close its incident";
+        require(!is_escrows, Code::Forbidden, advice)?;
         let (sender, calls) = calls_for(kind, &incident, remedy)?;
         let caller = Caller::Actor(sender.address());
         let vats = calls.iter().map(|call| {
@@ -130,6 +137,9 @@ impl State {
 
     fn decide(&self, incident: &Incident, remedy: &Remedy) -> Result<Option<Decision>, Problem> {
         let Remedy::Decide(outcome) = remedy else { return Ok(None) };
+        if incident.request.is_none() && !incident.holds.is_empty() {
+            return Ok(None);
+        }
         let request = incident.request.ok_or_else(|| {
             Problem::new(
                 Code::Conflict,

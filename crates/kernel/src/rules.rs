@@ -100,7 +100,3 @@ pub(crate) const OVERTAKING_MS: u64 = 100;
 pub const NOTE_BYTES_MAX: usize = 1024;
 /// The largest argument or result that an operator can give, and that a dead letter keeps.
 pub const REMEDY_BYTES_MAX: usize = 16 << 10;
-
-/// How long the calls that are open when a kernel is found to have lost batches may still take. It is
-/// far beyond an ordinary wait, since those that were not lost should not be given up.
-pub const LOST_REPLY_PATIENCE_MS: u64 = 30_000;

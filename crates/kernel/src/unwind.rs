@@ -94,7 +94,7 @@ impl Crank<'_> {
 
     /// Ends a task that has failed.
     pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
-        if !task.undos.cover_all() {
+        if !task.undos.cover_all() || !self.state.holds_of(task)?.is_empty() {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
@@ -139,6 +139,7 @@ impl Crank<'_> {
             }),
             request: told.map(|(request, _)| request),
             repairs: Vec::new(),
+            holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,
             written_for: start.map(|start| start.written_for).unwrap_or_default(),

@@ -3,18 +3,17 @@
 //! Nobody can say whether it was carried out. To run it might apply it twice, and to wait for it might
 //! take for ever. So it is ended the way that any half-done work is: as stalled, where it can be seen.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_abi::{Failure, FailureKind, VatId};
 
 use crate::crank::Crank;
-use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Verdict, Waiter};
-use crate::rules::LOST_REPLY_PATIENCE_MS;
+use crate::id::TaskId;
+use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
 use crate::task::{OpenCall, Wait};
 use crate::work::Work;
-use crate::{Attempt, Code, DeliveryId, Fault, KernelId, Notice, Problem, Source, Time};
+use crate::{Code, DeliveryId, Fault, KeyDigest, Notice, Problem};
 
 impl State {
     /// Gives up all that lost batches may have gone on with: every queued message, and every task
@@ -43,55 +42,93 @@ impl State {
                 Sender::Vat(from) if self.mail.slots.owner(from) == self.id => from,
                 _ => message.lane.to,
             };
-            count += u64::from(self.crank_without_guest(ours, work).write_off(&message)?);
+            count +=
+                u64::from(self.crank_without_guest(ours, work).write_off(&message, written_off())?);
         }
         Ok(count)
     }
 
-    /// A kernel has lost batches, and with them perhaps any call or reply, since a call can be forwarded
-    /// anywhere. So whoever waits now is told after a while that its call has stalled.
-    pub fn limit_waits(&mut self, kernel: KernelId, at: Attempt, work: &mut Work) {
-        let (mut waiters, mut held) = (Vec::new(), BTreeSet::new());
-        for (&id, task) in self.tasks.sorted() {
-            let calls = task.calls.iter().filter(|call| call.wait != Wait::Sleep);
-            waiters.extend(calls.map(|call| (task.start.lane.to, Waiter::Task(id, call.id))));
-            if let Some(Handle { waiter: Waiter::Client(key), .. }) = task.handle {
-                held.insert(key);
+    /// Notes the calls that wait here from a peer's lost batches, and the replies that tell of effects in them. To act
+    /// on one would finish half of something, and tell nobody. One-way messages stand.
+    pub fn mark_orphans(&mut self, messages: &[Message]) -> Result<(), Fault> {
+        for message in messages {
+            if let Body::Start(Start { manner: Manner::Call(_), .. })
+            | Body::Reply(_, Verdict::Returned { effects: true, .. }) = message.open()?.body
+            {
+                *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
             }
         }
-        let (forwarded, any_vat) = (|key: &_| !held.contains(key), self.mail.slots.vat_on(self.id));
-        waiters.extend(
-            self.keys.running().filter(forwarded).map(|key| (any_vat, Waiter::Client(key))),
-        );
-
-        let words = format!("kernel {kernel} lost batches, and no reply has come since");
-        let verdict = Verdict::Stalled(Failure::new(FailureKind::Stalled, words));
-        let due = Time(self.head.time.0.saturating_add(LOST_REPLY_PATIENCE_MS));
-        for (vat, waiter) in waiters {
-            // Should the true reply come first, this one finds nobody waiting.
-            let body = Body::Reply(waiter, verdict.clone());
-            let letter = Letter { source: Source::Request(at), body };
-            let lane = Lane { to: vat, from: Sender::Clock };
-            let message = Message::new(lane, &letter, &mut work.scratch);
-            self.alarms.insert((due, self.head.next_number()), message);
-        }
+        Ok(())
     }
 
-    fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
+    pub fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: 0 };
         Crank { state: self, work, id, vat, fuel: 0, is_held_back: false, trace: None }
     }
 }
 
 impl Crank<'_> {
+    /// Delivers a message as stalled if it was marked as an orphan, and says whether it was.
+    #[cold]
+    pub fn write_off_orphan(&mut self, message: &Message) -> Result<bool, Fault> {
+        let checksum = message.letter.checksum();
+        let Some(count) = self.state.eras.orphans.remove(&checksum) else { return Ok(false) };
+        let Letter { source, body } = message.open()?;
+        let words = "it comes from batches that are lost, and so is what they did";
+        let failure = Failure::new(FailureKind::Stalled, words);
+        if let Body::Reply(waiter, _) = body {
+            if let Waiter::Client(key) = waiter {
+                self.list_as_stalled(Some(key), failure.clone())?;
+            }
+            let letter = Letter { source, body: Body::Reply(waiter, Verdict::Stalled(failure)) };
+            let stalled = Message::new(message.lane, &letter, &mut self.work.scratch);
+            self.deliver(&stalled)?;
+        } else {
+            self.write_off(message, failure)?;
+        }
+        let left = count - u32::from(!self.is_held_back);
+        self.state.eras.orphans.extend((left > 0).then_some((checksum, left)));
+        Ok(true)
+    }
+
+    /// Lists a call that has had effects for a task that nobody remembers.
+    #[cold]
+    pub fn list_if_lost(&mut self, TaskId(task): TaskId) -> Result<(), Fault> {
+        if !self
+            .state
+            .eras
+            .lost_numbers
+            .iter()
+            .any(|(first, last)| (*first..=*last).contains(&task))
+        {
+            return Ok(());
+        }
+        let words = "a call took effect for a task that was in lost batches";
+        self.list_as_stalled(None, Failure::new(FailureKind::Stalled, words))
+    }
+
+    /// Makes an incident that has no task, for a request if that still runs.
+    pub fn list_as_stalled(&mut self, key: Option<KeyDigest>, why: Failure) -> Result<(), Fault> {
+        let mut incident = self.incident(None, why)?;
+        if let Some(key) = key {
+            let known = self.state.keys.find(key, self.state.head.time)?;
+            let Some(known) = known.filter(|known| known.ended.is_none()) else { return Ok(()) };
+            incident.request = Some(self.state.request_id(key, known.admitted));
+            incident.owner = known.owner;
+        }
+        self.state.incidents.add_stalled(incident);
+        Ok(())
+    }
+
     /// Says whether the message was given up. A reply is not: only the first to a call is heard.
-    fn write_off(&mut self, message: &Message) -> Result<bool, Fault> {
+    fn write_off(&mut self, message: &Message, why: Failure) -> Result<bool, Fault> {
         let Body::Start(start) = message.open()?.body else {
             return self.post(message.clone()).map(|()| false);
         };
+        self.state.eras.orphans.remove(&message.letter.checksum());
         let handle = match start.manner {
             Manner::Request(attempt, ..) => {
-                let problem = Problem::new(Code::Unavailable, written_off().message);
+                let problem = Problem::new(Code::Unavailable, why.message);
                 self.work.notices.push(Notice::Refused(attempt, problem));
                 return Ok(true);
             }
@@ -104,7 +141,11 @@ impl Crank<'_> {
         if handle.is_some() {
             task.undos.add_uncovered();
         }
-        self.report(&task, written_off()).map(|()| true)
+        // Its hold is still open, and must be listed again.
+        if let Some(id) = self.state.abandoned_task(start) {
+            (task.id, task.has_named) = (id, true);
+        }
+        self.report(&task, why).map(|()| true)
     }
 }
 

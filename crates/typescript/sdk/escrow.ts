@@ -42,7 +42,7 @@ export interface Escrow {
   merge(): Promise<void>;
 }
 
-/** What some changes need, set aside. End it in the same handler: if that fails first, the hold stays and the task stalls. */
+/** What some changes need, set aside. End it in the same handler: if that ends or fails first, the hold stays and the task is listed as stalled. */
 export interface Hold {
   /** Makes the changes. */
   commit(): Promise<void>;

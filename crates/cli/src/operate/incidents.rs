@@ -32,21 +32,21 @@ pub enum Command {
         #[arg(allow_negative_numbers = true)]
         argument: Value,
     },
-    /// Close a stalled task whose work you have finished, and give its request this result
+    /// Close a stalled task whose work you have finished: commit its holds, and give its request this result
     Succeed {
         #[command(flatten)]
         incident: Incident,
         #[arg(value_name = "JSON", value_parser = value, allow_negative_numbers = true)]
         result: Value,
     },
-    /// Close a stalled task whose effects you have undone, and have its request fail
+    /// Close a stalled task whose effects you have undone: release its holds, and have its request fail
     Fail {
         #[command(flatten)]
         incident: Incident,
         /// What its client is told
         reason: String,
     },
-    /// Close an incident, and do nothing more
+    /// Close an incident, and release its holds if it has any
     Discard(Incident),
 }
 
@@ -126,6 +126,9 @@ fn describe(out: &mut String, kind: &str, incident: &Value) -> std::fmt::Result 
     for undo in items(&incident["failed_undos"]) {
         writeln!(out, "    failed undo: {}", call(undo))?;
     }
+    for changes in items(&incident["holds"]) {
+        writeln!(out, "    open hold: {changes}")?;
+    }
     for repair in items(&incident["repairs"]) {
         let ended = Some(&repair["ended"]).filter(|ended| !ended.is_null());
         let ended = ended.map_or("under way".to_owned(), cell);
@@ -136,7 +139,7 @@ fn describe(out: &mut String, kind: &str, incident: &Value) -> std::fmt::Result 
 
 fn call(invocation: &Value) -> String {
     if invocation.is_null() {
-        return "a call that nobody waited for".to_owned();
+        return "a call that nobody waited for, or that was lost".to_owned();
     }
     let [actor_type, id, method] = ["type", "id", "method"].map(|name| cell(&invocation[name]));
     format!("{actor_type}/{id} {method} {}", invocation["args"])

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Command, LOST_REPLY_PATIENCE_MS, Remedy};
+use crank_kernel::{Command, Remedy};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -117,6 +117,7 @@ fn an_amount_that_the_loss_made_negative_becomes_zero() {
     cluster.lose(1, survives);
     cluster.drain();
     assert_eq!(cluster.books(&market.firm), (0, 61, 0));
+    assert!(cluster.incidents(0)[0].failure.message.ends_with("added up to -990 and is now 0"));
     assert_eq!(cluster.trade(&market.sells[1], 1, 7), "settled");
     assert_eq!(cluster.books(&market.firm), (7, 60, 0));
     assert_works(&mut cluster, &market);
@@ -149,7 +150,6 @@ fn a_hold_that_was_open_across_the_loss_frees_nothing_a_second_time() {
 fn a_firm_works_again_wherever_its_kernels_go_back_to() {
     for seed in 0..40 {
         let (mut cluster, market) = open(Stormy, seed);
-        // An actor that has never split would keep the holds of its stalled tasks.
         cluster.call(&market.name, "split", &()).bytes();
         cluster.drain();
         let mut marks = [0, 1, 2].map(|kernel| cluster.batch(kernel));
@@ -167,8 +167,12 @@ fn a_firm_works_again_wherever_its_kernels_go_back_to() {
         let losers = (0..3).filter(|kernel| (seed % 7 + 1) >> kernel & 1 == 1);
         losers.for_each(|kernel| cluster.lose(kernel, marks[kernel]));
         cluster.drain();
-        cluster.pass_time(2 * LOST_REPLY_PATIENCE_MS);
+        cluster.pass_time(60_000);
         cluster.pass_time(2_000);
+        for incident in cluster.all_incidents().iter().filter(|it| !it.holds.is_empty()) {
+            cluster.resolve(incident, Remedy::Discard);
+        }
+        cluster.drain();
         // A split that came after the recovery stands.
         cluster.call(&market.name, "merge", &());
         assert!(!cluster.has_branches(&market.name, "cash"), "seed {seed}");

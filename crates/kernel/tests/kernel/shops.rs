@@ -1,4 +1,4 @@
-//! The end of a split actor its deposits and its reads during a merge, in both languages.
+//! The end of a split actor, its deposits and its reads during a merge, in both languages.
 
 use crank_kernel::{ActorId, Command, KernelId};
 use serde_json::{Value, json};
@@ -7,10 +7,10 @@ use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
 use crate::typescript::typescript;
 
-const SHOP: &str = "shop/a";
+pub const SHOP: &str = "shop/a";
 
 /// For each language, a cluster with an open shop, and a till on another kernel than the shop's.
-fn shops(stock: &[(String, i64)]) -> [(Cluster, usize, String); 2] {
+pub fn shops(stock: &[(String, i64)]) -> [(Cluster, usize, String); 2] {
     let mut twin = Cluster::new(2, &[], Calm, 0);
     twin.deploy(&typescript()).unwrap();
     [Cluster::new(2, &["shops"], Calm, 0), twin].map(|mut cluster| {
@@ -23,16 +23,16 @@ fn shops(stock: &[(String, i64)]) -> [(Cluster, usize, String); 2] {
     })
 }
 
-fn order(asset: &str, change: i64, pause_ms: u32) -> Value {
+pub fn order(asset: &str, change: i64, pause_ms: u32) -> Value {
     json!({"shop": "a", "changes": [[asset, change]], "pause_ms": pause_ms, "commits": false, "other": ""})
 }
 
-fn run(cluster: &mut Cluster, method: &str) {
+pub fn run(cluster: &mut Cluster, method: &str) {
     cluster.call(SHOP, method, &()).bytes();
     cluster.drain();
 }
 
-fn seats(cluster: &Cluster) -> Value {
+pub fn seats(cluster: &Cluster) -> Value {
     cluster.combined::<Value>(SHOP, "stock")["amounts"]["seats"].clone()
 }
 
@@ -56,7 +56,7 @@ fn an_actor_is_not_destroyed_while_a_hold_is_open_wherever_that_was_taken() {
 
 #[test]
 fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_cut_off() {
-    for is_cut_off in [false, true] {
+    for (is_cut_off, splits_again) in [(false, false), (true, false), (true, true)] {
         for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
             run(&mut cluster, "split");
             for pause_ms in [30_000, 90_000] {
@@ -69,6 +69,7 @@ fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_
             cluster.network.cut_off = is_cut_off.then_some(KernelId(away as u32));
             cluster.call(SHOP, "close", &()).bytes();
             cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
+            splits_again.then(|| cluster.call(SHOP, "split", &()));
             (0..30).for_each(|_| cluster.step());
             cluster.time.0 += 60_000;
             (0..30).for_each(|_| cluster.step());
@@ -76,7 +77,7 @@ fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_
             cluster.drain();
             assert_eq!(seats(&cluster), 10);
 
-            run(&mut cluster, "split");
+            (!splits_again).then(|| run(&mut cluster, "split"));
             cluster.call(&till, "change", &order("seats", -10, 0)).bytes();
         }
     }

@@ -54,11 +54,12 @@ fn read(cluster: &Cluster, view: &str, argument: &Value) -> Value {
     }
 }
 
-/// How many rows each branch has.
+/// How many rows each branch has, apart from its counts of what it has moved to the home.
 fn branch_rows(cluster: &Cluster) -> [usize; KERNELS] {
     std::array::from_fn(|kernel| {
         let branch = ActorId::new("shop", branch_id("a", kernel as u32));
-        cluster.members[kernel].kernel.actor_state(&branch, usize::MAX).unwrap().rows.len()
+        let rows = cluster.members[kernel].kernel.actor_state(&branch, usize::MAX).unwrap().rows;
+        rows.iter().filter(|(map, ..)| map != "escrow_moved").count()
     })
 }
 

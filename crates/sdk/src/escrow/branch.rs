@@ -74,13 +74,14 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Acts on a one-way message from the home.
     pub fn receive(mut self, message: Message) {
         match message {
-            Message::Lost => self.store.send_home(&Message::Recover),
+            Message::Lost => recovery::stop(self.store),
             // Only lost batches can have an open branch opened again.
-            Message::Open { .. } if self.status.is_some() => {
-                self.store.send_home(&Message::Recover)
-            }
+            Message::Open { .. } if self.status.is_some() => recovery::stop(self.store),
             Message::Surrender { recovery } => {
                 recovery::surrender(self.store, self.number, recovery)
+            }
+            Message::Rebuild { recovery, step, from } => {
+                recovery::rebuild_branch(self.store, self.number, recovery, step, &from)
             }
             Message::Open { generation, room, spend, recalled, recovery } => {
                 let status =
@@ -154,10 +155,11 @@ impl<'a, S: Store> Branch<'a, S> {
 
     /// Holds that are still open go to the home with the accounts, so this waits for nothing.
     fn close(self) {
-        let Some(status) = self.status else { return };
+        let Some(status) = self.status.filter(|it| it.stage != Stage::Recovering) else { return };
         let (mut accounts, is_last) = self.store.first_page(1);
         for (asset, account) in &mut accounts {
             self.store.set_account(asset, &Account::default());
+            self.store.add_moved(asset, account.owned);
             account.recall = None;
         }
         let holds = is_last.then_some(status.holds);

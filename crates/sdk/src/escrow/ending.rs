@@ -3,6 +3,8 @@
 //! It must be whole and have no open hold, which would later free what its successor never set aside. Its former branches
 //! may still have timers and rows of its handlers, so each is told to drop them. Until all have answered, a change that
 //! one passes to the home may come from such a timer, and fails.
+//!
+//! A recovery needs the counts of what was moved to agree, even if one end has lost the `destroy`. So every part keeps its own.
 
 use super::message::Message;
 use super::status::Status;
@@ -18,31 +20,23 @@ pub fn objection(status: &Status) -> Option<&'static str> {
 
 /// At the home, which had this status, once its rows are gone.
 pub fn destroyed(store: &mut impl Store, status: Status) {
-    let Status { generation, recovery, awaited_counts, .. } = status;
+    let Status { generation, recovery, uncleared, .. } = status;
     if generation > 0 {
         let kernels = store.kernels();
         store.send_branches(0..kernels, &Message::Destroyed);
-        let awaited_counts = awaited_counts + kernels;
-        store.set_status(Some(&Status {
-            generation,
-            recovery,
-            awaited_counts,
-            ..Status::default()
-        }));
+        let uncleared = uncleared + kernels;
+        store.set_status(Some(&Status { generation, recovery, uncleared, ..Status::default() }));
     }
 }
 
 /// At the home: a former branch has dropped all that it had.
-pub fn cleared(store: &mut impl Store, mut status: Status) {
-    if is_clearing(&status) {
-        status.awaited_counts -= 1;
-        // The number of a recovery stays, so that a hold which it has freed is still known for one.
-        let is_gone = status == Status { generation: status.generation, ..Status::default() };
-        store.set_status(Some(&status).filter(|_| !is_gone));
+pub fn cleared(store: &mut impl Store, status: Status) {
+    if status.uncleared > 0 {
+        store.set_status(Some(&Status { uncleared: status.uncleared - 1, ..status }));
     }
 }
 
-/// Whether a former branch may still run a timer of an actor that was destroyed.
-pub fn is_clearing(home: &Status) -> bool {
-    home.branches == 0 && home.awaited_counts > 0
+/// Whether a change may come from a timer of an actor that was destroyed. A branch that lacks a right is open, so it has heard.
+pub fn may_be_predecessors(home: &Status, lacking: Option<usize>) -> bool {
+    home.uncleared > 0 && lacking.is_none()
 }

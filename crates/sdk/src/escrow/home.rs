@@ -33,6 +33,8 @@ pub struct Request<'a> {
     pub changes: &'a Changes,
     /// The branch that asks, and the place of the change that it had no right to.
     pub lacking: Option<(u32, usize)>,
+    /// The recovery under which a branch has asked.
+    pub recovery: Option<u64>,
     /// How long it will be until they are tried again, should they have to wait.
     pub pause_ms: u64,
 }
@@ -92,15 +94,24 @@ impl<'a, S: Store> Home<'a, S> {
         Decision::Done
     }
 
-    /// Ends a hold, wherever it was taken.
-    pub fn end_hold(mut self, changes: &Changes, commits: bool) {
+    /// Ends a hold that was set aside under the given recovery, wherever it was taken.
+    pub fn end_hold(mut self, changes: &Changes, commits: bool, recovery: u64) {
+        let is_counted = recovery == self.status.recovery;
         for (asset, change) in changes {
             let mut account = self.account(asset);
+            if !is_counted {
+                account.hold(*change);
+            }
             account.end_hold(*change, commits);
             self.store.set_account(asset, &account);
         }
-        self.status.holds -= 1;
-        self.store.set_status(Some(&self.status));
+        if is_counted {
+            self.status.holds -= 1;
+            self.store.set_status(Some(&self.status));
+        } else if commits && self.status.stage != Stage::Recovering {
+            // Nothing was set aside for this change, so only a recovery can put the rights in order.
+            recovery::begin(self.store, self.status);
+        }
     }
 
     /// Adds to an asset out of the home's own room, and says whether that sufficed. It never waits.
@@ -121,6 +132,13 @@ impl<'a, S: Store> Home<'a, S> {
     /// Acts on a one-way message from a branch or a timer.
     pub fn receive(self, message: Message) {
         match message {
+            // A recovery takes back all rights, and the branch will report what these accounts owned.
+            Message::Return { .. } | Message::Absorb { .. }
+                if self.status.stage == Stage::Recovering => {}
+            // It was asked for in lost batches.
+            Message::Absorb { .. } if self.status.stage == Stage::Steady => {
+                recovery::begin(self.store, self.status)
+            }
             Message::Return { generation, asset, rights } => {
                 let mut account = self.account(&asset);
                 account.receive(rights);
@@ -136,21 +154,18 @@ impl<'a, S: Store> Home<'a, S> {
                     let mut account = self.account(&asset);
                     account.absorb(&theirs);
                     self.store.set_account(&asset, &account);
+                    self.store.add_moved(&asset, theirs.owned);
                 }
-                match self.status.stage {
-                    Stage::Merging | Stage::Moving => self.lifecycle().absorbed(holds),
-                    Stage::Recovering => {}
-                    // It was asked for in lost batches.
-                    Stage::Steady => recovery::begin(self.store, self.status),
-                }
+                self.lifecycle().absorbed(holds)
             }
             Message::Lost => recovery::hear_of_loss(self.store, self.status),
             Message::Recover => recovery::begin(self.store, self.status),
-            Message::Surrendered { recovery } => {
-                recovery::surrendered(self.store, self.status, recovery)
+            Message::Report { recovery, moved, holds } => {
+                recovery::reported(self.store, recovery, moved, holds)
             }
-            Message::Correct { recovery, from } => {
-                recovery::correct(self.store, self.status, recovery, &from)
+            Message::Surrendered { recovery } => recovery::surrendered(self.store, recovery),
+            Message::Rebuild { recovery, step, from } => {
+                recovery::rebuild_home(self.store, recovery, step, &from)
             }
             Message::HandOut { generation, from, left } => {
                 self.lifecycle().hand_out(generation, &from, left)

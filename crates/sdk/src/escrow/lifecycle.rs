@@ -128,8 +128,9 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             if self.status.branches > 0 {
                 self.close_highest_branch();
             } else {
-                let Status { holds, generation, recovery, .. } = self.status;
-                self.status = Status { holds, generation, recovery, ..Status::default() };
+                let Status { holds, generation, recovery, uncleared, .. } = self.status;
+                self.status =
+                    Status { holds, generation, recovery, uncleared, ..Status::default() };
             }
         }
         self.save();

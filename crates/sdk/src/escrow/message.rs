@@ -40,11 +40,16 @@ pub type Verdict = Result<u64, Refusal>;
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
     /// To the home: decide what a branch could not. `lacking` is the place of a change that it had no right to.
-    Change { action: Action, changes: Changes, lacking: Option<usize> },
+    ///
+    /// It is decided only under this recovery, and the answer names any other. So a task must ask again after a loss,
+    /// and one that was written off is given nothing.
+    Change { action: Action, changes: Changes, lacking: Option<usize>, recovery: u64 },
     /// To the home: make these changes, which take back those of a crank that has failed. A refusal is an error.
     Revert { changes: Changes },
     /// To the home: end a hold that a branch may not.
     EndHold { changes: Changes, commits: bool, recovery: u64 },
+    /// To any part, from its kernel: an operator has closed the incident of this hold's task.
+    Abandon { name: String, commits: bool },
 
     /// To a branch: begin with these rights to spend, and with no rights at all to the `recalled` assets.
     Open {
@@ -88,12 +93,30 @@ pub enum Message {
     Lost,
     /// To the home: a branch has heard that.
     Recover,
-    /// To a branch, open or not: send all accounts to the home, and be gone.
+    /// To a branch, open or not: report to the home, and be gone.
     Surrender { recovery: u64 },
-    /// To the home: the answer to that, after the accounts.
+    /// To the home: a branch has moved so much to it in all, and its tasks have these holds.
+    Report { recovery: u64, moved: Changes, holds: Vec<Changes> },
+    /// To the home: that branch has no more to report.
     Surrendered { recovery: u64 },
-    /// To the home, from itself: go on correcting the accounts, from this one.
-    Correct { recovery: u64, from: String },
+    /// To any part, from itself: go on with a recovery, from this row.
+    Rebuild { recovery: u64, step: Step, from: String },
+    /// To the home, from its timer: fail with these words, so that an operator finds them.
+    Corrected { words: String },
+}
+
+/// Which rows a recovery is going through. They come in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// The home takes back all rights. A branch counts all that it owns as moved.
+    Accounts,
+    /// The home takes out what was moved. A branch reports it.
+    Moved,
+    /// The home sets aside what its own holds need. A branch reports its holds.
+    Holds,
+    /// Once all branches have reported, the home brings its amounts into range.
+    Amounts,
 }
 
 impl std::fmt::Display for Refusal {

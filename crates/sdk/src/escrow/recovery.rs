@@ -1,23 +1,28 @@
 //! Making an actor consistent again after a kernel has given up batches.
 //!
-//! The rest of the protocol assumes that no message is lost or repeated, and that no part goes back in time.
-//! When that may have happened, every kernel sends [`Message::Lost`] to the parts that live on it. The home
-//! then merges the actor in a way that trusts none of its records:
+//! The rest of the protocol assumes that no message is lost or repeated, and that no part goes back in time. When that
+//! may have happened, every kernel sends [`Message::Lost`] to the parts that live on it. The home then works out the
+//! actor anew, from the two things that each part knows first hand:
 //!
-//! 1. It asks the branch on every kernel, open or not, for all accounts, and adds them to its own. Changes wait.
-//! 2. It takes back all rights and forgets all holds. An amount that is out of range becomes the nearest that is not.
+//! - **The changes that were made there.** A merge moves their sum to the home, so both ends keep count of all that was
+//!   ever *moved*. The home takes out what it was given, and each branch says again what it has given.
+//! - **The holds of its own tasks.** Each is a row beside its task, so the two are kept or lost together.
 //!
-//! Each recovery has a number that no earlier one had, even in the lost batches. A further loss begins the next,
-//! and answers to any other are ignored. So the last one runs on messages that arrive exactly once and in order.
-//! A hold carries the number under which it was taken, so that one that was forgotten frees nothing when it ends.
+//! So the actor owns exactly what the changes in the surviving batches add up to, and every hold that a task or an
+//! incident still has is set aside. Changes wait meanwhile, and the actor ends up whole.
+//!
+//! Each recovery has a number that no earlier one had, even in the lost batches. A further loss begins the next, and
+//! answers to any other are ignored. A hold's row has the number of the last recovery that counted it.
 
 use super::account::Account;
-use super::message::Message;
+use super::message::{Changes, Message, Step};
 use super::status::{Stage, Status};
-use super::store::Store;
+use super::store::{Held, Store};
 
 /// A sum below this has wrapped round from above 2^63 - 1.
 const WRAPPED_BELOW: i64 = i64::MIN / 2;
+/// How many amounts one crank deals with. It is the same in TypeScript, which has the fuel for no more.
+const PAGE_AMOUNTS: usize = 100;
 
 /// At the home: its kernel says that batches were lost. An actor that has never split has no part in that.
 pub fn hear_of_loss(store: &mut impl Store, status: Status) {
@@ -26,12 +31,19 @@ pub fn hear_of_loss(store: &mut impl Store, status: Status) {
     }
 }
 
+/// At a branch: the same. Its rights may be ones that it has since given back, so it uses none from now on.
+pub fn stop(store: &mut impl Store) {
+    if let Some(status) = store.status() {
+        store.set_status(Some(&Status { stage: Stage::Recovering, ..status }));
+    }
+    store.send_home(&Message::Recover);
+}
+
 /// At the home: begins a recovery, in place of any that is under way.
 pub fn begin(store: &mut impl Store, status: Status) {
     // Batch time does not go back with the batches, as a count would.
     let recovery = store.now_ms().max(status.recovery.max(status.generation) + 1);
     let branches = store.kernels();
-    store.send_branches(0..branches, &Message::Surrender { recovery });
     store.set_status(Some(&Status {
         generation: status.generation,
         recovery,
@@ -40,63 +52,183 @@ pub fn begin(store: &mut impl Store, status: Status) {
         awaited_counts: branches,
         ..Status::default()
     }));
+    rebuild_home(store, recovery, Step::Accounts, "");
 }
 
-/// At a branch: sends the next of its accounts home and, once it has none, is gone and says so.
+/// At the home: takes one page of a step, and has the next one follow.
+pub fn rebuild_home(store: &mut impl Store, recovery: u64, step: Step, from: &str) {
+    let Some(status) = under_way(store, recovery) else { return };
+    let next = match step {
+        Step::Accounts => {
+            let (accounts, rest) = page(store.accounts_from(from), |_| 1);
+            for (asset, Account { owned, .. }) in accounts {
+                store.set_account(&asset, &Account { owned, ..Account::default() });
+            }
+            after(step, rest, Some(Step::Moved))
+        }
+        Step::Moved => {
+            let (moved, rest) = page(store.moved_from(from), |_| 1);
+            let back = moved.into_iter().map(|(asset, it)| (asset, it.wrapping_neg())).collect();
+            count(store, status, back, Vec::new());
+            after(step, rest, Some(Step::Holds))
+        }
+        Step::Holds => {
+            let (holds, rest) = renew_holds(store, recovery, from);
+            count(store, status, Vec::new(), holds);
+            if rest.is_none() {
+                store.send_branches(0..status.branches, &Message::Surrender { recovery });
+            }
+            after(step, rest, None)
+        }
+        Step::Amounts => {
+            let (accounts, rest) = page(store.accounts_from(from), |_| 1);
+            accounts.into_iter().for_each(|(asset, account)| correct(store, &asset, account));
+            if rest.is_none() {
+                // No later split may have the generation of one in the lost batches.
+                let (generation, holds) = (recovery, status.holds);
+                store.set_status(Some(&Status {
+                    holds,
+                    generation,
+                    recovery,
+                    ..Status::default()
+                }));
+            }
+            after(step, rest, None)
+        }
+    };
+    if let Some((step, from)) = next {
+        store.send_home(&Message::Rebuild { recovery, step, from });
+    }
+}
+
+/// At a branch: begins to tell the home all that it knows, and to close.
 pub fn surrender(store: &mut impl Store, number: u32, recovery: u64) {
     let pages: Vec<_> = store.pages().map(|page| page.number).collect();
     pages.into_iter().for_each(|number| store.set_page(number, None));
-    let (accounts, is_last) = store.first_page(1);
-    if !accounts.is_empty() {
-        accounts.iter().for_each(|(asset, _)| store.set_account(asset, &Account::default()));
-        let owned =
-            |(asset, Account { owned, .. })| (asset, Account { owned, ..Account::default() });
-        let accounts = accounts.into_iter().map(owned).collect();
-        store.send_home(&Message::Absorb { accounts, holds: None });
+    store.set_status(Some(&Status { stage: Stage::Recovering, recovery, ..Status::default() }));
+    rebuild_branch(store, number, recovery, Step::Accounts, "");
+}
+
+/// At a branch: takes one page of a step, and has the next one follow. After the last it is gone, and says so.
+pub fn rebuild_branch(store: &mut impl Store, number: u32, recovery: u64, step: Step, from: &str) {
+    if under_way(store, recovery).is_none() {
+        return;
     }
-    if is_last {
-        store.set_status(None);
-        store.send_home(&Message::Surrendered { recovery });
-    } else {
-        store.set_status(Some(&Status { stage: Stage::Moving, ..Status::default() }));
-        store.send_branches(number..number + 1, &Message::Surrender { recovery });
+    let (mut moved, mut holds) = (Vec::new(), Vec::new());
+    let next = match step {
+        Step::Accounts => {
+            let (accounts, rest) = page(store.accounts_from(from), |_| 1);
+            for (asset, Account { owned, .. }) in accounts {
+                store.set_account(&asset, &Account::default());
+                store.add_moved(&asset, owned);
+            }
+            after(step, rest, Some(Step::Moved))
+        }
+        Step::Moved => {
+            let rest;
+            (moved, rest) = page(store.moved_from(from), |_| 1);
+            after(step, rest, Some(Step::Holds))
+        }
+        Step::Holds | Step::Amounts => {
+            let rest;
+            (holds, rest) = renew_holds(store, recovery, from);
+            after(step, rest, None)
+        }
+    };
+    if !moved.is_empty() || !holds.is_empty() {
+        store.send_home(&Message::Report { recovery, moved, holds });
+    }
+    if let Some((step, from)) = next {
+        return store.send_branches(number..number + 1, &Message::Rebuild { recovery, step, from });
+    }
+    store.set_status(None);
+    store.send_home(&Message::Surrendered { recovery });
+}
+
+/// At the home: a branch names some of what it has moved, or of its holds.
+pub fn reported(store: &mut impl Store, recovery: u64, moved: Changes, holds: Vec<Changes>) {
+    if let Some(status) = under_way(store, recovery) {
+        count(store, status, moved, holds);
     }
 }
 
 /// At the home: one more branch is gone.
-pub fn surrendered(store: &mut impl Store, mut status: Status, recovery: u64) {
-    if is_under_way(&status, recovery) && status.awaited_counts > 0 {
+pub fn surrendered(store: &mut impl Store, recovery: u64) {
+    if let Some(mut status) = under_way(store, recovery).filter(|it| it.awaited_counts > 0) {
         status.awaited_counts -= 1;
         store.set_status(Some(&status));
         if status.awaited_counts == 0 {
-            correct(store, status, recovery, "");
+            rebuild_home(store, recovery, Step::Amounts, "");
         }
     }
 }
 
-/// At the home: corrects the next accounts and, with the last, ends the recovery.
-pub fn correct(store: &mut impl Store, status: Status, recovery: u64, from: &str) {
-    if !is_under_way(&status, recovery) {
-        return;
+/// Adds amounts to the home's accounts, and sets aside what some holds need.
+fn count(store: &mut impl Store, mut status: Status, moved: Changes, holds: Vec<Changes>) {
+    for (asset, amount) in moved {
+        let account = store.account(&asset);
+        store
+            .set_account(&asset, &Account { owned: account.owned.wrapping_add(amount), ..account });
+        store.add_moved(&asset, amount);
     }
-    let (mut accounts, is_last) = store.page_from(from, 1);
-    for (asset, Account { owned: sum, .. }) in &accounts {
-        let owned = if *sum < WRAPPED_BELOW { i64::MAX } else { (*sum).max(0) };
-        if owned != *sum {
-            store
-                .warn(&format!("after lost batches, {asset} added up to {sum} and is now {owned}"));
-        }
-        store.set_account(asset, &Account { owned, ..Account::default() });
+    for (asset, change) in holds.iter().flatten() {
+        let mut account = store.account(asset);
+        account.hold(*change);
+        store.set_account(asset, &account);
     }
-    match accounts.pop().filter(|_| !is_last) {
-        Some((from, _)) => store.send_home(&Message::Correct { recovery, from }),
-        // No later split may have the generation of one in the lost batches.
-        None => {
-            store.set_status(Some(&Status { generation: recovery, recovery, ..Status::default() }))
-        }
+    status.holds += holds.len() as i64;
+    store.set_status(Some(&status));
+}
+
+/// Marks a page of this part's holds as counted. Gives their changes, and the name of the next.
+fn renew_holds(
+    store: &mut impl Store,
+    recovery: u64,
+    from: &str,
+) -> (Vec<Changes>, Option<String>) {
+    let (holds, rest) = page(store.holds_from(from), |held| held.changes.len().max(1));
+    let renew = |(name, held): (String, Held)| {
+        let held = Held { recovery, ..held };
+        store.set_hold(&name, Some(&held));
+        held.changes
+    };
+    (holds.into_iter().map(renew).collect(), rest)
+}
+
+/// Brings an amount into the range in which all holds can be committed. It is outside that only if a lost change had
+/// paid for one that survives. An operator must hear of that, so it leaves a dead letter.
+fn correct(store: &mut impl Store, asset: &str, account: Account) {
+    let Account { owned: sum, outgoing, incoming, .. } = account;
+    let owned = if sum < WRAPPED_BELOW { i64::MAX } else { sum };
+    let owned = owned.min(i64::MAX - incoming.max(0)).max(outgoing.max(0));
+    if owned != sum {
+        store.set_account(asset, &Account { owned, ..account });
+        let words = format!("after lost batches, {asset} added up to {sum} and is now {owned}");
+        store.set_timer(store.now_ms(), &Message::Corrected { words });
     }
 }
 
-fn is_under_way(status: &Status, recovery: u64) -> bool {
-    status.stage == Stage::Recovering && status.recovery == recovery
+/// The first rows that fill a page, and the key of the next.
+fn page<T>(
+    rows: impl Iterator<Item = (String, T)>,
+    amounts_in: impl Fn(&T) -> usize,
+) -> (Vec<(String, T)>, Option<String>) {
+    let (mut page, mut amounts) = (Vec::new(), 0);
+    for (key, row) in rows {
+        if amounts >= PAGE_AMOUNTS {
+            return (page, Some(key));
+        }
+        amounts += amounts_in(&row);
+        page.push((key, row));
+    }
+    (page, None)
+}
+
+/// Where to go on: with the rest of a step, or else with the next.
+fn after(step: Step, rest: Option<String>, next: Option<Step>) -> Option<(Step, String)> {
+    rest.map(|from| (step, from)).or(next.map(|next| (next, String::new())))
+}
+
+fn under_way(store: &impl Store, recovery: u64) -> Option<Status> {
+    store.status().filter(|status| status.stage == Stage::Recovering && status.recovery == recovery)
 }

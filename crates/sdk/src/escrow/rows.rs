@@ -1,13 +1,13 @@
-//! The [`Store`] of the actor that is running: three of its maps, and the kernel.
+//! The [`Store`] of the actor that is running: five of its maps, and the kernel.
 
 use std::ops::Range;
 
-use crank_abi::{Address, Ask, LogLevel, branch_id, home_id};
+use crank_abi::{Address, Ask, branch_id, home_id};
 
 use super::account::Account;
 use super::message::Message;
 use super::status::Status;
-use super::store::Store;
+use super::store::{Held, Store};
 use super::totals::Page;
 use crate::cbor::Integers;
 use crate::encoding::{decode_stored, encode};
@@ -24,12 +24,16 @@ const STATUS: &str = "escrow_status";
 const STATUS_KEY: bool = false;
 /// The map of a closing branch's pages, by number.
 const PAGES: &str = "escrow_pages";
+/// The map of what merges have moved, by asset. The kernel keeps it when the actor is destroyed.
+const MOVED: &str = "escrow_moved";
+/// The map of open holds, by the names that the kernel gives them.
+const HOLDS: &str = "escrow_holds";
 
 /// The running part of an actor of this type.
 pub struct Rows(pub &'static str);
 
-/// The three maps' part of the manifest.
-pub fn maps() -> [crank_abi::Map; 3] {
+/// The maps' part of the manifest.
+pub fn maps() -> [crank_abi::Map; 5] {
     let map = |name: &str, key_schema, value_schema| crank_abi::Map {
         name: name.into(),
         key_schema,
@@ -39,6 +43,8 @@ pub fn maps() -> [crank_abi::Map; 3] {
         map(ACCOUNTS, schema::<String>(), schema::<Account>()),
         map(STATUS, schema::<bool>(), schema::<Status>()),
         map(PAGES, schema::<u32>(), schema::<Page>()),
+        map(MOVED, schema::<String>(), schema::<i64>()),
+        map(HOLDS, schema::<String>(), schema::<Held>()),
     ]
 }
 
@@ -74,6 +80,25 @@ impl Store for Rows {
         question::put(PAGES, &number, page);
     }
 
+    fn add_moved(&mut self, asset: &str, amount: i64) {
+        if amount != 0 {
+            let before = question::get(MOVED, asset, |row| unusual(row, MOVED)).unwrap_or(0);
+            question::put(MOVED, asset, Some(&amount.wrapping_add(before)).filter(|it| **it != 0));
+        }
+    }
+
+    fn moved_from(&self, first: &str) -> impl Iterator<Item = (String, i64)> {
+        Scan::new(MOVED, Some(key::encode(first)), None)
+    }
+
+    fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)> {
+        Scan::new(HOLDS, Some(key::encode(first)), None)
+    }
+
+    fn set_hold(&mut self, name: &str, held: Option<&Held>) {
+        question::put(HOLDS, name, held);
+    }
+
     fn send_home(&mut self, message: &Message) {
         self.send(home_id(crank::with(|crank| crank.id)), &encode(message));
     }
@@ -91,10 +116,6 @@ impl Store for Rows {
         host::tell(&Ask::Bookkeeping(is_on));
     }
 
-    fn warn(&mut self, text: &str) {
-        host::tell(&Ask::Log { level: LogLevel::Warn, text });
-    }
-
     fn now_ms(&self) -> u64 {
         crank::with(|crank| crank.now_ms)
     }
@@ -105,6 +126,11 @@ impl Store for Rows {
 }
 
 impl Rows {
+    /// The hold of this name, unless it has ended.
+    pub fn hold(&self, name: &str) -> Option<Held> {
+        question::get(HOLDS, name, |row| decode_stored(row, HOLDS))
+    }
+
     fn send(&self, id: &str, argument: &[u8]) {
         let mut question = Question::new(Tag::Send);
         question.address(Address { actor_type: self.0, id });

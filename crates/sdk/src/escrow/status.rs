@@ -36,7 +36,7 @@ pub struct Status {
     /// How many pages of accounts the closing branch has sent or, at the home, how many of those have come.
     #[serde(default, skip_serializing_if = "is_default")]
     pub pages: u32,
-    /// At the home: how many branches have yet to say how busy they are or, in a recovery or after a `destroy`, that they are gone.
+    /// At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,
     /// The number of the last recovery from lost batches, or 0.
@@ -45,6 +45,9 @@ pub struct Status {
     /// At a home that is about to split: how much an asset must have for each branch to be worth handing out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub useful_share: i64,
+    /// At the home: how many former branches have yet to say that they have heard of a `destroy`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub uncleared: u32,
 }
 
 /// How far a merge has got. Branches are merged one at a time, the highest first.
@@ -58,7 +61,7 @@ pub enum Stage {
     Merging,
     /// That branch has sent some of its accounts, and not all. A branch that closes is in this stage too.
     Moving,
-    /// Batches were lost, so the home merges all branches at once and then corrects its accounts.
+    /// Batches were lost, so the home works out its accounts anew. A branch that has heard of that is in this stage too.
     Recovering,
 }
 

@@ -1,9 +1,21 @@
 //! All that the protocol uses of the world, so that a model check can run the same code.
 
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
 use super::account::Account;
-use super::message::Message;
+use super::message::{Changes, Message};
 use super::status::Status;
 use super::totals::Page;
+
+/// The row of an open hold.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Held {
+    /// What a commit would change.
+    pub changes: Changes,
+    /// The number of the recovery under which that is set aside.
+    pub recovery: u64,
+}
 
 /// The stored rows, the clock and the messages of one part of an actor.
 pub trait Store {
@@ -26,6 +38,14 @@ pub trait Store {
     fn pages(&self) -> impl Iterator<Item = Page>;
     /// Writes or removes one.
     fn set_page(&mut self, number: u32, page: Option<&Page>);
+    /// Adds to all that merges have ever moved of an asset: from this branch, or to this home. Only a recovery reads that.
+    fn add_moved(&mut self, asset: &str, amount: i64);
+    /// Those sums, in the order of the assets' names, from this name on.
+    fn moved_from(&self, first: &str) -> impl Iterator<Item = (String, i64)>;
+    /// The open holds of its tasks, in the order of their names, from this name on.
+    fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)>;
+    /// Writes or removes one.
+    fn set_hold(&mut self, name: &str, held: Option<&Held>);
 
     /// Sends a one-way message to the home.
     fn send_home(&mut self, message: &Message);
@@ -35,8 +55,6 @@ pub trait Store {
     fn set_timer(&mut self, at_ms: u64, message: &Message);
     /// Says whether what follows is only bookkeeping, which a handler that fails need not undo.
     fn set_bookkeeping(&mut self, is_on: bool);
-    /// Leaves a warning in the crank's trace.
-    fn warn(&mut self, text: &str);
 
     /// The batch's time.
     fn now_ms(&self) -> u64;
@@ -50,13 +68,8 @@ pub trait Store {
 
     /// As many of its first accounts as fit in one message to so many receivers, and whether those are all.
     fn first_page(&self, receivers: u32) -> (Vec<(String, Account)>, bool) {
-        self.page_from("", receivers)
-    }
-
-    /// The same, from this name on.
-    fn page_from(&self, first: &str, receivers: u32) -> (Vec<(String, Account)>, bool) {
         let (mut page, mut bytes, mut sent) = (Vec::new(), 0, 0);
-        for (asset, account) in self.accounts_from(first) {
+        for (asset, account) in self.accounts() {
             if bytes >= Self::PAGE_BYTES || sent >= SENT_BYTES_MAX {
                 return (page, false);
             }

@@ -126,7 +126,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             if let Task::Waiting { action, amounts, .. } = *task {
                 let (mut store, changes) =
                     (self.memory(world.parts[HOME], world), &changes_of(amounts));
-                let request = Request { action, changes, lacking: None, pause_ms: 0 };
+                let request =
+                    Request { action, changes, lacking: None, recovery: None, pause_ms: 0 };
                 let decision = Home::load(&mut store, u64::MAX).attempt(request);
                 if decision == Decision::Wait && store.sent.is_empty() {
                     world.check_wait(amounts)?;
@@ -211,7 +212,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         match self.crank(world, part, attempt) {
             (Ok(()), _) => world.accept(part, action, amounts),
             (Err(AskHome { lacking }), has_effects) => {
-                world.post(part, HOME, Message::Change { action, changes, lacking });
+                world.post(part, HOME, Message::Change { action, changes, lacking, recovery: 0 });
                 require(!has_effects, Broken::RefusalHadEffects)?;
             }
         }
@@ -227,7 +228,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         lacking: Option<usize>,
     ) -> Result<(), Broken> {
         let (changes, asker) = (&changes_of(amounts), lacking.map(|place| (part as u32, place)));
-        let request = Request { action, changes, lacking: asker, pause_ms: 0 };
+        let request = Request { action, changes, lacking: asker, recovery: None, pause_ms: 0 };
         let attempt = |store: &mut _| Home::load(store, self.size.split_above).attempt(request);
         let (decision, has_effects) = self.crank(world, HOME, attempt);
         match &decision {
@@ -245,7 +246,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
     fn end_hold(&self, world: &mut World, part: usize, changes: Changes, commits: bool) {
         let end = |store: &mut _| Branch::load(store, part as u32).end_hold(&changes, commits);
         if part == HOME {
-            self.at_home(world, |home| home.end_hold(&changes, commits));
+            self.at_home(world, |home| home.end_hold(&changes, commits, 0));
         } else if self.crank(world, part, end).0.is_err() {
             self.note(Reached::HoldEndedAtHome, true);
             return world.post(part, HOME, Message::EndHold { changes, commits, recovery: 0 });
@@ -263,7 +264,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         mut message: Message,
     ) -> Result<(), Broken> {
         match &mut message {
-            Message::Change { action, changes, lacking } => {
+            Message::Change { action, changes, lacking, .. } => {
                 return self.decide(world, from, *action, amounts_of(changes), *lacking);
             }
             Message::EndHold { changes, commits, .. } => {

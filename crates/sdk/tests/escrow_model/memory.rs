@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::account::Account;
 use crate::message::Message;
 use crate::status::Status;
-use crate::store::Store;
+use crate::store::{Held, Store};
 use crate::totals::Page;
 
 /// The parts are the branches, by their numbers, and then the home.
@@ -82,6 +82,19 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
         });
     }
 
+    // Only a recovery reads the next two kinds of row, and no batch is lost here.
+    fn add_moved(&mut self, _: &str, _: i64) {}
+
+    fn moved_from(&self, _: &str) -> impl Iterator<Item = (String, i64)> {
+        std::iter::from_fn(|| panic!("no batch is lost here, yet the actor recovers"))
+    }
+
+    fn holds_from(&self, _: &str) -> impl Iterator<Item = (String, Held)> {
+        std::iter::empty()
+    }
+
+    fn set_hold(&mut self, _: &str, _: Option<&Held>) {}
+
     fn send_home(&mut self, message: &Message) {
         self.send_branches(HOME as u32..HOME as u32 + 1, message);
     }
@@ -97,10 +110,6 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
 
     fn set_bookkeeping(&mut self, is_on: bool) {
         self.is_bookkeeping = is_on;
-    }
-
-    fn warn(&mut self, text: &str) {
-        panic!("no batch is lost here, yet: {text}");
     }
 
     fn now_ms(&self) -> u64 {

@@ -7,15 +7,15 @@ use axum::extract::{self, Path, State};
 use bytes::Bytes;
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    ActorId, Answer, Command, Hash, Incident, Invocation, Outcome, ParkedVat, Query, Remedy,
-    Repair, Vat,
+    ActorId, Answer, Command, Hash, Incident, Invocation, OpenHold, Outcome, ParkedVat, Query,
+    Remedy, Repair, Vat,
 };
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::directives::{
-    Answered, InKernel, at_batch, describe_invocation, describe_outcome, noted,
+    Answered, InKernel, as_json, at_batch, describe_invocation, describe_outcome, noted,
 };
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
@@ -169,6 +169,7 @@ fn describe_incident(incident: &Incident) -> Value {
             (describe_invocation(invocation), outcome.as_ref().map(describe_outcome));
         json!({"principal": principal, "invocation": call, "ended": ended})
     };
+    let changes = |hold: &OpenHold| as_json(&hold.row).and_then(|row| row.get("changes").cloned());
     json!({
         "number": incident.number,
         "delivery": incident.delivery,
@@ -180,6 +181,7 @@ fn describe_incident(incident: &Incident) -> Value {
         "request": incident.request.map(|request| request.to_string()),
         "undos": all(&incident.undos),
         "failed_undos": all(&incident.failed_undos),
+        "holds": incident.holds.iter().map(changes).collect::<Value>(),
         "repairs": incident.repairs.iter().map(repair).collect::<Value>(),
     })
 }

@@ -4,7 +4,7 @@
 import { type Account, allow, apply, endHold, freeRights, give, hold, newAccount, newRecall, receive, type Rights } from "./account.ts";
 import { clear } from "./ending.ts";
 import { type Action, type Changes, shortAccount, type ToBranch } from "./formats.ts";
-import { surrender } from "./recovery.ts";
+import { rebuildBranch, stop, surrender } from "./recovery.ts";
 import { branchNetMax, newStatus, type Status } from "./status.ts";
 import * as store from "./store.ts";
 
@@ -56,12 +56,14 @@ export function hear(number: number, message: ToBranch): void {
   } else if (message === "destroyed") {
     clear();
   } else if (message === "lost") {
-    store.sendHome("recover");
+    stop();
+  } else if ("rebuild" in message) {
+    rebuildBranch(number, message.rebuild.recovery, message.rebuild.step, message.rebuild.from);
   } else if ("surrender" in message) {
     surrender(number, message.surrender.recovery);
   } else if ("open" in message) {
     // Only lost batches can have an open branch opened again.
-    if (store.status() !== undefined) return store.sendHome("recover");
+    if (store.status() !== undefined) return stop();
     const { generation, room, spend, recalled, recovery } = message.open;
     store.setStatus({ ...newStatus(), generation, recovery, branch_room: room });
     takeShares(spend);
@@ -116,10 +118,11 @@ function giveUp(asset: string): Rights {
 /** Holds that are still open go to the home with the accounts, so this waits for nothing. */
 function close(number: number): void {
   const status = store.status();
-  if (status === undefined) return;
+  if (status === undefined || status.stage === "recovering") return;
   const [page, isLast] = store.firstPage(1);
   const accounts = page.map(([asset, account]): [string, Partial<Account>] => {
     store.setAccount(asset, newAccount());
+    store.addMoved(asset, account.owned);
     account.recall = undefined;
     return [asset, shortAccount(account)];
   });

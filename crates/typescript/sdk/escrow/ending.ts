@@ -8,14 +8,14 @@ import * as store from "./store.ts";
 
 /** Destroys the running actor, and tells its former branches to drop their timers and rows. */
 export function destroy(): void {
-  const { branches, holds, generation, recovery, awaited_counts } = store.status() ?? newStatus();
+  const { branches, holds, generation, recovery, uncleared } = store.status() ?? newStatus();
   if (branches > 0 || branchOf(scene.id) !== undefined) throw new TypeError("a split actor cannot be destroyed: merge it first");
   if (holds !== 0) throw new TypeError("an actor cannot be destroyed until its holds have ended");
   state.destroy();
   if (generation === 0) return;
   const kernels = store.kernels();
   store.sendBranches(0, kernels, "destroyed");
-  store.setStatus({ ...newStatus(), generation, recovery, awaited_counts: awaited_counts + kernels });
+  store.setStatus({ ...newStatus(), generation, recovery, uncleared: uncleared + kernels });
 }
 
 /** At a former branch. */
@@ -26,16 +26,11 @@ export function clear(): void {
 
 /** At the home: a former branch has dropped all that it had. */
 export function cleared(): void {
-  if (!isClearing()) return;
-  const status = store.status()!;
-  status.awaited_counts--;
-  // The number of a recovery stays, so that a hold which it has freed is still known for one.
-  const isGone = !(status.awaited_counts || status.holds || status.changes || status.recovery);
-  store.setStatus(isGone ? undefined : status);
+  const status = store.status();
+  if (status?.uncleared) store.setStatus({ ...status, uncleared: status.uncleared - 1 });
 }
 
-/** Whether a former branch may still run a timer of an actor that was destroyed. */
-export function isClearing(): boolean {
-  const status = store.status();
-  return status?.branches === 0 && status.awaited_counts > 0;
+/** Whether a change may come from a timer of an actor that was destroyed. A branch that lacks a right is open, so it has heard. */
+export function mayBePredecessors(lacking: number | null): boolean {
+  return lacking === null && !!store.status()?.uncleared;
 }

@@ -15,10 +15,20 @@ export type Action = "apply" | "hold";
 export type Verdict = { Ok: number } | { Err: { short: string } | { overflow: string } };
 
 /** The argument of a split type's method `escrow`. `crates/sdk/src/escrow/message.rs` says what each asks for. */
-export type Message = ToHome | ToBranch;
+export type Message = ToHome | ToBranch | { abandon: { name: string; commits: boolean } };
+
+/** Which rows a recovery is going through. They come in this order. */
+export type Step = "accounts" | "moved" | "holds" | "amounts";
+type Rebuild = { rebuild: { recovery: number; step: Step; from: string } };
+
+/** The row of an open hold, with the number of the recovery under which it is set aside. */
+export interface Held {
+  changes: Changes;
+  recovery: number;
+}
 
 export type ToHome =
-  | { change: { action: Action; changes: Changes; lacking: number | null } }
+  | { change: { action: Action; changes: Changes; lacking: number | null; recovery: number } }
   | { revert: { changes: Changes } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
@@ -27,7 +37,9 @@ export type ToHome =
   | { counted: { generation: number; changes: number } }
   | { absorb: { accounts: [string, Partial<Account>][]; holds: number | null } }
   | { surrendered: { recovery: number } }
-  | { correct: { recovery: number; from: string } }
+  | { report: { recovery: number; moved: Changes; holds: Changes[] } }
+  | Rebuild
+  | { corrected: { words: string } }
   | "lost"
   | "cleared"
   | "recover";
@@ -40,6 +52,7 @@ export type ToBranch =
   | { count: { generation: number } }
   | { absorbed: { page: number } }
   | { surrender: { recovery: number } }
+  | Rebuild
   | "close"
   | "destroyed"
   | "lost";
@@ -78,9 +91,10 @@ const rights = allOf({ spend: amount, room: amount });
 const recall = allOf({ generation, awaited: count, until_ms: count, large_change: amount });
 const account = someOf({ owned: amount, outgoing: amount, incoming: amount, recall });
 const messages = someOf({
-  change: allOf({ action: text, changes, lacking: nullable(count) }),
+  change: allOf({ action: text, changes, lacking: nullable(count), recovery }),
   revert: allOf({ changes }),
   end_hold: allOf({ changes, commits: flag, recovery }),
+  abandon: allOf({ name: text, commits: flag }),
   open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery }),
   hand_out: allOf({ generation, from: text, left: count }),
   shares: allOf({ spend: byAsset(amount) }),
@@ -94,13 +108,17 @@ const messages = someOf({
   absorbed: allOf({ page: count }),
   surrender: allOf({ recovery }),
   surrendered: allOf({ recovery }),
-  correct: allOf({ recovery, from: text }),
+  report: allOf({ recovery, moved: changes, holds: { items: changes } }),
+  rebuild: allOf({ recovery, step: text, from: text }),
+  corrected: allOf({ words: text }),
 });
 
 export const ACCOUNT = compile(account);
 export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount }),
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, uncleared: count }),
 );
+export const AMOUNT = compile(amount);
+export const HELD = compile(allOf({ changes, recovery }));
 export const MESSAGE = compile({ anyOf: [text, messages] });
 export const VERDICT = compile(someOf({ Ok: count, Err: someOf({ short: text, overflow: text }) }));
 const page = allOf({ generation, number: count, holds: count, owned: byAsset(amount) });
@@ -128,5 +146,6 @@ export function shortStatus(status: Status): Partial<Status> {
     awaited_counts: status.awaited_counts || undefined,
     recovery: status.recovery || undefined,
     useful_share: status.useful_share || undefined,
+    uncleared: status.uncleared || undefined,
   };
 }

@@ -29,10 +29,14 @@ const STAY_HOME_MS = 100;
 /** A branch that lacks room gets no more than enough for so many such changes, or this much. */
 const TOP_UP_CHANGES = 1n << 10n, TOP_UP_ROOM_MIN = 1n << 40n;
 
-/** The branch that asks, and the place of the change that it had no right to. */
-export interface Lacking {
-  branch: number;
-  place: number;
+/** Some changes that the home is to decide. */
+export interface Request {
+  action: Action;
+  changes: Changes;
+  /** The branch that asks, and the place of the change that it had no right to. */
+  lacking?: { branch: number; place: number };
+  /** The recovery under which a branch has asked. Under any other, the changes are left alone. */
+  recovery?: number;
 }
 
 /** The home, for the length of one step. */
@@ -40,7 +44,8 @@ export class Home {
   private readonly status = store.status() ?? newStatus();
 
   /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again after `pauseMs`. */
-  attempt(action: Action, changes: Changes, lacking: Lacking | undefined, pauseMs: number): Verdict | "wait" {
+  attempt({ action, changes, lacking, recovery }: Request, pauseMs: number): Verdict | "wait" {
+    if (recovery !== undefined && recovery !== this.status.recovery) return { Ok: this.status.recovery };
     if (this.status.stage === "recovering") return "wait";
     const accounts = changes.map((change) => this.account(change[0]));
     if (!accounts.every((account, place) => allow(this.rights(account), changes[place][1]))) {
@@ -61,17 +66,18 @@ export class Home {
     return { Ok: this.status.recovery };
   }
 
-  /** Ends a hold, wherever it was taken, unless a recovery has freed it since. Says whether it did. */
-  end(changes: Changes, commits: boolean, lastRecovery: number): boolean {
-    if (this.status.recovery !== lastRecovery) return false;
+  /** Ends a hold that was set aside under the given recovery, wherever it was taken. */
+  end(changes: Changes, commits: boolean, lastRecovery: number): void {
+    const isCounted = this.status.recovery === lastRecovery;
     for (const [asset, change] of changes) {
       const account = this.account(asset);
+      if (!isCounted) hold(account, change);
       endHold(account, change, commits);
       store.setAccount(asset, account);
     }
-    this.status.holds--;
-    store.setStatus(this.status);
-    return true;
+    if (isCounted) store.setStatus({ ...this.status, holds: this.status.holds - 1 });
+    // Nothing was set aside for this change, so only a recovery can put the rights in order.
+    else if (commits && this.status.stage !== "recovering") recovery.begin(this.status);
   }
 
   /** Adds to assets out of the home's own room, or adds nothing and names one for which that does not suffice. */
@@ -89,7 +95,7 @@ export class Home {
   }
 
   /** Acts on a message from a branch or a timer that needs no waiting. */
-  hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown }>): void {
+  hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown } | { corrected: unknown }>): void {
     if (message === "lost") {
       recovery.hearOfLoss(this.status);
     } else if (message === "cleared") {
@@ -97,24 +103,29 @@ export class Home {
     } else if (message === "recover") {
       recovery.begin(this.status);
     } else if ("surrendered" in message) {
-      recovery.surrendered(this.status, message.surrendered.recovery);
-    } else if ("correct" in message) {
-      recovery.correct(this.status, message.correct.recovery, message.correct.from);
+      recovery.surrendered(message.surrendered.recovery);
+    } else if ("report" in message) {
+      recovery.reported(message.report.recovery, message.report.moved, message.report.holds);
+    } else if ("rebuild" in message) {
+      recovery.rebuildHome(message.rebuild.recovery, message.rebuild.step, message.rebuild.from);
+    } else if (this.status.stage === "recovering" && ("return" in message || "absorb" in message)) {
+      // A recovery takes back all rights, and the branch will report what these accounts owned.
     } else if ("return" in message) {
       const { generation, asset, rights } = message.return, account = this.account(asset);
       receive(account, rights);
       if (account.recall?.generation === generation && account.recall.awaited > 0) account.recall.awaited--;
       store.setAccount(asset, account);
     } else if ("absorb" in message) {
+      // Accounts that come outside a merge were asked for in lost batches.
+      if (this.status.stage === "steady") return recovery.begin(this.status);
       for (const [asset, { owned = 0n, outgoing = 0n, incoming = 0n }] of message.absorb.accounts) {
         const account = this.account(asset);
         apply(account, owned);
         give(account, { spend: outgoing, room: incoming });
         store.setAccount(asset, account);
+        store.addMoved(asset, owned);
       }
-      // Accounts that come outside a merge were asked for in lost batches.
-      if (this.status.stage === "steady") recovery.begin(this.status);
-      else if (this.status.stage !== "recovering") new Lifecycle(this.status).absorbed(message.absorb.holds);
+      new Lifecycle(this.status).absorbed(message.absorb.holds);
     } else if ("hand_out" in message) {
       new Lifecycle(this.status).handOut(message.hand_out.generation, message.hand_out.from, message.hand_out.left);
     } else if ("check_load" in message) {

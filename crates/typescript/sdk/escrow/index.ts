@@ -16,7 +16,7 @@ import { wrap } from "./account.ts";
 import * as branch from "./branch.ts";
 import * as ending from "./ending.ts";
 import { type Action, type Changes, MESSAGE, type Message, ONLY, PART, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
-import { Home, type Lacking } from "./home.ts";
+import { Home, type Request } from "./home.ts";
 import { Lifecycle } from "./lifecycle.ts";
 import * as store from "./store.ts";
 import { combine, readPart, VIEW } from "./totals.ts";
@@ -42,7 +42,9 @@ const escrow: Escrow = {
 
   async hold(amounts) {
     const changes = checked(amounts), decided = decide("hold", changes);
-    return new OpenHold(changes, accept(decided instanceof Promise ? await decided : decided));
+    const recovery = accept(decided instanceof Promise ? await decided : decided), name = store.newName();
+    store.setHold(name, { changes, recovery });
+    return new OpenHold(name);
   },
 
   deposit(amounts) {
@@ -81,7 +83,9 @@ const escrow: Escrow = {
 };
 
 class OpenHold implements Hold {
-  constructor(private changes: Changes | undefined, private recovery: number) {}
+  private hasEnded = false;
+
+  constructor(private name: string) {}
 
   commit(): Promise<void> {
     return this.end(true);
@@ -92,31 +96,33 @@ class OpenHold implements Hold {
   }
 
   private async end(commits: boolean): Promise<void> {
-    const { changes, recovery } = this;
-    if (changes === undefined) throw new TypeError("the hold was already committed or released");
-    this.changes = undefined;
-    if (isBranch()) {
-      if (branch.end(changes, commits, recovery) !== undefined) await callHome({ end_hold: { changes, commits, recovery } });
-    } else if (!new Home().end(changes, commits, recovery) && commits) {
-      // A recovery has freed what was set aside, so this is a change like any other.
-      const verdict = await decideAtHome("apply", changes, undefined, scene.nowMs);
-      if ("Err" in verdict) console.warn(`after lost batches, a hold was not committed: ${refusalOf(verdict).message}`);
-    }
+    if (this.hasEnded) throw new TypeError("the hold was already committed or released");
+    this.hasEnded = true;
+    const held = store.hold(this.name);
+    if (held === undefined) return;
+    const { changes, recovery } = held;
+    store.setHold(this.name, undefined);
+    if (!isBranch()) new Home().end(changes, commits, recovery);
+    else if (branch.end(changes, commits, recovery) !== undefined) await callHome({ end_hold: { changes, commits, recovery } });
   }
 }
 
 /** Gives a promise only if it has to wait. */
 function decide(action: Action, changes: Changes): Verdict | Promise<Verdict> {
-  if (!isBranch()) return decideAtHome(action, changes, undefined, scene.nowMs);
+  if (!isBranch()) return decideAtHome({ action, changes });
   const done = branch.attempt(action, changes);
   return typeof done === "number" ? { Ok: done } : askHome(action, changes, done.lacking);
 }
 
 /** Has the home decide. Should the crank that hears its yes fail, the changes are taken back with that crank. */
 async function askHome(action: Action, changes: Changes, lacking: number | null): Promise<Verdict> {
-  tell(begin(Ask.Interlude));
-  const verdict = await callHome({ change: { action, changes, lacking } });
-  if ("Err" in verdict) return verdict;
+  let verdict: Verdict = { Ok: store.status()?.recovery ?? 0 };
+  for (let recovery = -1; recovery !== verdict.Ok; ) {
+    recovery = verdict.Ok;
+    tell(begin(Ask.Interlude));
+    verdict = await callHome({ change: { action, changes, lacking, recovery } });
+    if ("Err" in verdict) return verdict;
+  }
   const revert: ToHome = action === "hold"
     ? { end_hold: { changes, commits: false, recovery: verdict.Ok } }
     : { revert: { changes: changes.map(([asset, change]) => [asset, -change]) } };
@@ -124,8 +130,8 @@ async function askHome(action: Action, changes: Changes, lacking: number | null)
   return verdict;
 }
 
-function decideAtHome(action: Action, changes: Changes, lacking: Lacking | undefined, beganMs: number): Verdict | Promise<Verdict> {
-  const attempt = () => new Home().attempt(action, changes, lacking, pauseMs(beganMs));
+function decideAtHome(request: Request): Verdict | Promise<Verdict> {
+  const beganMs = scene.nowMs, attempt = () => new Home().attempt(request, pauseMs(beganMs));
   const retry = async () => {
     for (;;) {
       tell(begin(Ask.Interlude));
@@ -150,18 +156,22 @@ function writeHome(message: ToHome): Call<Verdict> {
 
 function hear(message: Message): Verdict | Promise<Verdict> {
   const [asker, number] = [callingBranch(), branchOf(scene.id)], toHome = message as ToHome;
-  if (number !== undefined) {
+  if (typeof message === "object" && "abandon" in message) {
+    const { name, commits } = message.abandon, hold = new OpenHold(name);
+    return (commits ? hold.commit() : hold.release()).then(() => ({ Ok: 0 }));
+  } else if (number !== undefined) {
     branch.hear(number, message as ToBranch);
   } else if (typeof toHome === "object" && "end_hold" in toHome) {
-    const { changes, commits, recovery } = toHome.end_hold, hold = new OpenHold(changes, recovery);
-    return (commits ? hold.commit() : hold.release()).then(() => ({ Ok: 0 }));
+    new Home().end(toHome.end_hold.changes, toHome.end_hold.commits, toHome.end_hold.recovery);
   } else if (typeof toHome === "object" && "revert" in toHome) {
-    const decided = decideAtHome("apply", toHome.revert.changes, undefined, scene.nowMs);
+    const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes });
     return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
-    if (ending.isClearing()) return fail("error", "the actor was destroyed");
-    const { action, changes, lacking: place } = toHome.change;
-    return decideAtHome(action, changes, asker === undefined || place === null ? undefined : { branch: asker, place }, scene.nowMs);
+    const { action, changes, lacking: place, recovery } = toHome.change;
+    if (ending.mayBePredecessors(place)) return fail("error", "the actor was destroyed");
+    return decideAtHome({ action, changes, lacking: asker === undefined || place === null ? undefined : { branch: asker, place }, recovery });
+  } else if (typeof toHome === "object" && "corrected" in toHome) {
+    return fail("error", toHome.corrected.words);
   } else {
     new Home().hear(toHome);
   }

@@ -100,7 +100,7 @@ export class Lifecycle {
       status.pages = 0;
       status.holds += holds;
       if (--status.branches > 0) this.closeHighestBranch();
-      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery };
+      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery, uncleared: status.uncleared };
     }
     store.setStatus(this.status);
   }

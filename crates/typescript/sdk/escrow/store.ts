@@ -1,4 +1,4 @@
-// All that the protocol uses of the world: three maps of the part that is running, and the kernel.
+// All that the protocol uses of the world: five maps of the part that is running, and the kernel.
 
 import { branchId, homeId } from "../runtime/branch.ts";
 import { type Codec, readStored, writeValue } from "../runtime/codec.ts";
@@ -8,8 +8,8 @@ import { scene } from "../runtime/scene.ts";
 import { noteChange } from "../runtime/state.ts";
 import * as wire from "../runtime/wire.ts";
 import { Table } from "../table.ts";
-import { type Account, newAccount } from "./account.ts";
-import { ACCOUNT, MESSAGE, type Message, PAGE, type Page, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
+import { type Account, newAccount, wrap } from "./account.ts";
+import { ACCOUNT, AMOUNT, HELD, type Held, MESSAGE, type Message, PAGE, type Page, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
 import { newStatus, type Status } from "./status.ts";
 
 /** The method through which the parts of an actor talk. */
@@ -38,6 +38,10 @@ const STATUSES: Rows = { name: "escrow_status", keyCodec: compileKey({ type: "bo
 const table = Object.assign(new Table<string, Partial<Account>>(), ACCOUNTS as object);
 const PAGES: Rows = { name: "escrow_pages", keyCodec: compileKey({ type: "integer", format: "uint32" }), valueCodec: PAGE };
 const pageTable = Object.assign(new Table<number, Page>(), PAGES as object);
+const MOVED: Rows = { name: "escrow_moved", keyCodec: ACCOUNTS.keyCodec, valueCodec: AMOUNT };
+const movedTable = Object.assign(new Table<string, bigint>(), MOVED as object);
+const HOLDS: Rows = { name: "escrow_holds", keyCodec: ACCOUNTS.keyCodec, valueCodec: HELD };
+const holdTable = Object.assign(new Table<string, Held>(), HOLDS as object);
 
 export function status(): Status | undefined {
   return get(STATUSES, false, newStatus());
@@ -64,11 +68,11 @@ export function accounts(from = ""): IteratorObject<[string, Account]> {
   return table.entries({ from }).map(([asset, account]) => [asset, Object.assign(newAccount(), account)]);
 }
 
-/** As many of the accounts from this name on as fit in one message to so many receivers, and whether those are all. */
-export function firstPage(receivers: number, from = ""): [page: [string, Account][], isAll: boolean] {
+/** As many of the first accounts as fit in one message to so many receivers, and whether those are all. */
+export function firstPage(receivers: number): [page: [string, Account][], isAll: boolean] {
   const page: [string, Account][] = [];
   let [bytes, sent] = [0, 0];
-  for (const row of accounts(from)) {
+  for (const row of accounts()) {
     if (bytes >= PAGE_BYTES || sent >= SENT_BYTES_MAX) return [page, false];
     const nameBytes = byteLength(row[0]);
     bytes += nameBytes + ACCOUNT_BYTES;
@@ -85,6 +89,39 @@ export function pages(): Page[] {
 
 export function setPage(number: number, page: Page | undefined): void {
   put(PAGES, number, page);
+}
+
+/** Adds to all that merges have ever moved of an asset: from this branch, or to this home. Only a recovery reads that. */
+export function addMoved(asset: string, amount: bigint): void {
+  if (amount !== 0n) put(MOVED, asset, wrap((get<bigint>(MOVED, asset) ?? 0n) + amount) || undefined);
+}
+
+/** Those sums, in the order of the assets' names, from this name on. */
+export function moved(from: string): Iterable<[string, bigint]> {
+  return movedTable.entries({ from });
+}
+
+/** The hold of this name, unless it has ended. */
+export function hold(name: string): Held | undefined {
+  return get(HOLDS, name);
+}
+
+export function setHold(name: string, held: Held | undefined): void {
+  put(HOLDS, name, held);
+}
+
+/** The open holds of this part's tasks, in the order of their names, from this name on. */
+export function holds(from: string): Iterable<[string, Held]> {
+  return holdTable.entries({ from });
+}
+
+/** A name for a hold, which tells the kernel whose it is. */
+export function newName(): string {
+  const start = wire.begin(wire.Ask.Name);
+  wire.ask(start);
+  const name = wire.readString();
+  wire.seek(start);
+  return name;
 }
 
 export function sendHome(message: ToHome): void {
@@ -142,7 +179,7 @@ function send(id: string, argument: Uint8Array): void {
   wire.tell(start);
 }
 
-function get<T extends object>(rows: Rows, key: unknown, into: T): T | undefined {
+function get<T>(rows: Rows, key: unknown, into?: T & object): T | undefined {
   const start = begin(wire.Ask.Get, rows, key);
   wire.ask(start);
   const value = wire.readByte() === 1 ? readStored(rows.valueCodec, rows.name, into) : undefined;
@@ -151,7 +188,7 @@ function get<T extends object>(rows: Rows, key: unknown, into: T): T | undefined
 }
 
 /** Unlike a table's row, this one does not have the actor's fields stored, which would be more than bookkeeping. */
-function put(rows: Rows, key: unknown, value: object | undefined): void {
+function put(rows: Rows, key: unknown, value: object | bigint | undefined): void {
   const start = begin(wire.Ask.Put, rows, key);
   wire.writeByte(value === undefined ? 0 : 1);
   if (value !== undefined) writeValue(rows.valueCodec, value, "row");

@@ -38,6 +38,7 @@ export const enum Ask {
   BranchResult,
   Interlude,
   Revert,
+  Name,
 }
 
 /** This byte is set by whatever reads the time, chance or the caller, which differ between deliveries. */

@@ -41,6 +41,7 @@ enum Mail {
 struct World<'a> {
     modules: &'a [Module; 2],
     now_ms: u64,
+    cranks: u64,
     loses_batches: bool,
     actors: BTreeMap<String, Stored>,
     /// By sender and receiver.
@@ -81,6 +82,7 @@ impl Host for Crank<'_> {
                 postcard::to_allocvec(&CallId(self.calls))
             }
             Ask::SetTimer { .. } => Ok(vec![0]),
+            Ask::Name => postcard::to_allocvec(&format!("{:032x}", self.world.cranks)),
             Ask::Kernels => postcard::to_allocvec(&KERNELS),
             Ask::Locate(shop) => postcard::to_allocvec(&self.world.locate(shop.id, 1)),
             Ask::BranchResult(number) => Ok(self.world.parts[&branch_id(self.id, number)].clone()),
@@ -105,7 +107,8 @@ impl Host for Crank<'_> {
 impl World<'_> {
     fn locate(&self, shop: &str, kernel: u32) -> Location {
         let branch = self.actors.get(&branch_id(shop, kernel));
-        let is_open = branch.is_some_and(|branch| !branch.rows.is_empty());
+        let is_open =
+            branch.is_some_and(|it| it.rows.keys().any(|(map, _)| map == "escrow_status"));
         if is_open { Location::Branch(kernel) } else { Location::Elsewhere }
     }
 
@@ -125,6 +128,7 @@ impl World<'_> {
 
     /// Runs one crank in both languages, and returns the handler's result if it has one.
     fn deliver(&mut self, from: &str, id: &str, mail: Mail) -> Option<Vec<u8>> {
+        self.cranks += 1;
         let shop = |id| Address { actor_type: "shop", id };
         let (cause, task) = match &mail {
             Mail::Start { method, argument, .. } => {
@@ -278,6 +282,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         let mut world = World {
             modules: &modules,
             now_ms: 1 << 40,
+            cranks: 0,
             loses_batches: (8..11).contains(&seed) || seed == 13,
             actors,
             lanes,
@@ -308,7 +313,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         seen = world.seen;
     }
     let messages = "change end_hold open grant recall return check_load count counted close absorb \
-                    recover surrender surrendered hand_out shares";
+                    recover surrender report rebuild corrected surrendered hand_out shares";
     let answers = ["there is too little few", "full would overflow", "undone", "read again"];
     for kind in messages.split(' ').chain(answers) {
         assert!(seen.contains(kind), "`{kind}` never came up, among {seen:?}");

@@ -1,0 +1,17 @@
+//! What a packet says beside its messages.
+
+use crate::Release;
+use crate::message::Message;
+use crate::roll_call::Roll;
+
+/// What a peer tells of itself.
+#[derive(Default)]
+pub(crate) struct News {
+    pub has_lost_batches: bool,
+    /// Its messages from those batches that still wait here.
+    pub orphans: Vec<Message>,
+    pub rolls: Vec<Roll>,
+    /// The packet's own messages, if they were asked for.
+    pub messages: Vec<Message>,
+    pub releases: Vec<(String, Release)>,
+}

@@ -1,0 +1,24 @@
+# A home granted a hold to a task that had been written off
+
+Reproduction: `hold-granted-after-vouch`
+
+## How it showed
+
+A branch had asked its home for a hold when its kernel lost batches. The home recovered, and then granted it. Nobody ever ended that hold.
+
+## Cause
+
+The request waited at the home through the recovery, and the home could not know that its task was gone.
+
+## Fix
+
+A branch's request names the recovery that it was made under, and the home decides it under no other. It answers with the new number instead, and a task that is still
+there asks again. The same goes for a change that is to be applied.
+
+## Test
+
+`kernel/lost_books::the_home_grants_nothing_to_a_task_that_was_written_off`, in both languages.
+
+## Cost
+
+A change that reaches a closed branch of an actor that has been through a recovery takes two calls to the home. The message `change` has the member `recovery`.

@@ -1,0 +1,43 @@
+# After a vouch, a trade on a kernel that had lost nothing was settled and never paid
+
+Reproduction: `vouch-settles-unpaid`
+
+## How it showed
+
+A buyer held 1,000 for a trade that was waiting. Another kernel was vouched for, the buyer spent the same 1,000 again, and the first trade was answered `settled`.
+
+## Cause
+
+A hold lived only in its task's memory, and an account did not tell it from rights that were lent. So a recovery forgot both. A commit that then lacked
+the amount was dropped, with a warning in the trace.
+
+## Fix
+
+Each hold is a row at the part where its task runs (`escrow/hold.rs`), so the two are kept or lost together. A recovery sets all such rows aside again, and a commit
+is never dropped. If a lost change had paid for the hold, the amount is raised to what it needs, and a dead letter says so.
+
+Two siblings made half of a trade after the vouch, with no incident. A reply from lost batches that still waited told the first firm to commit, though the
+second leg was gone. And a call from lost batches that still waited made a second leg for which there was no first. Both now stall (`write_off.rs`). A reply that tells
+of effects and comes for a lost task is listed as an incident.
+
+Counting each part's held amounts would have spared the rows. But a hold may be taken at one part and ended at another, and either may be lost.
+
+## Test
+
+`kernel/lost_books::a_hold_outlives_a_loss_wherever_it_was_taken` in both languages, `a_trade_whose_second_leg_is_lost_is_not_answered_as_settled_afterwards` and
+`the_second_leg_of_a_lost_trade_is_listed_and_is_not_made_after_the_loss`. The simulator now judges answers and books after a vouch (`tidewater/losses.rs`).
+
+## Cost
+
+A hold writes a row and removes it, and its task ends with one look for such rows. That was not timed. There is the new map `escrow_holds` and the new ask `Name`.
+Tasks, incidents and the frame `Loss` have new fields, so checkpoints, packets and hashes changed.
+
+## Still open
+
+These requests all had a part in a lost batch. The vouch counts their messages, but no incident names them.
+
+- A request whose work had ended in the lost batches. Its leg on another kernel stands, and nothing that survives says that the other is gone.
+- A call that lost batches had carried out, but whose ack never arrived, is delivered again. What it had passed on to a third kernel happens twice. It cannot be told from a call that was
+  sent during the outage, and to stall all of those would harm requests that lost nothing.
+
+And a task that waits on the reopened kernel is written off even if the lost batches never woke it. It is listed, with its hold.
