@@ -48,6 +48,7 @@ pub use chance::Chance;
 pub use crank_kernel::Optimize;
 pub use failure::Failure;
 pub use fault::{Fault, Faults};
+pub use judge::{Course, Survivors};
 pub use probe::Probes;
 pub use shape::{Pace, Shape};
 pub use simulator::{Report, Simulator};

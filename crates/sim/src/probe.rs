@@ -33,6 +33,7 @@ pub(crate) enum Probe {
     WoundHealed,
     KernelStayedShut,
     KernelReopened,
+    SurvivorsJudged,
     RefusedWithoutMajority,
     RefusedOverloaded,
     RefusedKeyConflict,

@@ -12,7 +12,7 @@ use crate::nemesis::Nemesis;
 use crate::probe::Probe;
 use crate::rollout::{Rollout, assert_one_version};
 use crate::shape::ms;
-use crate::{App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
+use crate::{Action, App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
 
 /// How long a healed cluster gets for each thing that is demanded of it.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -186,7 +186,7 @@ impl Run {
         }
     }
 
-    /// The operator accepts the loss. No promise covers what follows, but the kernels must work again,
+    /// The operator accepts the loss. The books must follow from what survives, and the kernels must work again,
     /// unless a survivor lacks the checkpoint that its log goes on from, and says so.
     fn reopen(&mut self, span: Duration) {
         self.world.judge.adjourned = true;
@@ -218,14 +218,23 @@ impl Run {
         self.demand("come to rest after it was reopened", |run| {
             run.world.now() >= run.world.last_write + QUIET && run.world.agrees()
         });
-        for workload in self.clients.take_workloads() {
-            workload.check_after_loss(&mut |action| {
-                self.clients.begin_check(&self.world, action);
-                self.demand("do new work after it was reopened", |run| run.clients.are_done());
-                self.clients.checked.take()
-            });
+        let workloads = self.clients.take_workloads();
+        if let Some(survivors) = self.world.survivors() {
+            let mut read = |view| self.perform(Action::Read(view));
+            workloads.iter().for_each(|workload| workload.check_survivors(&survivors, &mut read));
+            self.world.probes.reach(Probe::SurvivorsJudged);
+        }
+        for workload in workloads {
+            workload.check_after_loss(&mut |action| self.perform(action));
         }
         self.world.assert_histories_replay();
+    }
+
+    /// Does one thing after a reopening, and gives its result unless it failed.
+    fn perform(&mut self, action: Action) -> Option<serde_json::Value> {
+        self.clients.begin_check(&self.world, action);
+        self.demand("do new work after it was reopened", |run| run.clients.are_done());
+        self.clients.checked.take()
     }
 
     /// The checks that need a cluster at rest.

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::Chance;
 use crate::app::App;
-use crate::judge::Replay;
+use crate::judge::{Replay, Survivors};
 
 /// A stream of calls and reads, with the app's own idea of what is right.
 ///
@@ -32,6 +32,10 @@ pub trait Workload {
 
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
+
+    /// Panics unless the answers and the state follow from the batches that survive, after others were given up and the
+    /// cluster has come to rest. `read` gives a view's result, unless it failed.
+    fn check_survivors(&self, _: &Survivors, _read: &mut dyn FnMut(Call) -> Option<Value>) {}
 
     /// Panics unless new work has its effect, after batches were given up and the cluster has come to rest.
     /// `perform` does one thing and gives its result, unless it failed.

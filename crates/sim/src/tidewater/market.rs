@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use crank_kernel::{ActorId, Outcome};
 use serde_json::{Value, json};
 
-use super::amount;
 use super::books::{Amounts, Books, CASH, Leg, SHARES, Verdict};
-use crate::{Action, Aftermath, Call, Chance, Ended, Workload};
+use super::{amount, losses};
+use crate::{Action, Aftermath, Call, Chance, Ended, Survivors, Workload};
 
 const SYMBOL: &str = "ACME";
 const NEVER_OPENED: &str = "never-opened";
@@ -202,6 +202,11 @@ impl Workload for Market {
         }
         self.firms.keys().for_each(|firm| self.check_firm(firm, aftermath));
         self.reserve.iter().for_each(|reserve| reserve.check(aftermath));
+    }
+
+    fn check_survivors(&self, survivors: &Survivors, read: &mut dyn FnMut(Call) -> Option<Value>) {
+        losses::check_answers(survivors);
+        losses::check_books(survivors, &mut |firm| read(balance(firm)));
     }
 
     /// Each firm sells a share to the next and buys one from it, through contracts on several kernels.

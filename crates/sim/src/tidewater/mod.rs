@@ -5,6 +5,7 @@
 
 mod books;
 mod drills;
+mod losses;
 mod market;
 
 use crank_kernel::NAME_BYTES_MAX;

@@ -7,7 +7,7 @@ use crank_storage::Store;
 use crank_storage::segment::{self, Segment};
 
 use super::World;
-use crate::judge::Replay;
+use crate::judge::{Replay, Survivors};
 
 impl World {
     /// Replays the true logs, and panics if anyone was told anything else.
@@ -84,13 +84,7 @@ impl World {
     /// them has all of it, and panics unless the hashes are the same.
     pub(crate) fn assert_histories_replay(&mut self) {
         for kernel in self.shape.placement.kernels() {
-            let is_sound = |node: &&NodeId| {
-                self.machines[node].stores[&kernel].folder().files.rotten().is_empty()
-            };
-            let sound = self.shape.placement.group(kernel).iter().filter(is_sound);
-            let is_whole =
-                |history: &Vec<Recorded>| history.iter().zip(1..).all(|(it, n)| it.index.0 == n);
-            let history = sound.map(|&node| self.history(node, kernel)).find(is_whole);
+            let history = self.whole_history(kernel);
             let mut replay = Replay::new(kernel, &self.app, &self.shape);
             for recorded in history.unwrap_or_default() {
                 replay.run(&recorded.batch, self.now, &mut self.probes);
@@ -101,6 +95,24 @@ impl World {
                 );
             }
         }
+    }
+
+    /// All that survives of a loss, unless some kernel's history has a gap.
+    pub(crate) fn survivors(&self) -> Option<Survivors> {
+        let mut survivors = Survivors::default();
+        for kernel in self.shape.placement.kernels() {
+            survivors.add(kernel, &self.whole_history(kernel)?, &self.app, &self.shape);
+        }
+        Some(survivors)
+    }
+
+    fn whole_history(&self, kernel: KernelId) -> Option<Vec<Recorded>> {
+        let is_sound =
+            |node: &&NodeId| self.machines[node].stores[&kernel].folder().files.rotten().is_empty();
+        let sound = self.shape.placement.group(kernel).iter().filter(is_sound);
+        let is_whole =
+            |history: &Vec<Recorded>| history.iter().zip(1..).all(|(it, n)| it.index.0 == n);
+        sound.map(|&node| self.history(node, kernel)).find(is_whole)
     }
 
     /// Asks as an export would. A replica may not notice a flipped bit until then.
