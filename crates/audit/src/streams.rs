@@ -8,13 +8,18 @@
 //!
 //! There is a sum for each block of numbers, dropped once it is settled. One that is left over says
 //! which few batches to run again to find the message.
+//!
+//! Batches that an operator gave up excuse only what they can explain. A receiver's loss leaves messages
+//! that it never took in. A sender's leaves messages that were taken in from an earlier era, and that it
+//! had not seen acknowledged when it was reopened. All else that was taken in must be what was sent.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 use crank_kernel::{
-    Answer, BatchIndex, KernelId, Observer, Outputs, Packet, Query, Recovery, StreamPosition,
+    Answer, BatchIndex, Command, Era, Input, KernelId, Observer, Outputs, Packet, Query, Recovery,
+    StreamPosition,
 };
 
 use crate::cursor::Cursor;
@@ -30,6 +35,23 @@ pub(crate) struct Ledger {
     key: [u8; 32],
     blocks: Mutex<BTreeMap<(Stream, u64), Block>>,
     endings: Mutex<BTreeMap<KernelId, Ending>>,
+    reopenings: Mutex<Vec<Reopening>>,
+}
+
+/// Where a kernel's streams stood when it began an era.
+struct Reopening {
+    kernel: KernelId,
+    era: Era,
+    positions: Vec<StreamPosition>,
+}
+
+/// One message, as one end of its stream has it.
+#[derive(Clone, Copy)]
+struct Entry {
+    batch: BatchIndex,
+    /// That of its packet.
+    era: Era,
+    mark: u128,
 }
 
 /// What one thread has seen since it last told the ledger.
@@ -50,6 +72,8 @@ struct Block {
 #[derive(Default)]
 struct Side {
     count: u64,
+    /// The latest among its packets.
+    era: Era,
     batches: Option<RangeInclusive<BatchIndex>>,
 }
 
@@ -64,7 +88,8 @@ struct Ending {
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { key: rand::random(), blocks: Mutex::default(), endings: Mutex::default() }
+        let (blocks, endings, reopenings) = Default::default();
+        Self { key: rand::random(), blocks, endings, reopenings }
     }
 
     pub fn page(&self) -> Page<'_> {
@@ -108,7 +133,8 @@ impl Ledger {
             for &StreamPosition { peer: to, acked, received, .. } in &ending.positions {
                 streams.messages += received;
                 let taken = endings[&to].position(from).received;
-                if acked > taken && !lost_batches((from, to)) {
+                // A receiver that has lost batches skips those messages once it has the sender's tally.
+                if acked > taken && !endings[&to].awaits(from) {
                     let words = format!(
                         "kernel {to} is said to have acknowledged message {acked}, \
                          but it took in only {taken}"
@@ -120,44 +146,65 @@ impl Ledger {
         for ((stream @ (from, to), index), block) in blocks.iter().filter(|(_, it)| it.sum != 0) {
             let first = (index * BLOCK_MESSAGES).max(1);
             let last = (index + 1) * BLOCK_MESSAGES - 1;
-            if lost_batches(*stream) {
-                let last = last.min(endings[from].position(*to).sent);
-                streams.unproved.push(Unproved { from: *from, to: *to, first, last });
-            } else {
-                let find = || self.find(auditor, *stream, first..=last, block);
-                findings.entry(*stream).or_insert_with(|| find().unwrap_or_else(|other| other));
+            if findings.contains_key(stream) {
+                continue;
+            }
+            match self.explain(auditor, (*stream, lost_batches(*stream)), first..=last, block) {
+                Ok(()) => {
+                    let last = last.min(endings[from].position(*to).sent);
+                    streams.unproved.push(Unproved { from: *from, to: *to, first, last });
+                }
+                Err(finding) => drop(findings.insert(*stream, finding)),
             }
         }
         (streams, findings.into_values().collect())
     }
 
-    /// Runs both sides of a block again, and names the first message that differs.
-    fn find(
+    /// Whether a message that was taken in from this era may have come from a batch that was given up.
+    fn may_be_orphan(&self, (from, to): Stream, number: u64, era: Era) -> bool {
+        let reopenings = self.reopenings.lock().expect("nothing panics under it");
+        let mut later = reopenings.iter().filter(|it| it.kernel == from && it.era > era);
+        later.any(|it| it.positions.iter().all(|at| at.peer != to || at.acked < number))
+    }
+
+    /// Fails unless lost batches explain why a block's sides differ. It then names the first message that does.
+    fn explain(
         &self,
         auditor: &Auditor<'_>,
-        stream @ (from, to): Stream,
+        (stream @ (from, to), lost_batches): (Stream, bool),
         numbers: RangeInclusive<u64>,
         block: &Block,
-    ) -> Result<Finding, Finding> {
+    ) -> Result<(), Finding> {
+        let is_excused = |number, era| lost_batches && self.may_be_orphan(stream, number, era);
+        if is_excused(*numbers.start(), block.taken.era) || lost_batches && block.taken.count == 0 {
+            return Ok(());
+        }
         let sent = self.list(auditor, from, stream, &numbers, &block.sent)?;
         let taken = self.list(auditor, to, stream, &numbers, &block.taken)?;
-        let differing = taken.iter().find_map(|(number, &(batch, mark))| match sent.get(number) {
-            None => Some((batch, format!("message {number} from kernel {from} was never sent"))),
-            Some(&(when, theirs)) if theirs != mark => Some((
-                batch,
-                format!("message {number} is not what kernel {from} sent in its batch {when}"),
-            )),
-            Some(_) => None,
-        });
+        let mut due = taken.iter().filter(|(number, it)| !is_excused(**number, it.era));
+        let differing =
+            due.find_map(|(number, &Entry { batch, mark, .. })| match sent.get(number) {
+                None => {
+                    Some((batch, format!("message {number} from kernel {from} was never sent")))
+                }
+                Some(&Entry { batch: when, mark: theirs, .. }) if theirs != mark => Some((
+                    batch,
+                    format!("message {number} is not what kernel {from} sent in its batch {when}"),
+                )),
+                Some(_) => None,
+            });
+        if differing.is_none() && lost_batches {
+            return Ok(());
+        }
         let (batch, words) = differing.unwrap_or_else(|| {
             let words = format!("messages {numbers:?} from kernel {from} did not all arrive");
             (block.taken.batches.as_ref().map(|it| *it.start()).unwrap_or_default(), words)
         });
         let file = auditor.history.outline(to)?.span(batch).map(|span| span.name());
-        Ok(Finding::in_file(to, batch, &file.unwrap_or_default(), words))
+        Err(Finding::in_file(to, batch, &file.unwrap_or_default(), words))
     }
 
-    /// The batch and the mark of each of some messages, as one end of their stream has them.
+    /// Some messages, as one end of their stream has them.
     fn list(
         &self,
         auditor: &Auditor<'_>,
@@ -165,7 +212,7 @@ impl Ledger {
         stream: Stream,
         numbers: &RangeInclusive<u64>,
         side: &Side,
-    ) -> Result<BTreeMap<u64, (BatchIndex, u128)>, Finding> {
+    ) -> Result<BTreeMap<u64, Entry>, Finding> {
         let mut found = BTreeMap::new();
         let Some(batches) = &side.batches else { return Ok(found) };
         let mut cursor = auditor.cursor_after(kernel, BatchIndex(batches.start().0 - 1))?;
@@ -176,7 +223,8 @@ impl Ledger {
             let packets = intake.0.drain(..).chain(outputs.packets.into_iter().map(|it| (it, 0)));
             for (packet, after) in packets.filter(|(it, _)| (it.from, it.to) == stream) {
                 let marks = self.marks(&packet, after).filter(|(at, _)| numbers.contains(at));
-                found.extend(marks.map(|(number, mark)| (number, (outputs.batch, mark))));
+                let (batch, era) = (outputs.batch, packet.era);
+                found.extend(marks.map(|(number, mark)| (number, Entry { batch, era, mark })));
             }
         }
         Ok(found)
@@ -197,7 +245,17 @@ impl Page<'_> {
     /// Runs a cursor's next batch, and notes what it took in and sent.
     pub fn step(&mut self, cursor: &mut Cursor<'_>) -> Result<Option<Outputs>, Finding> {
         self.batch = cursor.batch().next();
-        let outputs = cursor.step(Some(self))?;
+        let inputs = cursor.peek()?.into_iter().flat_map(|batch| &batch.inputs);
+        let eras = inputs.filter_map(|input| match input {
+            Input::Command(Command::Reopen { era }) => Some(*era),
+            _ => None,
+        });
+        let (era, outputs) = (eras.max(), cursor.step(Some(self))?);
+        if let Some(era) = era {
+            let reopening =
+                Reopening { kernel: cursor.id, era, positions: cursor.kernel.streams() };
+            self.ledger.reopenings.lock().expect("nothing panics under it").push(reopening);
+        }
         for packet in outputs.iter().flat_map(|outputs| &outputs.packets) {
             self.note(packet, 0, |block, mark| {
                 block.sum = block.sum.wrapping_add(mark);
@@ -227,7 +285,7 @@ impl Page<'_> {
         for (number, mark) in self.ledger.marks(packet, after) {
             let name = ((packet.from, packet.to), number / BLOCK_MESSAGES);
             let side = enter(self.blocks.entry(name).or_default(), mark);
-            side.add(Side { count: 1, batches: Some(self.batch..=self.batch) });
+            side.add(Side { count: 1, era: packet.era, batches: Some(self.batch..=self.batch) });
         }
     }
 }
@@ -258,6 +316,7 @@ impl Observer for Intake {
 impl Side {
     fn add(&mut self, other: Self) {
         self.count += other.count;
+        self.era = self.era.max(other.era);
         self.batches = match (self.batches.take(), other.batches) {
             (Some(a), Some(b)) => Some(*a.start().min(b.start())..=*a.end().max(b.end())),
             (a, b) => a.or(b),
@@ -273,8 +332,12 @@ impl Ending {
 
     /// Whether an operator gave up batches of this kernel that a peer had seen, or may have.
     fn lost(&self, peer: KernelId) -> bool {
-        self.recoveries.iter().any(|recovery| {
-            recovery.awaited.contains(&peer) || recovery.gaps.iter().any(|gap| gap.peer == peer)
-        })
+        let mut gaps = self.recoveries.iter().flat_map(|recovery| &recovery.gaps);
+        self.awaits(peer) || gaps.any(|gap| gap.peer == peer)
+    }
+
+    /// Whether it was reopened, and has yet to compare accounts with a peer.
+    fn awaits(&self, peer: KernelId) -> bool {
+        self.recoveries.iter().any(|recovery| recovery.awaited.contains(&peer))
     }
 }
