@@ -1,8 +1,10 @@
 //! The public keys that an auditor trusts. They must reach it by another way than the history does.
+//!
+//! So must the word on who holds each kernel, since a forger can name any members whose keys it has.
 
 use std::collections::BTreeSet;
 
-use crank_kernel::Members;
+use crank_kernel::{KernelId, Members, Time};
 use crank_node::NodeId;
 use crank_storage::{PublicKey, Signature};
 use serde::{Deserialize, Serialize};
@@ -17,7 +19,26 @@ pub struct Keyring {
     pub replicas: usize,
     /// Every key that a node has had. One that was stolen is to be taken out.
     pub keys: BTreeSet<NodeKey>,
+    /// Every group that the auditor has seen hold a kernel.
+    #[serde(default)]
+    pub groups: BTreeSet<Holders>,
 }
+
+/// The nodes that held a kernel.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holders {
+    /// The kernel.
+    pub kernel: KernelId,
+    /// Its voters.
+    pub nodes: BTreeSet<NodeId>,
+    /// A version of the cluster map that had them.
+    pub version: u64,
+    /// When the auditor saw another version. They cannot sign for an export that is as late as this.
+    pub until_ms: Option<u64>,
+}
+
+/// The groups that may sign for one kernel: those that the auditor has seen, and those that they handed it to.
+pub(crate) struct Succession(BTreeSet<Holders>);
 
 /// One key of one node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +51,18 @@ pub struct NodeKey {
 }
 
 impl Keyring {
+    /// Notes who holds the kernels now. Those that were noted before can sign only for earlier exports.
+    pub fn note(&mut self, present: BTreeSet<Holders>, now: Time) {
+        let end = |it: Holders| Holders { until_ms: it.until_ms.or(Some(now.0)), ..it };
+        self.groups = self.groups.difference(&present).cloned().map(end).collect();
+        self.groups.extend(present);
+    }
+
+    /// Where a kernel's succession begins.
+    pub(crate) fn succession(&self, kernel: KernelId) -> Succession {
+        Succession(self.groups.iter().filter(|it| it.kernel == kernel).cloned().collect())
+    }
+
     /// Whether a signature claims to be made with one of these keys.
     pub(crate) fn knows(&self, signature: &Signature) -> bool {
         self.keys.contains(&NodeKey { node: signature.node, key: signature.key })
@@ -39,5 +72,33 @@ impl Keyring {
     pub(crate) fn is_majority(&self, signers: &BTreeSet<NodeId>, members: &Members) -> bool {
         signers.len() > self.replicas / 2
             && (members.voters.is_empty() || members.is_quorum(|node| signers.contains(&node)))
+    }
+}
+
+impl Succession {
+    /// Takes in a checkpoint that names these members. Returns whether its signers had the right to sign.
+    pub fn follow(&mut self, signers: &BTreeSet<NodeId>, members: &Members) -> bool {
+        let signing: Vec<_> =
+            self.0.iter().filter(|it| it.have_majority_in(signers)).cloned().collect();
+        // Only forwards, or a true checkpoint from long ago would bring its members back.
+        let handing = signing.iter().filter(|it| it.version < members.epoch);
+        self.0.extend(handing.map(|it| Holders {
+            nodes: members.voters.iter().copied().collect(),
+            version: members.epoch,
+            ..*it
+        }));
+        !signing.is_empty()
+    }
+
+    /// Whether these nodes have the right to sign an export that is so late.
+    pub fn includes(&self, signers: &BTreeSet<NodeId>, as_of: Time) -> bool {
+        let in_time = |it: &&Holders| it.until_ms.is_none_or(|until_ms| as_of.0 < until_ms);
+        self.0.iter().filter(in_time).any(|it| it.have_majority_in(signers))
+    }
+}
+
+impl Holders {
+    fn have_majority_in(&self, signers: &BTreeSet<NodeId>) -> bool {
+        self.nodes.intersection(signers).count() > self.nodes.len() / 2
     }
 }

@@ -63,7 +63,7 @@ pub use escrow::{ESCROW_STATUS, count_branches};
 pub use export::{ExportError, Exported, export};
 pub use history::Export;
 pub use index::{Endorsement, IndexError};
-pub use keyring::{Keyring, NodeKey};
+pub use keyring::{Holders, Keyring, NodeKey};
 pub use legend::read_key;
 pub use listing::{Page, Paging};
 pub use live::Live;

@@ -38,8 +38,8 @@ struct Link {
     span: Span,
     before: Summary,
     after: Summary,
-    /// Whether a majority signed it, or else why it is a forgery.
-    is_signed: Result<bool, String>,
+    /// The trusted nodes that signed it, or else why it is a forgery.
+    signers: Result<BTreeSet<NodeId>, String>,
 }
 
 impl Export {
@@ -74,15 +74,18 @@ impl Export {
             self.link(kernel, span, keyring)
         });
         let (mut summary, mut vouched, mut checkpoints) = (Summary::default(), BatchIndex(0), 0);
+        let mut succession = keyring.succession(kernel);
         for link in links.collect::<Vec<_>>() {
-            let Link { span, before, after, is_signed } = link?;
+            let Link { span, before, after, signers } = link?;
             let follows = (before == summary)
                 .then_some(())
                 .ok_or("it does not follow from the batches before it".to_owned());
-            match follows.and(is_signed) {
-                Ok(true) => (vouched, checkpoints) = (span.last, checkpoints + 1),
-                Ok(false) => {}
-                Err(error) => return Err(listing.finding(vouched.next(), &span.name(), error)),
+            let finding = |error| listing.finding(vouched.next(), &span.name(), error);
+            let signers = follows.and(signers).map_err(finding)?;
+            if keyring.is_majority(&signers, &after.members)
+                && succession.follow(&signers, &after.members)
+            {
+                (vouched, checkpoints) = (span.last, checkpoints + 1);
             }
             summary = after;
         }
@@ -117,6 +120,14 @@ impl Export {
             return Err(listing.finding(vouched.next(), INDEX, error));
         }
         let as_of = times.into_iter().min().unwrap_or_default();
+        if !succession.includes(&signers, as_of) {
+            let error = format!(
+                "its end is signed by nodes {}, who are not known to have held this kernel then; \
+                 if it has moved, run `crank history keys` again",
+                signers.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+            );
+            return Err(listing.finding(vouched.next(), INDEX, error));
+        }
         Ok(Signed { kernel, batch: listing.batch, signers, as_of, checkpoints })
     }
 
@@ -139,18 +150,18 @@ impl Export {
                 ));
             }
         }
-        let is_signed = segment.signatures().map_or(Ok(false), |(statement, signatures)| {
-            let trusted: Vec<&Signature> =
-                signatures.iter().filter(|it| keyring.knows(it)).collect();
-            match trusted.iter().find(|signature| !signature.is_for(&statement)) {
-                Some(false_one) => Err(format!(
-                    "the history up to batch {} is not the one that node {} signed",
-                    span.last, false_one.node
-                )),
-                None => Ok(keyring
-                    .is_majority(&trusted.iter().map(|it| it.node).collect(), &after.members)),
-            }
-        });
-        Ok(Link { span, before: segment.before().clone(), after, is_signed })
+        let signers =
+            segment.signatures().map_or(Ok(BTreeSet::new()), |(statement, signatures)| {
+                let trusted: Vec<&Signature> =
+                    signatures.iter().filter(|it| keyring.knows(it)).collect();
+                match trusted.iter().find(|signature| !signature.is_for(&statement)) {
+                    Some(false_one) => Err(format!(
+                        "the history up to batch {} is not the one that node {} signed",
+                        span.last, false_one.node
+                    )),
+                    None => Ok(trusted.iter().map(|it| it.node).collect()),
+                }
+            });
+        Ok(Link { span, before: segment.before().clone(), after, signers })
     }
 }

@@ -3,13 +3,14 @@
 #[path = "../../storage/tests/archive/script.rs"]
 mod script;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use crank_audit::{
-    Auditor, Endorsement, Export, Finding, IndexError, Keyring, NodeKey, Options, Origin, Progress,
-    Signed, export,
+    Auditor, Endorsement, Export, Finding, Holders, IndexError, Keyring, NodeKey, Options, Origin,
+    Progress, Signed, export,
 };
 use crank_kernel::{
     Batch, BatchIndex, Command, Hash, Input, Kernel, KernelId, Members, NodeId, RootSum, Time,
@@ -135,11 +136,30 @@ fn honest() -> MemoryStore {
     Nodes::run(&HONEST, &[1, 2, 3, 4]).export()
 }
 
-fn verify(store: &MemoryStore, trusted: &[u64]) -> Vec<Result<Signed, Finding>> {
+/// Both kernels, as an auditor sees them in one version of the map.
+fn holders(nodes: &[u64], version: u64) -> BTreeSet<Holders> {
+    let nodes: BTreeSet<_> = nodes.iter().copied().map(NodeId).collect();
+    let of = |kernel| Holders {
+        kernel: KernelId(kernel),
+        nodes: nodes.clone(),
+        version,
+        until_ms: None,
+    };
+    [0, 1].map(of).into()
+}
+
+fn keyring(trusted: &[u64], groups: BTreeSet<Holders>) -> Keyring {
     let keys = trusted.iter().map(|&node| NodeKey { node: NodeId(node), key: signer(node).key() });
-    let keyring = Keyring { replicas: 3, keys: keys.collect() };
+    Keyring { replicas: 3, keys: keys.collect(), groups }
+}
+
+fn verify(store: &MemoryStore, trusted: &[u64]) -> Vec<Result<Signed, Finding>> {
+    verify_with(store, &keyring(trusted, &holders(&[1, 2, 3], 0) | &holders(&[2, 3, 4], 0)))
+}
+
+fn verify_with(store: &MemoryStore, keyring: &Keyring) -> Vec<Result<Signed, Finding>> {
     match Export::open(Arc::new(store.clone())) {
-        Ok(export) => export.check_signatures(&keyring, &Progress::default()),
+        Ok(export) => export.check_signatures(keyring, &Progress::default()),
         Err(IndexError::Incomplete(finding)) => vec![Err(finding)],
         Err(error) => panic!("{error}"),
     }
@@ -296,6 +316,57 @@ fn one_stolen_key_cannot_sign_for_a_group_of_one() {
     logs.iter_mut().for_each(|log| log[16].members = group(&[1]));
     let results = verify(&Nodes::run(&logs, &[1]).export(), &[1, 2, 3, 4]);
     assert!(results.iter().all(Result::is_err), "{results:?}");
+}
+
+/// A history whose group is each of these in turn, for two checkpoints.
+fn moving(groups: [&[u64]; 3], signers: &[u64]) -> MemoryStore {
+    let mut logs = HONEST.clone();
+    for (log, (epoch, nodes)) in (0..2).flat_map(|log| (0..).zip(groups).map(move |it| (log, it))) {
+        logs[log][8 * epoch as usize].members = group(nodes).map(|it| Members { epoch, ..it });
+    }
+    Nodes::run(&logs, signers).export()
+}
+
+fn passes(store: &MemoryStore, keyring: &Keyring) -> bool {
+    verify_with(store, keyring).iter().all(Result::is_ok)
+}
+
+#[test]
+fn nodes_that_never_held_a_kernel_cannot_sign_for_it() {
+    let keyring = keyring(&[1, 2, 3, 4, 5], holders(&[1, 2, 3], 0));
+    for signers in [&[4, 5][..], &[3, 4, 5]] {
+        for groups in [[&[3, 4, 5][..]; 3], [&[1, 2, 3], &[2, 3, 4], &[3, 4, 5]]] {
+            let results = verify_with(&moving(groups, signers), &keyring);
+            let is_caught = |it: &Result<_, Finding>| it.as_ref().is_err_and(|it| it.batch.0 == 1);
+            assert!(results.iter().all(is_caught), "{results:?}");
+        }
+    }
+}
+
+#[test]
+fn a_group_hands_a_kernel_on_by_signing_a_checkpoint_that_names_the_next() {
+    let groups = [&[1, 2, 3][..], &[2, 3, 4], &[3, 4, 5]];
+    let (store, last) = (moving(groups, &[2, 3, 4, 5]), moving(groups, &[4, 5]));
+    let ends: Value = envelope::unwrap_json(&last.files()["index.json"]).unwrap();
+    edit_index(&store, |index| {
+        for kernel in 0..2 {
+            index["kernels"][kernel]["endorsements"] =
+                ends["kernels"][kernel]["endorsements"].clone();
+        }
+    });
+    assert!(passes(&store, &keyring(&[1, 2, 3, 4, 5], holders(&[1, 2, 3], 0))));
+    // The auditor knows that nodes 1 to 3 had it after that.
+    assert!(!passes(&store, &keyring(&[1, 2, 3, 4, 5], holders(&[1, 2, 3], 3))));
+}
+
+#[test]
+fn former_members_sign_only_for_an_export_from_before_the_auditor_saw_them_gone() {
+    let store = moving([&[1, 2, 3]; 3], &[1, 2]);
+    for (seen_gone, is_good) in [(Time(NOW.0 + 1), true), (NOW, false)] {
+        let mut keyring = keyring(&[1, 2, 3, 4, 5], holders(&[1, 2, 3], 0));
+        keyring.note(holders(&[3, 4, 5], 9), seen_gone);
+        assert_eq!(passes(&store, &keyring), is_good);
+    }
 }
 
 #[test]

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use crank_audit::{Checked, Export, Finding, Keyring, NodeKey, Receipt, Signed};
+use crank_audit::{Checked, Export, Finding, Holders, Keyring, NodeKey, Receipt, Signed};
 use crank_client::Method;
-use crank_client::api::Cluster;
+use crank_client::api::{Cluster, Kernel};
+use crank_kernel::{KernelId, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -65,8 +66,10 @@ impl Keys {
             cluster.kernels.iter().map(|kernel| kernel.replicas.len()).min().unwrap_or(1);
         let mut keyring = match self.file.exists() {
             true => read_keyring(&self.file)?,
-            false => Keyring { replicas, keys: Default::default() },
+            false => Keyring { replicas, keys: Default::default(), groups: Default::default() },
         };
+        let present = cluster.kernels.iter().flat_map(|kernel| holders(kernel, cluster.version));
+        keyring.note(present.collect(), Time(UNIX_EPOCH.elapsed()?.as_millis() as u64));
         let (before, mut silent) = (keyring.keys.len(), Vec::new());
         for node in &cluster.nodes {
             let key = async {
@@ -163,6 +166,17 @@ impl Proof {
         }
         words
     }
+}
+
+/// The group that a kernel has. In a move, that is both the one before and the one after.
+fn holders(Kernel { id, wanted, joining, leaving, .. }: &Kernel, version: u64) -> [Holders; 2] {
+    let before = wanted.iter().filter(|node| !joining.contains(node)).chain(leaving);
+    [before.copied().collect(), wanted.clone()].map(|nodes: Vec<u64>| Holders {
+        kernel: KernelId(*id),
+        nodes: nodes.into_iter().map(NodeId).collect(),
+        version,
+        until_ms: None,
+    })
 }
 
 fn read_keyring(file: &Path) -> Result<Keyring> {
