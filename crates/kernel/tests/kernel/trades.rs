@@ -143,6 +143,43 @@ fn a_firm_that_offers_what_it_cannot_pay_learns_nothing_of_the_other() {
     }
 }
 
+#[test]
+fn a_firm_is_not_told_why_the_other_refuses() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    for layout in layouts() {
+        // The first of each pair is short of what it must give. The second has no room for what it would get.
+        for (asker, others, reason) in [
+            (0, [(0, 0), (MAX, 0)], "seller cannot make its side of the trade"),
+            (1, [(0, 0), (10, MAX)], "buyer cannot make its side of the trade"),
+        ] {
+            for other in others {
+                let mut openings = [other; 2];
+                openings[asker] = (50, 50);
+                let pair = layout.open(&mut cluster, openings);
+                let principal = format!("firm/{}", pair.firms[asker]);
+                assert_eq!(pair.trade_as(&mut cluster, &principal, 10, 1), reason);
+            }
+        }
+    }
+}
+
+/// Otherwise a small trade beside it would show whether the other firm could hold that much.
+#[test]
+fn an_offer_that_a_firm_cannot_cover_holds_nothing_of_the_others() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let layout = Layout { is_split: [false; 2], contract_on: 1 };
+    let pair = layout.open(&mut cluster, [(1000, 0), (0, 1)]);
+    let offer = |cluster: &mut Cluster, qty: i64, price: i64| {
+        let trade = encode(&json!({"qty": qty, "price": price}));
+        let mut request = cluster.request(&pair.contract, "settle", trade);
+        request.principal = format!("firm/{}", pair.firms[1]).into();
+        request
+    };
+    let (large, small) = (offer(&mut cluster, 2, 500), offer(&mut cluster, 1, 1));
+    cluster.submit(large);
+    assert_eq!(verdict(&cluster.send(small)), "settled");
+}
+
 /// A price of 2 traps the first firm in the crank of its hold, which is no choice of that firm's.
 #[test]
 fn a_broken_hold_fails_the_trade_cleanly_even_if_the_other_firm_is_not_open() {
