@@ -318,3 +318,13 @@ Checked by someone who did not write the change, by reading, and by running the 
 | The simulated operator repeats commands, and `judge/commands.rs` is new | *Stricter*: they only add demands |
 | `keys::tests` runs half as long again, with limits on memory that are half as high again | *As strict*. Keys are kept for that much longer, and the exact millisecond at which one is forgotten is still demanded |
 | `levers`, `operator`, `remedies`, `sizes` and `group` give keys, ages and partial quotas | *As strict*: no assertion changed |
+
+## Confirming the map
+
+Checked by someone who wrote none of these changes. The verdicts rest on reading, and the tightened test was run.
+
+| Change | Verdict |
+|---|---|
+| `tokens_are_judged_by_a_node_that_restarts_all_alone` restarts two seeds, not one, before it expects a token | *The test was wrong*: it demanded a token on a map that nobody had confirmed, which is `removed-node-renews`. What it demands of a node that is all alone is unchanged, and the refusal has a test of its own |
+| `a_node_that_was_away_during_a_revocation_never_honours_the_token` excused a node that too few had answered | *Too loose*: it used to excuse only one that nobody had answered. The log tells the two apart again, and the old excuse is restored |
+| The seed in `trust/tests.rs` founds its cluster alone | *As strict*: the same nodes are members and removed, and each assertion is the same. A seed that must ask others is tested in `stale_maps.rs` |

@@ -24,3 +24,7 @@ are punctual. Without the fix it waits in vain. `a_stranger_is_read_a_piece_at_a
 ## Cost
 
 A node has `--io-threads` more threads, and one. The effect on speed was not measured.
+
+## Independent check
+
+By reading, nothing that a stranger sends is parsed on the peers' threads. One thread greets all callers on the peer port, so a flood of handshakes there delays new connections between nodes, but none that is open.

@@ -21,3 +21,7 @@ It reads the file for each application, also while it waits to join. If the file
 ## Cost
 
 None.
+
+## Independent check
+
+By reading, every use of the secret as an applicant goes through the one function that reads the file anew.

@@ -23,7 +23,7 @@ while, since the thief need only delay the others. Demanding a majority before a
 A member that calls on the seeds hears where others have moved only from a holder of the key.
 
 Two cases remain, in which no node that knows of the removal answers. They look to the node exactly like an outage in which nobody was removed, so no rule can both
-serve in the one and refuse in the other. security.md states them. It also states a third that was not touched: a seed with an empty disk believes any certified node.
+serve in the one and refuse in the other. security.md states them.
 
 ## Test
 
@@ -37,3 +37,16 @@ fifteen TLS handshakes, and 1.2 seconds if a replica of the control kernel is si
 answers. While the control plane is down, a node that has restarted takes news only from holders of the key.
 
 The peer protocol has a new greeting, `Inquiry`, and `Hello` has a `secret`. The time in a revocation's note is now big-endian, so that later sorts higher.
+
+## Independent check
+
+The reproduction speaks the old peer protocol, so it no longer gets as far as its attack. A copy with the new greeting, and no other change, finds that the node stays out.
+
+The forced tests are strict (run): with the check before hearing a peer, the check before believing one, or the check on news from a round of questions taken out, one at a time, at least one of them failed.
+Nothing tested that an answer counts only from the node that was asked. `an_answer_counts_only_from_the_node_that_was_asked` does now, and failed without that rule.
+
+Three ways round the fix were found and closed: [news of incarnations, and belief that never ended](removed-node-dismisses-all.md), and [a wiped seed](wiped-seed-believes-removed-node.md).
+
+The two cases that are said to be beyond any fix are so (reasoned). In each, the node sees the same bytes as when that peer has merely restarted while the others are down, and it has promised to serve then.
+A peer that is heard by a node's replica of the control kernel can pose as its leader, so it might still hand that node a map, in answer to an amendment that is tried in just that time. A disk that was replaced also
+takes its place back on the word of any certified caller. Both were read, and neither was reproduced.

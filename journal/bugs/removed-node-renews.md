@@ -24,3 +24,8 @@ token with two nodes of four up, which need not be a majority of the control ker
 
 No token is made while a majority of the control kernel's nodes is down, except offline. Nor is a certificate renewed then, for a node whose join secret is out of date.
 Making a token takes a round of questions.
+
+## Independent check
+
+By reading, no other way to a signature was found. But a removed node could have a seed hold 2 MiB for each of 4,096 petitions before it was judged. A petition is now at most 64 KiB, as any greeting is.
+`a_removed_node_cannot_have_a_seed_hold_a_long_petition` failed without that.

@@ -21,4 +21,8 @@ those that came after it. `crank dev` makes its admin's token after the founding
 
 ## Cost
 
-Every principal needs a new token after a restore, the first admin included. The note has the date of the founder's clock, which must be right. Each request looks up one more note.
+Every principal needs a new token after a restore, the first admin included. The note is dated by the founders' clocks. Each request looks up one more note.
+
+## Independent check
+
+A restore also [revived removed nodes](restore-revives-removed-nodes.md). And a founder whose clock was ahead [locked everybody out](wrong-clock-locks-out-a-principal.md#independent-check). Both were reproduced and fixed.

@@ -22,3 +22,7 @@ seed's own is after its clock was mended.
 ## Cost
 
 None.
+
+## Independent check
+
+By reading, with a seed's clock ahead or behind, by more or less than a day: a node either refuses the certificate, or gets one that every right clock accepts.

@@ -28,3 +28,7 @@ failed without the fix. `porch.rs` and `meter.rs` have tests of the accounts.
 
 A connection is read 2 KiB at a time until its first token is accepted. Afterwards each read and write costs two branches. When more than about a
 thousand new connections have finished TLS and shown no token yet, the oldest are closed.
+
+## Independent check
+
+The meter and the porch were read, and no way past them was found. The peer port's bound of one TLS message held for strangers, but not for [a removed node's petitions](removed-node-renews.md#independent-check).

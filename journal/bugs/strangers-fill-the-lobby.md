@@ -21,3 +21,7 @@ The lobby has a porch, as the peer port of a member has: the stranger that has w
 ## Cost
 
 None.
+
+## Independent check
+
+By reading, strangers cannot keep a newcomer out. A removed node could fill the list of eight callers that a wiped seed knocks at. Only those who [can be believed](wiped-seed-believes-removed-node.md) are listed now.

@@ -32,3 +32,9 @@ Each request reads one more clock and takes a shared lock. When the wall clock i
 
 A forwarded operation has one more number. A door that lags a revocation by over five seconds has all its calls refused until it catches up, whatever their tokens. So has a call that
 waits at a door for that long across a revocation.
+
+## Independent check
+
+By reading. Every operation that a token can cause on a kernel is a call or a directive, so the leader's check covers all. The case that is said to be beyond any fix is so, but it was stated too narrowly: the
+leader goes by its own node's knowledge, and takes none from a peer that it does not believe. security.md now says that. A node that is cut off still answers a revoked token's reads from its own replicas, which changes nothing.
+An order to repair or to vouch goes to a node and not through a leader, so only the door that takes it judges its token.

@@ -86,6 +86,7 @@ impl fmt::Display for Tables<'_> {
         let troubled = replicas(ReplicaState::Halted).chain(replicas(ReplicaState::CatchingUp));
         let troubles = troubled.filter_map(|(kernel, replica)| trouble(kernel, replica));
         self.list(out, "", troubles.chain(self.cluster.all_kernels().filter_map(unrest)))?;
+        self.list(out, "", nodes.iter().filter_map(unrenewed))?;
 
         let all = self.cluster.all_kernels().map(|kernel| kernel.replicas.len()).sum::<usize>();
         writeln!(
@@ -151,6 +152,14 @@ fn state(node: &Node) -> &'static str {
         "draining" => "draining",
         _ => "up",
     }
+}
+
+fn unrenewed(node: &Node) -> Option<String> {
+    let left = humantime::format_duration(Duration::from_secs(node.certificate_left_s?));
+    Some(format!(
+        "the certificate of node {} expires in {left}, and no seed with the authority's key has renewed it",
+        node.id
+    ))
 }
 
 /// How much attention a kernel needs: most without a leader, and then by its replicas that do not serve.

@@ -78,6 +78,9 @@ pub struct Node {
     /// `active` or `draining`.
     #[serde(default)]
     pub standing: String,
+    /// The seconds that its certificate has left, if it should have been renewed long ago.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate_left_s: Option<u64>,
 }
 
 /// One kernel of a [`Cluster`].

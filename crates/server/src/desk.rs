@@ -112,7 +112,8 @@ impl Desk {
             tokio::spawn(async move { surveyor.catch_up(&peers, asker, theirs).await });
         }
         let replicas = self.inbox.status().await;
-        NodeStatus { version, replicas, reading: self.metrics.pulse.latest() }
+        let certificate_left_s = peers.certificate_overdue_s();
+        NodeStatus { version, replicas, reading: self.metrics.pulse.latest(), certificate_left_s }
     }
 
     async fn intervene(

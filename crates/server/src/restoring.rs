@@ -30,12 +30,12 @@ struct Origin {
 }
 
 /// Notes in a new map the export that the cluster is to go on from, if there is one.
-pub fn note_origin(settings: &Settings, mut map: Map) -> Result<Map, StartError> {
+pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map, StartError> {
     let Some(location) = settings.archiving.restore.clone() else { return Ok(map) };
     let origin = Origin { fingerprint: open(&location, settings)?.fingerprint(), location };
     let note = serde_json::to_vec(&origin).expect("it is plain data");
     // No export says which of the old cluster's tokens were revoked, least of all after it was made.
-    let old_tokens = Revoked::everything(crank_trust::now_ms());
+    let old_tokens = Revoked::everything(now_ms);
     let mut facts = vec![Fact::Note(NOTE.into(), Some(note.into())), old_tokens];
     // The founders send the history there before there is a control plane.
     facts.extend(claim_store(settings, &map)?);

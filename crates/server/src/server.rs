@@ -127,7 +127,7 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
         let (mut membership, folder) =
             Membership::establish(&settings, profile, claim, port).await?;
         if let Some(trust) = &trust {
-            trust.identify(membership.me, &settings.data_dir).await;
+            trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
         membership.come_back(port).await?;
         Ok::<_, StartError>((membership, folder))

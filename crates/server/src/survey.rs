@@ -40,6 +40,8 @@ pub struct NodeStatus {
     pub version: Version,
     pub replicas: Vec<ReplicaStatus>,
     pub reading: Reading,
+    /// The seconds that its certificate has left, if it should have been renewed long ago.
+    pub certificate_left_s: Option<u64>,
 }
 
 /// Asks, and asks for others.
@@ -165,6 +167,10 @@ impl Survey {
 
     pub fn reading(&self, node: NodeId) -> Option<&Reading> {
         self.0.get(&node).map(|status| &status.reading)
+    }
+
+    pub fn certificate_left_s(&self, node: NodeId) -> Option<u64> {
+        self.0.get(&node)?.certificate_left_s
     }
 
     pub fn replica(&self, node: NodeId, kernel: KernelId) -> Option<&ReplicaStatus> {

@@ -122,10 +122,11 @@ impl Authority {
     pub fn certify(
         &self,
         Application { node, hosts, public_key }: &Application,
+        cluster: u64,
         lifetime: Duration,
     ) -> Result<Vec<Vec<u8>>, TrustError> {
         let key = SubjectPublicKeyInfo::from_der(public_key)?;
-        self.sign(&key, &[Holder::Node(*node)], hosts, lifetime)
+        self.sign(&key, &[Holder::Node(*node), Holder::Member(cluster)], hosts, lifetime)
     }
 
     /// An identity for the machine that holds this key, which may have no id yet.
@@ -143,12 +144,18 @@ impl Authority {
 
     /// Makes a token. Nothing is recorded: the token itself is the only proof that it exists.
     pub fn grant(&self, terms: Terms) -> Result<(String, Grant), TrustError> {
-        self.grant_at(terms, now_ms())
+        let now_ms = now_ms();
+        self.grant_at(terms, now_ms, now_ms)
     }
 
-    /// The same, by another clock than this machine's.
-    pub fn grant_at(&self, terms: Terms, now_ms: u64) -> Result<(String, Grant), TrustError> {
-        let grant = Grant::new(terms, now_ms)?;
+    /// The same, by another clock than this machine's. Revocations go by `issued_ms`.
+    pub fn grant_at(
+        &self,
+        terms: Terms,
+        now_ms: u64,
+        issued_ms: u64,
+    ) -> Result<(String, Grant), TrustError> {
+        let grant = Grant { issued_ms, ..Grant::new(terms, now_ms)? };
         Ok((grant.sign(&self.tokens)?, grant))
     }
 
@@ -173,7 +180,7 @@ impl Authority {
             // A seed whose disk was lost is dialled by an id that it no longer knows. It must hear
             // those calls, or it would take the cluster for gone and found another.
             Holder::Issuer => names.push(format!("*{DOMAIN}")),
-            Holder::Applicant => {}
+            Holder::Applicant | Holder::Member(_) => {}
         }
         names.extend_from_slice(hosts);
         let mut leaf = draft(&names[0], &names, lifetime)?;

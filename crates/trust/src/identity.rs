@@ -25,6 +25,8 @@ pub enum Holder {
     Applicant,
     /// A machine that has the authority's key. It is usually a node as well.
     Issuer,
+    /// Any node of the cluster with this id. A restored cluster has the old one's authority and its nodes' numbers.
+    Member(u64),
 }
 
 /// A key, and a certificate for it.
@@ -57,6 +59,7 @@ impl Holder {
             Self::Node(id) => format!("node-{id}{DOMAIN}"),
             Self::Applicant => format!("applicant{DOMAIN}"),
             Self::Issuer => format!("issuer{DOMAIN}"),
+            Self::Member(cluster) => format!("cluster-{cluster:x}{DOMAIN}"),
         }
     }
 
@@ -118,6 +121,11 @@ impl Identity {
     /// Whom it names.
     pub fn holder(&self) -> Option<Holder> {
         Holder::of(&self.chain[0])
+    }
+
+    /// Whether it was made for a node of this cluster.
+    pub fn is_of(&self, cluster: u64) -> bool {
+        Holder::Member(cluster).is_named_in(&self.chain[0])
     }
 
     /// Whether a client that dials this name or address would accept it.

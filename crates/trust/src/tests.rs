@@ -27,7 +27,7 @@ impl Cluster {
 
     fn identity(&self, node: u64, host: &str) -> Result<Identity, TrustError> {
         let key = NewKey::generate()?;
-        let chain = self.authority.certify(&key.apply(node, vec![host.to_owned()]), 3 * DAY)?;
+        let chain = self.authority.certify(&key.apply(node, vec![host.to_owned()]), 7, 3 * DAY)?;
         key.certified(chain)
     }
 

@@ -172,7 +172,7 @@ fn an_offer_that_a_firm_cannot_cover_holds_nothing_of_the_others() {
     let offer = |cluster: &mut Cluster, qty: i64, price: i64| {
         let trade = encode(&json!({"qty": qty, "price": price}));
         let mut request = cluster.request(&pair.contract, "settle", trade);
-        request.principal = format!("firm/{}", pair.firms[1]).into();
+        request.principal = format!("firm/{}", pair.firms[1]);
         request
     };
     let (large, small) = (offer(&mut cluster, 2, 500), offer(&mut cluster, 1, 1));

@@ -13,13 +13,18 @@
 //! A replica counts only after it has heard witnesses who overlap every majority. So every majority
 //! with the earlier process in it holds a witness who bars that process, and who tells the leader so.
 //! `docs/recovery.md` has the whole argument.
+//!
+//! In a secure cluster a peer may be heard before it is known not to have been removed. What it says of
+//! other nodes is then a *rumour*. That bars an earlier process here, which is all that the argument needs.
+//! But it is neither saved nor passed on, so a lie ends when the liar is found out.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::SystemTime;
 
 use crank_control::Map;
 use crank_node::{Event, NodeId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -55,6 +60,10 @@ pub struct Incarnations {
     edition: AtomicU64,
     /// What is on the disk.
     saved: watch::Sender<Latest>,
+    /// By who told them.
+    rumours: Mutex<BTreeMap<NodeId, Latest>>,
+    /// Spares every message the lock of `rumours`.
+    has_rumours: AtomicBool,
     inbox: Inbox,
 }
 
@@ -81,7 +90,9 @@ impl Incarnations {
     pub fn new(me: NodeId, own: Incarnation, saved: Latest, inbox: Inbox) -> Self {
         let known = saved.clone().into_iter().chain([(me, own.clone())]);
         let known = watch::Sender::new(known.map(|(node, it)| (node, (1, it))).collect());
-        Self { me, own, known, edition: AtomicU64::new(1), saved: watch::Sender::new(saved), inbox }
+        let (edition, saved) = (AtomicU64::new(1), watch::Sender::new(saved));
+        let (rumours, has_rumours) = Default::default();
+        Self { me, own, known, edition, saved, rumours, has_rumours, inbox }
     }
 
     /// Takes in news. The node is told of it ahead of any message that is delivered afterwards.
@@ -98,6 +109,45 @@ impl Incarnations {
             }
             self.edition() != before
         });
+    }
+
+    /// Takes in rumours. Returns whether they are the teller's first, and so have yet to be [settled](Self::settle).
+    pub fn suspect(&self, teller: NodeId, mut news: Latest) -> bool {
+        let mut are_first = false;
+        self.known.send_if_modified(|known| {
+            news.retain(|node, heard| known.get(node).is_none_or(|(_, latest)| latest < heard));
+            if news.is_empty() {
+                return false;
+            }
+            let mut rumours = self.rumours.lock();
+            are_first = !rumours.contains_key(&teller);
+            self.has_rumours.store(true, SeqCst);
+            let told = rumours.entry(teller).or_default();
+            for (node, heard) in news {
+                if told.get(&node).is_none_or(|before| *before < heard) {
+                    told.insert(node, heard);
+                    if known.contains_key(&node) && node != self.me {
+                        self.inbox.announce(|| Event::PeerSuperseded(node));
+                    }
+                }
+            }
+            true
+        });
+        are_first
+    }
+
+    /// Learns a teller's rumours, or forgets them.
+    pub fn settle(&self, teller: NodeId, are_true: bool) {
+        loop {
+            // They are learned before they are dropped, so that no earlier process is heard in between.
+            let told = self.rumours.lock().get(&teller).cloned();
+            self.learn(told.iter().filter(|_| are_true).flat_map(Latest::clone));
+            let mut rumours = self.rumours.lock();
+            if rumours.get(&teller) == told.as_ref() {
+                rumours.remove(&teller);
+                return self.has_rumours.store(!rumours.is_empty(), SeqCst);
+            }
+        }
     }
 
     /// Rises with every change. It is never 0.
@@ -125,7 +175,11 @@ impl Incarnations {
     pub fn may_hear(&self, peer: NodeId, theirs: &Incarnation) -> bool {
         let known = self.known.borrow();
         let is_latest = |node, one| known.get(&node).is_some_and(|(_, latest)| latest == one);
-        is_latest(peer, theirs) && is_latest(self.me, &self.own)
+        let outranks = |told: &Latest| told.get(&peer).is_some_and(|later| later > theirs);
+        let is_doubted = peer != self.me
+            && self.has_rumours.load(SeqCst)
+            && self.rumours.lock().values().any(outranks);
+        is_latest(peer, theirs) && is_latest(self.me, &self.own) && !is_doubted
     }
 
     /// Returns once this process [may not hear](Self::may_hear) that one.

@@ -29,9 +29,10 @@ const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
 pub fn schema() -> Value {
     let leader = json!({"type": ["integer", "null"]});
     let (switch, nodes) = (json!({"type": "boolean"}), list_of(number()));
-    let node = object(json!({
+    let mut node = object(json!({
         "id": number(), "url": text(), "up": switch, "zone": text(), "standing": text(),
     }));
+    node["properties"]["certificate_left_s"] = number();
     let kernel = object(json!({
         "id": number(), "leader": leader, "replicas": list_of(shared("Replica")), "size": number(),
         "wanted": nodes, "joining": nodes, "leaving": nodes, "pinned": switch,
@@ -69,7 +70,11 @@ async fn describe(State(door): Shared) -> Json<Value> {
 pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
     let node = |(id, Member { profile, standing }): (_, &Member)| {
         let (url, zone) = (&profile.url, &profile.zone);
-        json!({"id": id, "url": url, "up": survey.is_up(id), "zone": zone, "standing": standing})
+        let mut node = json!({"id": id, "url": url, "up": survey.is_up(id), "zone": zone, "standing": standing});
+        if let Some(left_s) = survey.certificate_left_s(id) {
+            node["certificate_left_s"] = left_s.into();
+        }
+        node
     };
     let mut kernels: Vec<_> =
         map.groups().map(|(kernel, group)| describe_kernel(survey, kernel, group)).collect();

@@ -245,7 +245,7 @@ fn spare_last_issuer(
     }
     let detail = format!(
         "without node {node} no certificate would be renewed, since no other seed with the authority's \
-         key answers; start a node that has the key, and restart all nodes with it in --seeds"
+         key answers; give a member the key, and restart all nodes with that one in --seeds"
     );
     Err(Problem::new(Code::Conflict, detail))
 }

@@ -1,5 +1,7 @@
 //! Making tokens, and taking them back.
 
+use std::sync::OnceLock;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -75,12 +77,14 @@ async fn revoke(State(door): Shared, by: Author, body: Body) -> Result<Json<Valu
         crank_trust::check_principal(principal)
             .map_err(|why| ApiError::bad_request(why.to_string()))?;
     }
-    let at_ms = trust.witnesses().now_ms().await;
-    let decide = |map: &Map| by.check().map(|()| Vec::from_iter(revoked.fact(map, at_ms)));
+    let (now_ms, date) = (trust.witnesses().now_ms().await, OnceLock::new());
+    // By the latest map, and only once, since the question comes again after the fact was taken.
+    let date_in = |map: &Map| *date.get_or_init(|| revoked.date(map, now_ms));
+    let decide = |map: &Map| by.check().map(|()| Vec::from_iter(revoked.fact(map, date_in(map))));
     let map = door.control.amend_for(Some((&by, &format!("Revoke({revoked:?})"))), decide).await?;
     door.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
-    Ok(Json(describe_revocation(&revoked, revoked.time(&map).unwrap_or(at_ms))))
+    Ok(Json(describe_revocation(&revoked, revoked.time(&map).unwrap_or(now_ms))))
 }
 
 fn trust_of(door: &Door) -> Result<&Trust, ApiError> {

@@ -19,7 +19,7 @@ use tokio::io::AsyncWrite;
 use crate::Shape;
 use crate::control::{Control, Incarnation, Latest, Unamended};
 use crate::peer::handshake::{self, Greeting};
-use crate::peer::{HANDSHAKE_LIMIT, PeerError, connect, is_removed, within};
+use crate::peer::{HANDSHAKE_LIMIT, PeerError, Socket, connect, is_removed, within};
 use crate::trust::{self, Trust};
 
 /// Longer than a lobby keeps anyone waiting, and than an amendment takes.
@@ -37,6 +37,8 @@ pub struct Knock {
     pub is_blank: bool,
     /// It is a member already, and only comes to say that its cluster runs, and where it is itself.
     pub member: Option<Member>,
+    /// Its clock. [`at`] sets it.
+    pub clock_ms: u64,
 }
 
 /// A member that calls on a seed.
@@ -63,20 +65,27 @@ pub enum Reception {
     Refused(String),
 }
 
-/// The newcomer's side.
+/// The newcomer's side. A node that lacks the authority's key can welcome it only if `is_vouched` says so.
 pub async fn at(
     address: &str,
     trust: Option<&Trust>,
     knock: &Knock,
+    is_vouched: impl Fn(&Socket) -> bool,
 ) -> Result<Reception, PeerError> {
     let mut stream = within(HANDSHAKE_LIMIT, trust::apply(trust, connect(address).await?)).await?;
     let exchange = async {
-        handshake::say(&mut stream, &Greeting::Knock(knock.clone())).await?;
+        let knock = Knock { clock_ms: crank_trust::now_ms(), ..knock.clone() };
+        handshake::say(&mut stream, &Greeting::Knock(knock)).await?;
         handshake::hear(&mut stream, RECEPTION_BYTES_MAX).await
     };
-    match within(PATIENCE, exchange).await? {
-        // Whoever answers at a seed's address may be a node that was removed.
-        Reception::Noted(_) if trust.is_some() && !stream.is_issuers() => Ok(Reception::Again),
+    let reception = within(PATIENCE, exchange).await?;
+    // Whoever else answers may be a node that was removed.
+    let is_doubtful = trust.is_some() && !stream.is_issuers();
+    match reception {
+        Reception::Noted(_) if is_doubtful => Ok(Reception::Again),
+        Reception::Welcome(..) if is_doubtful && !is_vouched(&stream) => Ok(Reception::Later(
+            "it has shown neither the authority's key nor the current join secret".to_owned(),
+        )),
         reception => Ok(reception),
     }
 }

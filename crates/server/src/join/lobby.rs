@@ -3,6 +3,10 @@
 //! A knock is kept waiting, since whoever still waits has found no cluster either. That is what lets
 //! the first seed know that all the founders are blank *at one moment*. It also spares a thousand
 //! newcomers asking over and over.
+//!
+//! Any member's call keeps this node from founding a cluster. But a certificate may be that of a node that
+//! was removed, which only a map could tell. So a caller is asked for its map only if it has shown the
+//! current join secret or the authority's key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -10,6 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_control::{Charter, Map, Profile};
+use crank_node::NodeId;
+use crank_trust::{Holder, now_ms};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
@@ -22,7 +28,7 @@ use crate::listen::{accept, open_files_max};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, Socket, within};
 use crate::porch::{Porch, Seat};
-use crate::trust::Trust;
+use crate::trust::{Clocks, Trust};
 
 /// A guest whose machine has died is counted for no longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(10);
@@ -44,10 +50,12 @@ pub struct Lobby {
 
 #[derive(Default)]
 struct Guests {
-    /// The blank nodes that wait now, by their connections' numbers.
-    waiting: BTreeMap<u64, Profile>,
-    /// Members of some cluster that have dialled this address.
-    callers: Vec<String>,
+    /// The blank nodes that wait now, by their connections' numbers, and how far their clocks are ahead.
+    waiting: BTreeMap<u64, (Profile, i64)>,
+    /// A member of some cluster has dialled this address.
+    was_called: bool,
+    /// Those of them that can be believed, with their addresses.
+    callers: Vec<(NodeId, String)>,
 }
 
 impl Lobby {
@@ -77,35 +85,51 @@ impl Lobby {
     pub async fn caller(&self, after: usize) -> String {
         let mut changes = self.guests.subscribe();
         let guests = changes.wait_for(|guests| guests.callers.len() > after).await;
-        guests.expect("we hold the sender").callers[after].clone()
+        guests.expect("we hold the sender").callers[after].1.clone()
     }
 
     /// Whether a member of some cluster has called.
     pub fn was_called(&self) -> bool {
-        !self.guests.borrow().callers.is_empty()
+        self.guests.borrow().was_called
     }
 
-    /// Waits until the cluster can be founded, and makes its first map.
-    pub async fn found(&self) -> Map {
+    /// Returns once one has.
+    pub async fn until_called(&self) {
+        let _ = self.guests.subscribe().wait_for(|guests| guests.was_called).await;
+    }
+
+    /// Whether the other end of a connection is a caller that can be believed.
+    pub fn vouches_for(&self, socket: &Socket) -> bool {
+        self.guests.borrow().callers.iter().any(|(node, _)| socket.is_held_by(Holder::Node(node.0)))
+    }
+
+    /// Waits until the cluster can be founded, and makes its first map. Also gives the time by most clocks.
+    pub async fn found(&self) -> (Map, u64) {
         let mut calm = 0;
-        let founders = loop {
+        let (founders, clocks) = loop {
             sleep(FOUNDING_PAUSE).await;
             let guests = self.guests.borrow();
             calm = if self.can_found(&guests) { calm + 1 } else { 0 };
             if calm >= FOUNDING_PAUSES {
-                break self.founders(&guests);
+                let (now_ms, ahead) = (now_ms(), guests.waiting.values().map(|(_, ahead)| *ahead));
+                let clocks =
+                    ahead.chain([0]).map(|ahead_ms| now_ms.saturating_add_signed(ahead_ms));
+                break (self.founders(&guests), Clocks::of(clocks.collect()));
             }
         };
         let shape = &self.ours.shape;
         let charter =
             Charter { name: shape.name.clone(), id: rand::random(), kernel: shape.kernel.clone() };
         tracing::info!("founding {charter} with {} nodes", founders.len());
-        Map::found(charter, founders, shape.replicas)
+        (Map::found(charter, founders, shape.replicas), clocks.late_ms)
     }
 
     /// What it waits for, in words.
     pub fn describe(&self) -> String {
         let (shape, guests) = (&self.ours.shape, self.guests.borrow());
+        if guests.was_called && guests.callers.is_empty() {
+            return "a member has called, but none has shown the current join secret".to_owned();
+        }
         if !self.may_found(&guests) {
             return format!("no member has welcomed {} yet", self.ours.profile.peer);
         }
@@ -124,7 +148,7 @@ impl Lobby {
         let Ok(_place) = self.places.try_acquire() else { return };
         match greeting {
             Greeting::Peer(hello) if hello.charter.name == self.ours.shape.name => {
-                self.note_caller(hello.incarnation.address);
+                self.note_caller(&stream, hello.node, hello.incarnation.address);
             }
             Greeting::Knock(knock) => {
                 let reception = self.seat(&mut stream, number, knock).await;
@@ -135,9 +159,9 @@ impl Lobby {
     }
 
     async fn seat(&self, stream: &mut Socket, number: u64, knock: Knock) -> Reception {
-        if knock.member.is_some() {
+        if let Some(member) = knock.member {
             if knock.shape.name == self.ours.shape.name {
-                self.note_caller(knock.profile.peer);
+                self.note_caller(stream, member.node, knock.profile.peer);
             }
             return Reception::Again;
         }
@@ -146,7 +170,8 @@ impl Lobby {
             return Reception::Later(format!("it would found {ours:?}, and this node {theirs:?}"));
         }
         if knock.is_blank {
-            self.guests.send_modify(|guests| drop(guests.waiting.insert(number, knock.profile)));
+            let guest = (knock.profile, knock.clock_ms.wrapping_sub(now_ms()).cast_signed());
+            self.guests.send_modify(|guests| drop(guests.waiting.insert(number, guest)));
         }
         // A guest says nothing more, so this ends when it leaves.
         let _ = timeout(WAIT_MAX, stream.read_u8()).await;
@@ -154,17 +179,22 @@ impl Lobby {
         Reception::Again
     }
 
-    fn note_caller(&self, address: String) {
-        self.guests.send_if_modified(|Guests { callers, .. }| {
-            let is_new = callers.len() < CALLERS_MAX && !callers.contains(&address);
-            callers.extend(is_new.then_some(address));
-            is_new
+    fn note_caller(&self, socket: &Socket, node: NodeId, address: String) {
+        // The handshake has turned away any join secret but the current one.
+        let is_believed =
+            self.trust.is_none() || socket.is_issuers() || socket.is_held_by(Holder::Applicant);
+        let caller = (node, address);
+        self.guests.send_modify(|Guests { was_called, callers, .. }| {
+            *was_called = true;
+            if is_believed && callers.len() < CALLERS_MAX && !callers.contains(&caller) {
+                callers.push(caller);
+            }
         });
     }
 
     fn may_found(&self, guests: &Guests) -> bool {
         let Knock { shape, profile, is_blank, .. } = &self.ours;
-        *is_blank && shape.seeds[0] == profile.peer && guests.callers.is_empty()
+        *is_blank && shape.seeds[0] == profile.peer && !guests.was_called
     }
 
     fn can_found(&self, guests: &Guests) -> bool {
@@ -179,7 +209,8 @@ impl Lobby {
     /// In the order of their numbers to be: the seeds, and then the others as people would sort them.
     fn founders(&self, guests: &Guests) -> Vec<Profile> {
         let mut seen = BTreeSet::new();
-        let all = [&self.ours.profile].into_iter().chain(guests.waiting.values().rev());
+        let waiting = guests.waiting.values().rev().map(|(profile, _)| profile);
+        let all = [&self.ours.profile].into_iter().chain(waiting);
         let mut founders: Vec<_> = all.filter(|it| seen.insert(&it.peer)).cloned().collect();
         founders.sort_by_cached_key(|Profile { peer, .. }| {
             let seat = self.ours.shape.seeds.iter().position(|seed| seed == peer);

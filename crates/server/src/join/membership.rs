@@ -70,7 +70,7 @@ impl Membership {
             Some(remembered) => remembered,
             None => {
                 let (shape, own) = (settings.shape(), profile.clone());
-                let knock = Knock { shape, profile: own, is_blank, member: None };
+                let knock = Knock { shape, profile: own, is_blank, member: None, clock_ms: 0 };
                 let (me, map) = super::join(settings, knock, port).await?;
                 (me, map, Incarnation::default().replaced(&profile.peer), Latest::new())
             }

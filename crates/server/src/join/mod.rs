@@ -28,7 +28,7 @@ pub use self::comeback::dismissal;
 use self::knock::{Knock, Reception};
 use self::lobby::Lobby;
 pub use self::membership::{Membership, profile};
-use crate::peer::PeerError;
+use crate::peer::{PeerError, Socket};
 use crate::restoring::note_origin;
 use crate::trust::Trust;
 use crate::{Settings, StartError};
@@ -41,8 +41,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
 /// Machines that are started together come up within about this long of each other.
 const WARNING_PAUSE: Duration = Duration::from_secs(60);
-/// A caller's certificate may be that of a node that was removed, which only a map could tell.
-const SEEDS_HEAD_START: Duration = Duration::from_secs(5);
 /// Members that are knocked at besides the seeds.
 const CALLERS_MAX: usize = 8;
 
@@ -59,9 +57,10 @@ async fn join(
         sleep(pause).await;
         // A node that a member has called on stops offering to found a cluster.
         let ours = Knock { is_blank: ours.is_blank && !lobby.was_called(), ..ours.clone() };
+        let is_vouched = |answering: &Socket| lobby.vouches_for(answering);
         let reception = tokio::select! {
-            said = knock::at(settings.dial(&address), trust.map(Arc::as_ref), &ours) => said,
-            _ = lobby.caller(0), if ours.is_blank => Ok(Reception::Again),
+            said = knock::at(settings.dial(&address), trust.map(Arc::as_ref), &ours, is_vouched) => said,
+            () = lobby.until_called(), if ours.is_blank => Ok(Reception::Again),
         };
         (reception, pause, address)
     };
@@ -79,12 +78,11 @@ async fn join(
     loop {
         tokio::select! {
             never = &mut hosting => match never {},
-            map = &mut founding => return Ok((NodeId(1), note_origin(settings, map)?)),
+            (map, now_ms) = &mut founding => return Ok((NodeId(1), note_origin(settings, map, now_ms)?)),
             address = lobby.caller(callers) => {
                 callers += 1;
                 if !seeds.contains(&address) {
-                    let pause = trust.map_or(Duration::ZERO, |_| SEEDS_HEAD_START);
-                    knocks.push(knock_after(pause, address));
+                    knocks.push(knock_after(Duration::ZERO, address));
                 }
             }
             Some((reception, pause, address)) = knocks.next() => {

@@ -1,5 +1,6 @@
 //! How a node makes itself known, and decides whether a peer is the process that it should hear.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crank_control::Profile;
@@ -7,13 +8,16 @@ use crank_node::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::Hello;
-use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket};
+use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed};
+use crate::control::Latest;
 use crate::join::knock::{self, Knock, Member, Reception};
 use crate::survey::SQUAD;
 
 /// Between one node's calls on a seed, in a cluster of one squad. Wiped seeds wait several times as long
 /// before they found a cluster.
 const CALL_PAUSE: Duration = Duration::from_millis(500);
+/// Between rounds of questions about a peer whose rumours are unsettled.
+const RUMOUR_PAUSE: Duration = Duration::from_secs(2);
 
 impl Peers {
     /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster
@@ -22,7 +26,13 @@ impl Peers {
         let (control, me) = (&self.desk.control, self.hello.node);
         let (cluster, incarnation) = (self.hello.charter.id, self.hello.incarnation.clone());
         let (shape, member) = (self.settings.shape(), Member { cluster, node: me, incarnation });
-        let ours = Knock { shape, profile: profile.clone(), is_blank: false, member: Some(member) };
+        let ours = Knock {
+            shape,
+            profile: profile.clone(),
+            is_blank: false,
+            member: Some(member),
+            clock_ms: 0,
+        };
         let call_on = async |seed: &str| {
             loop {
                 let map = control.map();
@@ -32,7 +42,10 @@ impl Peers {
                 sleep(CALL_PAUSE.mul_f64(squads as f64 * rand::random_range(0.5..1.0))).await;
                 let is_linked = |node| self.link(node, Channel::Urgent).is_open();
                 if has_moved || !control.incarnations.node_at(&map, seed).is_some_and(is_linked) {
-                    let knocked = knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours);
+                    let knocked =
+                        knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| {
+                            false
+                        });
                     if let Ok(Reception::Noted(latest)) = knocked.await {
                         control.incarnations.learn(latest);
                     }
@@ -61,11 +74,35 @@ impl Peers {
         if is_admitted.await { Ok(()) } else { Err(PeerError::Unconfirmed) }
     }
 
+    /// Takes in what a peer says of other nodes' starts.
+    pub(super) fn hear_news(&self, teller: NodeId, news: Latest) {
+        let control = &self.desk.control;
+        let witnesses = self.trust.as_ref().map(|trust| trust.witnesses());
+        let Some(witnesses) = witnesses.filter(|it| !it.believe_at_once(teller)) else {
+            return control.incarnations.learn(news);
+        };
+        if control.incarnations.suspect(teller, news) {
+            let (control, witnesses) = (Arc::clone(control), Arc::clone(witnesses));
+            self.runtime.spawn(async move {
+                let is_out = || is_removed(&control.map(), teller);
+                while !is_out() && !witnesses.believe(teller).await {
+                    sleep(RUMOUR_PAUSE).await;
+                }
+                control.incarnations.settle(teller, !is_out());
+            });
+        }
+    }
+
+    /// The seconds that this node's certificate has left, if it should have been renewed long ago.
+    pub fn certificate_overdue_s(&self) -> Option<u64> {
+        self.trust.as_ref()?.overdue_s()
+    }
+
     /// Ends a handshake: takes in what the peer has said, and fails unless messages may pass.
     pub(super) async fn admit(&self, theirs: &Hello) -> Result<(), PeerError> {
         let Hello { node, incarnation, to, knows, .. } = theirs;
         let incarnations = &self.desk.control.incarnations;
-        incarnations.learn(knows.clone().map(|it| (*to, it)));
+        self.hear_news(*node, knows.iter().map(|it| (*to, it.clone())).collect());
         incarnations.learn([(*node, incarnation.clone())]);
         if !incarnations.may_hear(*node, incarnation) {
             return Err(PeerError::Superseded);

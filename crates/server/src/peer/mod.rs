@@ -390,7 +390,7 @@ impl Peers {
                 Frame::Message(message) => messages.push(message),
                 Frame::Ping | Frame::Goodbye => {}
                 Frame::Incarnations(news) => {
-                    incarnations.learn(news);
+                    self.hear_news(from, news);
                     if !incarnations.may_hear(from, &sender.incarnation) {
                         return;
                     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut, BytesMut};
+use crank_trust::Holder;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
@@ -52,7 +53,17 @@ impl Socket {
 
     /// Whether the other end has the authority's key.
     pub fn is_issuers(&self) -> bool {
-        self.certificate().is_some_and(|shown| crank_trust::Holder::Issuer.is_named_in(shown))
+        self.is_held_by(Holder::Issuer)
+    }
+
+    /// Whether the other end was certified for this cluster, or could certify itself.
+    pub fn is_of(&self, cluster: u64) -> bool {
+        self.is_held_by(Holder::Member(cluster)) || self.is_issuers()
+    }
+
+    /// Whether the other end's certificate names this holder.
+    pub fn is_held_by(&self, holder: Holder) -> bool {
+        self.certificate().is_some_and(|shown| holder.is_named_in(shown))
     }
 
     pub fn into_split(self) -> (Reading, Writing) {

@@ -20,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The network side of a node, with a runtime of its own so that it can die.
 pub struct Member {
     pub peers: Arc<Peers>,
+    pub control: Arc<Control>,
     lost: mpsc::Receiver<NodeId>,
     /// Stands in for the disk, and saves all at once.
     saving: tokio::task::JoinHandle<()>,
@@ -142,7 +143,7 @@ impl Member {
             let desk = Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics };
             Peers::start(&settings, (listener, Handle::current(), trust), desk, Arc::default())
         });
-        Self { peers, lost, saving, runtime }
+        Self { control: Arc::clone(&peers.desk.control), peers, lost, saving, runtime }
     }
 
     async fn asks(&self, other: u64) {
@@ -350,4 +351,15 @@ async fn a_full_queue_drops_frames_and_what_it_took_arrives_in_order() {
         arrived = timeout(PATIENCE, all_arrived.notified()) => arrived.unwrap(),
     }
     assert!(near.push(&frame(taken)));
+}
+
+#[test]
+fn an_answer_counts_only_from_the_node_that_was_asked() {
+    let [asker, meddler] = pair();
+    let (respond, mut response) = oneshot::channel();
+    asker.peers.asked.lock().insert((NodeId(1), 7), respond);
+    meddler.peers.push(NodeId(2), Channel::Urgent, &Frame::Response(7, Response::Done));
+    // This follows it on the same connection.
+    meddler.runtime.block_on(meddler.asks(2));
+    assert!(response.try_recv().is_err());
 }

@@ -20,12 +20,13 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::witnesses::Confirmed;
-use super::{Caller, Triggers, Trust, Witnesses, secure};
+use super::{Caller, Revoked, Triggers, Trust, Witnesses, secure};
 use crate::peer::Socket;
 
 /// For one seed to answer. Several must fit in the time that a client's request may take.
 const PETITION_LIMIT: Duration = Duration::from_secs(3);
-const MESSAGE_BYTES_MAX: u32 = 2 << 20;
+/// Several times what the longest token takes. Every caller on the peer port may hold this much.
+const MESSAGE_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Petition {
@@ -50,6 +51,9 @@ impl Trust {
             return self.grant_here(authority, self.confirm(None).await?, admin, terms);
         }
         let petition = Petition::Token { admin: admin.to_owned(), terms };
+        if serde_json::to_vec(&petition).is_ok_and(|json| json.len() > MESSAGE_BYTES_MAX) {
+            return Err(Problem::new(Code::BadArgument, "those terms are too long for a token"));
+        }
         match self.petition(&self.tls.as_node, &petition).await? {
             Issued::Token(token) => Ok(token),
             Issued::Certificate(_) => Err(unavailable("a seed misunderstood")),
@@ -108,7 +112,9 @@ impl Trust {
                     _ => return Err(Problem::new(Code::Forbidden, "a node renews only itself")),
                 };
                 must_belong(&map, node)?;
-                let chain = authority.certify(&application, self.lifetime).map_err(unfit)?;
+                let chain = authority
+                    .certify(&application, map.charter().id, self.lifetime)
+                    .map_err(unfit)?;
                 tracing::info!("certified node {node}, as {:?}", application.hosts);
                 Ok(Issued::Certificate(chain))
             }
@@ -124,16 +130,18 @@ impl Trust {
     fn grant_here(
         &self,
         authority: &Authority,
-        Confirmed { map, now_ms }: Confirmed,
+        Confirmed { map, clocks }: Confirmed,
         admin: &str,
         terms: Terms,
     ) -> Result<String, Problem> {
         let admin = self.secret.tokens().check(admin).filter(|grant| {
-            let is_good = now_ms / 1000 < grant.expires_s && !Triggers::of(grant).are_in(&map);
+            let is_good =
+                clocks.late_ms / 1000 < grant.expires_s && !Triggers::of(grant).are_in(&map);
             is_good && grant.role == Role::Admin
         });
         let admin = admin.ok_or_else(|| Problem::new(Code::Forbidden, "this needs an admin"))?;
-        let (token, grant) = authority.grant_at(terms, now_ms).map_err(unfit)?;
+        let issued_ms = Revoked::Principal(terms.principal.clone()).date(&map, clocks.early_ms);
+        let (token, grant) = authority.grant_at(terms, clocks.late_ms, issued_ms).map_err(unfit)?;
         let (id, role, principal) = (grant.id, grant.role, &grant.principal);
         tracing::info!("{} made token {id} for {principal}, as {role}", admin.principal);
         Ok(token)
@@ -166,7 +174,11 @@ async fn write(socket: &mut Socket, message: &impl Serialize) -> io::Result<()> 
 }
 
 async fn read<T: DeserializeOwned>(socket: &mut Socket) -> io::Result<T> {
-    let mut json = vec![0; socket.read_u32().await?.min(MESSAGE_BYTES_MAX) as usize];
+    let length = socket.read_u32().await? as usize;
+    if length > MESSAGE_BYTES_MAX {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut json = vec![0; length];
     socket.read_exact(&mut json).await?;
     Ok(serde_json::from_slice(&json)?)
 }

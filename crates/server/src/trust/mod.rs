@@ -24,7 +24,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crank_node::NodeId;
-use crank_trust::{AUTHORITY_KEY_FILE, Authority, Holder, Identity, JoinSecret, Tls, TrustError};
+use crank_trust::{
+    AUTHORITY_KEY_FILE, Authority, Holder, Identity, JoinSecret, Tls, TrustError, now_ms,
+};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
@@ -32,11 +34,14 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
+pub use self::testimony::Clocks;
 pub use self::vigil::Vigil;
 pub use self::witnesses::{Inquiry, Witnesses};
 use crate::Settings;
 use crate::control::Control;
 use crate::peer::Socket;
+
+const FOREIGN: &str = "that certificate is another cluster's";
 
 /// All that a node of a secure cluster knows of who belongs.
 pub struct Trust {
@@ -48,7 +53,9 @@ pub struct Trust {
     seeds: Vec<String>,
     hosts: Vec<String>,
     lifetime: Duration,
-    /// From when the node has joined.
+    /// The id of its cluster, from when the node has joined.
+    cluster: OnceLock<u64>,
+    /// From when the node runs.
     witnesses: OnceLock<Arc<Witnesses>>,
     expires_s: AtomicU64,
     lifetime_s: AtomicU64,
@@ -88,6 +95,7 @@ impl Trust {
             seeds,
             hosts: security.hosts_with(url),
             lifetime: security.certificate_lifetime,
+            cluster: OnceLock::new(),
             witnesses: OnceLock::new(),
             expires_s: AtomicU64::new(0),
             lifetime_s: AtomicU64::new(0),
@@ -114,6 +122,12 @@ impl Trust {
         self.lifetime_s.load(Relaxed)
     }
 
+    /// The seconds that its certificate has left, if it should have been renewed long ago.
+    pub fn overdue_s(&self) -> Option<u64> {
+        let left_s = self.expires_s().saturating_sub(now_ms() / 1000);
+        (left_s < self.lifetime_s() / 2).then_some(left_s)
+    }
+
     /// From now on it knows which nodes belong, and which tokens are revoked.
     pub fn follow(&self, me: NodeId, control: &Arc<Control>, settings: &Settings) {
         let (control, tls) = (Arc::clone(control), Arc::clone(&self.tls.as_node));
@@ -138,6 +152,10 @@ impl Trust {
         }
     }
 
+    fn is_foreign(&self, socket: &Socket) -> bool {
+        self.cluster.get().is_some_and(|&cluster| !socket.is_of(cluster))
+    }
+
     fn show(&self, identity: &Identity) {
         self.tls.show(identity);
         self.expires_s.store(identity.expires_s(), Relaxed);
@@ -154,6 +172,7 @@ impl Trust {
         let is_current =
             || JoinSecret::load(&self.secret_path).is_ok_and(|it| it.is_shown_by(shown));
         let caller = match Holder::of(shown) {
+            Some(Holder::Node(_)) if self.is_foreign(&socket) => Caller::Unwelcome(FOREIGN),
             Some(Holder::Node(id)) => Caller::Node(NodeId(id)),
             Some(Holder::Issuer) => Caller::Applicant,
             // So that replacing the secret on the seeds is enough.
@@ -181,11 +200,12 @@ pub async fn answer(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Option<
 /// Begins a call to a peer, which must prove to be that node.
 pub async fn call(trust: Option<&Trust>, tcp: TcpStream, peer: NodeId) -> io::Result<Socket> {
     let Some(trust) = trust else { return Ok(Socket::Plain(tcp)) };
-    secure(&trust.tls.as_node, tcp, Tls::name_of(Holder::Node(peer.0))).await
+    let socket = secure(&trust.tls.as_node, tcp, Tls::name_of(Holder::Node(peer.0))).await?;
+    if trust.is_foreign(&socket) { Err(io::Error::other(FOREIGN)) } else { Ok(socket) }
 }
 
 /// Begins a call from a machine that has no id yet. An applicant believes only an issuer. An issuer that
-/// has lost its disk believes any node, since all the seeds may have.
+/// has lost its disk listens to any node, since all the seeds may have.
 pub async fn apply(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Socket> {
     match trust {
         None => Ok(Socket::Plain(tcp)),

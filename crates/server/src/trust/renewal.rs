@@ -23,12 +23,16 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Trust {
     /// Returns once this node can prove its id, and sees to it that it always will.
-    pub async fn identify(self: &Arc<Self>, me: NodeId, data_dir: &Path) {
+    pub async fn identify(self: &Arc<Self>, me: NodeId, cluster: u64, data_dir: &Path) {
+        let _ = self.cluster.set(cluster);
         let path = data_dir.join(IDENTITY_FILE);
         let saved = Identity::load(&path).ok().filter(|saved| {
             let is_ours =
                 saved.holder() == Some(Holder::Node(me.0)) && self.secret.is_kin_of(saved);
-            is_ours && !self.is_issuer() && saved.is_valid_at(now_ms() / 1000)
+            is_ours
+                && saved.is_of(cluster)
+                && !self.is_issuer()
+                && saved.is_valid_at(now_ms() / 1000)
         });
         let identity = match saved {
             Some(saved) => saved,

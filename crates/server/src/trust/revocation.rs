@@ -37,6 +37,12 @@ impl Revoked {
         map.note(&self.note()).map(|note| time_in(note))
     }
 
+    /// The date for a new token or revocation. It is later than all revocations so far, whatever clock dated them.
+    pub fn date(&self, map: &Map, now_ms: u64) -> u64 {
+        let notes = [map.note(&self.note()), map.note(EVERYONE)].into_iter().flatten();
+        notes.map(|note| time_in(note).saturating_add(1)).fold(now_ms, u64::max)
+    }
+
     /// What revokes every token that was made until now.
     pub fn everything(now_ms: u64) -> Fact {
         Fact::Note(EVERYONE.to_owned(), Some(now_ms.to_be_bytes().to_vec().into()))

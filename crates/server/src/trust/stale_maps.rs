@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use super::issuing::Petition;
 use super::*;
+use crate::control::Incarnation;
 use crate::desk::Question;
 use crate::peer::tests::Member;
 
@@ -43,6 +44,15 @@ fn removal(map: &Map, node: u64) -> Fact {
     Fact::Node(NodeId(node), Entry { profile, standing: Standing::Removed })
 }
 
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let began = std::time::Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < 20 * A_WHILE, "it never came to pass");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
 impl Cluster {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
@@ -71,13 +81,22 @@ impl Cluster {
         let seeds = vec![self.old.node(NodeId(STALE)).unwrap().profile.peer.clone()];
         let trust = Trust::load(&security, "https://node", seeds).unwrap().unwrap();
         let (authority, key) = (Authority::load(&keys).unwrap(), NewKey::generate().unwrap());
-        let identity = match authority.certify(&key.apply(node, Vec::new()), trust.lifetime) {
+        let identity = match authority.certify(&key.apply(node, Vec::new()), 7, trust.lifetime) {
             _ if node == STALE => authority.own_identity(Some(node), &[], trust.lifetime),
             chain => key.certified(chain.unwrap()),
         };
         trust.show(&identity.unwrap());
         let port = self.ports[node as usize - 1].take().unwrap();
         Node { member: Member::start(NodeId(node), map, port, Some(Arc::clone(&trust))), trust }
+    }
+
+    /// A sixth node holds no replica of the control kernel, and has missed the removal too.
+    fn add_sixth(&mut self) {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut profile = self.old.node(NodeId(1)).unwrap().profile.clone();
+        profile.peer = port.local_addr().unwrap().to_string();
+        self.old.apply(self.old.propose(self.old.admit(&profile).unwrap()));
+        self.ports.push(Some(port));
     }
 
     /// Its map outranks the cluster's, and has all who could contradict it removed.
@@ -138,13 +157,7 @@ fn a_seed_signs_nothing_on_a_map_that_it_has_not_confirmed() {
 #[test]
 fn without_the_control_plane_peers_are_heard_on_one_witness_but_not_believed() {
     let mut cluster = Cluster::new();
-    // A sixth node holds no replica of the control kernel, and has missed the removal too.
-    let port = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut profile = cluster.old.node(NodeId(1)).unwrap().profile.clone();
-    profile.peer = port.local_addr().unwrap().to_string();
-    cluster.old.apply(cluster.old.propose(cluster.old.admit(&profile).unwrap()));
-    cluster.ports.push(Some(port));
-
+    cluster.add_sixth();
     let [stale, _witness] = [STALE, 6].map(|node| cluster.start(node, cluster.old.clone()));
     let mut forged = cluster.old.clone();
     forged.apply(forged.propose(vec![Fact::Note("forged".into(), None)]));
@@ -152,6 +165,46 @@ fn without_the_control_plane_peers_are_heard_on_one_witness_but_not_believed() {
     assert!((0..15).any(|_| thief.is_heard_by(STALE)));
     assert!(!stale.member.runtime.block_on(stale.member.peers.believes(NodeId(THIEF))));
     assert_eq!(stale.map(), cluster.old);
+}
+
+#[test]
+fn what_a_peer_says_of_other_nodes_is_kept_and_passed_on_only_once_it_is_believed() {
+    for was_removed in [true, false] {
+        let mut cluster = Cluster::new();
+        cluster.add_sixth();
+        let [stale, witness, teller] =
+            [STALE, 6, THIEF].map(|node| cluster.start(node, cluster.old.clone()));
+        wait_until(|| witness.is_heard_by(STALE));
+        let (known, sixth) = (&stale.member.control.incarnations, &witness.member.control);
+        let last = Incarnation { disk: u64::MAX, ..sixth.incarnations.own.clone() };
+        teller.member.control.incarnations.learn([(NodeId(6), last.clone())]);
+        let hears_sixth = || known.may_hear(NodeId(6), &sixth.incarnations.own);
+        wait_until(|| teller.is_heard_by(STALE) && !hears_sixth());
+        assert_ne!(known.of(NodeId(6)), Some(last.clone()), "that would end node 6 for good");
+
+        let mut map = cluster.old.clone();
+        if was_removed {
+            map.apply(map.propose(vec![removal(&map, THIEF)]));
+        }
+        let _others = [1, 2, 3].map(|node| cluster.start(node, map.clone()));
+        match was_removed {
+            true => wait_until(hears_sixth),
+            false => wait_until(|| known.of(NodeId(6)) == Some(last.clone())),
+        }
+    }
+}
+
+#[test]
+fn a_process_that_was_a_member_is_not_believed_for_ever_by_one_that_misses_its_expulsion() {
+    let mut cluster = Cluster::new();
+    let [one, two, three, expelled, stale] =
+        [1, 2, 3, THIEF, STALE].map(|node| cluster.start(node, cluster.old.clone()));
+    let believes = || stale.member.runtime.block_on(stale.member.peers.believes(NodeId(THIEF)));
+    wait_until(|| expelled.is_heard_by(STALE) && believes());
+    for other in [&one, &two, &three] {
+        other.member.control.learn(cluster.current.since(cluster.old.version()));
+    }
+    wait_until(|| !believes());
 }
 
 #[test]

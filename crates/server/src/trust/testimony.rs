@@ -21,6 +21,15 @@ pub struct Statement {
     pub removed: BTreeSet<NodeId>,
 }
 
+/// The two middle ones of some clocks, which are the same one if their number is odd.
+///
+/// Of two clocks either may be wrong. A token has the earlier and a revocation the later, so that none is missed.
+#[derive(Debug, Clone, Copy)]
+pub struct Clocks {
+    pub early_ms: u64,
+    pub late_ms: u64,
+}
+
 /// The answers to one round of questions. Each verdict takes the map as it is by then.
 #[derive(Debug, Clone)]
 pub struct Testimony {
@@ -63,12 +72,15 @@ impl Testimony {
         !is_removed(map, node) && has_witness && !self.doubts(map, node)
     }
 
-    /// The median of the clocks of those that are believed, and of this node's own. Of two it is the later.
-    pub fn time_ms(&self, map: &Map, own_ms: u64) -> u64 {
+    /// Whether nobody has answered.
+    pub fn is_empty(&self) -> bool {
+        self.statements.is_empty()
+    }
+
+    /// The time by those that are believed, and by this node's own clock.
+    pub fn clocks(&self, map: &Map, own_ms: u64) -> Clocks {
         let believed = self.statements.iter().filter(|(node, _)| self.believes(map, **node));
-        let mut clocks: Vec<_> = believed.map(|(_, it)| it.clock_ms).chain([own_ms]).collect();
-        clocks.sort_unstable();
-        clocks[clocks.len() / 2]
+        Clocks::of(believed.map(|(_, it)| it.clock_ms).chain([own_ms]).collect())
     }
 
     fn has_quorum(&self, map: &Map, left_out: Option<NodeId>) -> bool {
@@ -86,6 +98,15 @@ impl Testimony {
     fn witnesses(&self, map: &Map, about: NodeId) -> impl Iterator<Item = &Statement> {
         let others = self.statements.iter().filter(move |(node, _)| **node != about);
         others.filter(|(node, _)| !is_removed(map, **node)).map(|(_, statement)| statement)
+    }
+}
+
+impl Clocks {
+    /// # Panics
+    /// If there is none.
+    pub fn of(mut all_ms: Vec<u64>) -> Self {
+        all_ms.sort_unstable();
+        Self { early_ms: all_ms[(all_ms.len() - 1) / 2], late_ms: all_ms[all_ms.len() / 2] }
     }
 }
 

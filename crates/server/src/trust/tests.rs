@@ -41,7 +41,7 @@ impl Seed {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let seeds = vec![listener.local_addr().unwrap().to_string()];
         let trust = Trust::load(&security, "https://seed", seeds).unwrap().unwrap();
-        trust.identify(NodeId(1), folder.path()).await;
+        trust.identify(NodeId(1), 7, folder.path()).await;
 
         let charter =
             Charter { name: String::new(), id: 7, kernel: crank_kernel::Settings::new(1) };
@@ -59,8 +59,12 @@ impl Seed {
     }
 
     fn as_node(&self, node: u64) -> Arc<ClientConfig> {
+        self.as_node_of(7, node)
+    }
+
+    fn as_node_of(&self, cluster: u64, node: u64) -> Arc<ClientConfig> {
         let (key, tls) = (NewKey::generate().unwrap(), Tls::new(&self.trust.secret).unwrap());
-        let chain = self.authority().certify(&key.apply(node, Vec::new()), DAY).unwrap();
+        let chain = self.authority().certify(&key.apply(node, Vec::new()), cluster, DAY).unwrap();
         tls.show(&key.certified(chain).unwrap());
         tls.as_node
     }
@@ -112,7 +116,13 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
     let (node, applicant) = (seed.as_node(2), &seed.trust.tls.as_applicant);
     let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
     let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
-    let knock = Greeting::Knock(Knock { shape, profile: profile(9), is_blank: true, member: None });
+    let knock = Greeting::Knock(Knock {
+        shape,
+        profile: profile(9),
+        is_blank: true,
+        member: None,
+        clock_ms: 0,
+    });
     assert!(seed.hears(&node, &seed.hello(2)).await && seed.hears(applicant, &knock).await);
     assert!(!seed.hears(&node, &seed.hello(3)).await);
     assert!(!seed.hears(&node, &knock).await);
@@ -131,7 +141,7 @@ async fn a_removed_node_neither_announces_a_move_nor_hears_of_others() {
         let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
         let incarnation = Incarnation::default().restarted("elsewhere:1");
         let member = Some(knock::Member { cluster: 7, node: NodeId(node), incarnation });
-        let knock = Knock { shape, profile: profile(node), is_blank: false, member };
+        let knock = Knock { shape, profile: profile(node), is_blank: false, member, clock_ms: 0 };
         knock::receive(&control, &knock).await
     };
     assert!(matches!(announce(2).await, Reception::Noted(_)));
@@ -147,6 +157,26 @@ async fn a_node_renews_only_itself_and_only_while_it_belongs() {
     assert_eq!(seed.judges(&seed.as_node(2), of(1)).await, Err(Code::Forbidden));
     assert_eq!(seed.judges(&seed.as_node(3), of(3)).await, Err(Code::Unavailable));
     assert_eq!(seed.judges(&seed.trust.tls.as_applicant, of(3)).await, Err(Code::Unavailable));
+}
+
+/// A restored cluster has the old one's authority, and gives out the numbers of its removed nodes again.
+#[tokio::test]
+async fn a_certificate_from_before_a_restore_makes_no_member() {
+    let seed = Seed::new().await;
+    let old = seed.as_node_of(6, 2);
+    assert!(!seed.hears(&old, &seed.hello(2)).await);
+    let renewal = Petition::Certificate(NewKey::generate().unwrap().apply(2, Vec::new()));
+    assert_eq!(seed.judges(&old, renewal).await, Err(Code::Forbidden));
+}
+
+#[tokio::test]
+async fn a_removed_node_cannot_have_a_seed_hold_a_long_petition() {
+    let seed = Seed::new().await;
+    let hosts = vec!["a".repeat(1 << 20)];
+    let petition = Petition::Certificate(NewKey::generate().unwrap().apply(3, hosts));
+    let shown = seed.as_node(3);
+    let (verdict, _) = tokio::join!(seed.trust.petition(&shown, &petition), seed.take_call());
+    assert!(verdict.is_err_and(|problem| !problem.detail.contains("has no node")), "it was read");
 }
 
 #[tokio::test]

@@ -62,12 +62,13 @@ impl Vigil {
 }
 
 async fn ask_around(witnesses: &Witnesses) {
-    let began = tokio::time::Instant::now();
+    let (began, mut who) = (tokio::time::Instant::now(), "no other node has");
     while witnesses.confirm(None).await.is_none() {
+        if witnesses.were_heard().await {
+            who = "too few nodes have";
+        }
         if began.elapsed() >= ASKING_LIMIT {
-            return tracing::warn!(
-                "too few nodes have said what was revoked lately; going by the map as it is"
-            );
+            return tracing::warn!("{who} said what was revoked lately; going by the map as it is");
         }
         sleep(ASKING_PAUSE).await;
     }

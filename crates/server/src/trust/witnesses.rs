@@ -21,7 +21,7 @@ use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::testimony::{Statement, Testimony};
+use super::testimony::{Clocks, Statement, Testimony};
 use crate::Settings;
 use crate::absence::Moment;
 use crate::control::Control;
@@ -32,6 +32,8 @@ use crate::peer::{PeerError, Socket, connect, is_removed};
 const PATIENCE: Duration = Duration::from_millis(1200);
 /// How long testimony serves for peers. News of a removal takes about as long to spread.
 const FRESH: Duration = Duration::from_secs(2);
+/// How long a peer is believed without asking again. It may be expelled while this node is paused or cut off.
+const BELIEF: Duration = Duration::from_secs(5);
 /// Besides the control kernel's replicas and the seeds, which may all be down.
 const BYSTANDERS: usize = 5;
 const NEWS_BYTES_MAX: usize = 32 << 20;
@@ -54,7 +56,7 @@ struct Answer {
 /// A map that has just been confirmed, and the time by most of the clocks.
 pub struct Confirmed {
     pub map: Arc<Map>,
-    pub now_ms: u64,
+    pub clocks: Clocks,
 }
 
 /// Decides which peers a node of a secure cluster hears, and which it believes.
@@ -79,8 +81,9 @@ struct Round {
 struct Process {
     /// It is on no disk, so a thief's process has another.
     secret: u64,
-    /// It is an issuer, or has been seen to be a member on a confirmed map.
-    is_believed: bool,
+    is_issuer: bool,
+    /// When others last spoke for it, if it has ever been seen to be a member on a confirmed map.
+    vouched: Option<Moment>,
 }
 
 impl Inquiry {
@@ -112,13 +115,18 @@ impl Witnesses {
     pub async fn confirm(&self, left_out: Option<NodeId>) -> Option<Confirmed> {
         let testimony = self.consult(Duration::ZERO).await;
         let map = self.map();
-        let now_ms = testimony.time_ms(&map, now_ms());
-        testimony.confirms(&map, left_out).then_some(Confirmed { map, now_ms })
+        let clocks = testimony.clocks(&map, now_ms());
+        testimony.confirms(&map, left_out).then_some(Confirmed { map, clocks })
     }
 
     /// The time by most of the clocks, so that one wrong clock dates no revocation.
     pub async fn now_ms(&self) -> u64 {
-        self.consult(Duration::ZERO).await.time_ms(&self.map(), now_ms())
+        self.consult(Duration::ZERO).await.clocks(&self.map(), now_ms()).late_ms
+    }
+
+    /// Whether any node answered when this one last asked.
+    pub async fn were_heard(&self) -> bool {
+        self.latest.lock().await.as_ref().is_some_and(|round| !round.testimony.is_empty())
     }
 
     /// The seeds, each with whether it has just shown that it has the authority's key.
@@ -143,31 +151,41 @@ impl Witnesses {
         if self.processes.lock().get(&peer).is_some_and(|known| known.secret == secret) {
             return true;
         }
-        let mut is_believed = is_issuer;
+        let mut vouched = None;
         if !is_issuer {
             let Some(testimony) = self.find(|it, map| it.admits(map, peer)).await else {
                 return false;
             };
-            is_believed = testimony.confirms(&self.map(), None);
+            vouched = testimony.confirms(&self.map(), None).then(Moment::now);
         }
-        self.processes.lock().insert(peer, Process { secret, is_believed });
+        self.processes.lock().insert(peer, Process { secret, is_issuer, vouched });
         true
     }
 
-    /// Whether to take news of the map from a peer that has been admitted.
+    /// Whether a peer is [believed](Self::believe) without asking anybody.
+    pub fn believe_at_once(&self, peer: NodeId) -> bool {
+        let is_fresh = |vouched: Moment| vouched.elapsed() < BELIEF;
+        let process = self.processes.lock().get(&peer).copied();
+        process.is_some_and(|it| it.is_issuer || it.vouched.is_some_and(is_fresh))
+            && !is_removed(&self.map(), peer)
+    }
+
+    /// Whether to take news of the map, or of other nodes, from a peer that has been admitted.
     pub async fn believe(&self, peer: NodeId) -> bool {
         let process = self.processes.lock().get(&peer).copied();
-        let Some(Process { secret, is_believed }) = process else { return false };
-        if is_believed {
+        let Some(Process { secret, vouched, .. }) = process else { return false };
+        if self.believe_at_once(peer) {
             return true;
         }
-        let is_member = |it: &Testimony, map: &Map| it.confirms(map, None) && it.admits(map, peer);
+        let is_member = |it: &Testimony, map: &Map| {
+            (vouched.is_some() || it.confirms(map, None)) && it.admits(map, peer)
+        };
         if self.find(is_member).await.is_none() {
             return false;
         }
         let mut processes = self.processes.lock();
         let same = processes.get_mut(&peer).filter(|it| it.secret == secret);
-        same.map(|it| it.is_believed = true).is_some()
+        same.map(|it| it.vouched = Some(Moment::now())).is_some()
     }
 
     /// Testimony that passes a test: the last, if it is fresh, or else the next.
@@ -236,6 +254,7 @@ impl Witnesses {
         let tcp = connect(self.settings.dial(&address)).await.ok()?;
         let name = crank_trust::Tls::name_of(Holder::Node(node.0));
         let mut stream = super::secure(&self.tls, tcp, name).await.ok()?;
+        stream.is_of(map.charter().id).then_some(())?;
         let inquiry = Inquiry { cluster: map.charter().id, node: self.me, version: map.version() };
         handshake::say(&mut stream, &Greeting::Inquiry(inquiry)).await.ok()?;
         let answer = handshake::hear(&mut stream, NEWS_BYTES_MAX).await.ok()?;

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::{Token, refusal, start};
 use crate::mishaps::{Mishap, Mishaps};
+use crate::stage::crank;
 
 const HOUR: i64 = 3600;
 
@@ -39,6 +40,41 @@ fn a_wrong_clock_dates_neither_a_revocation_nor_a_token() {
         assert_eq!(refusal(&old.get(&cluster, revoking, "/v1/token"), 401), "token_revoked");
         assert_eq!(grant(&mut cluster, granting).get(&cluster, revoking, "/v1/token").status, 200);
     }
+}
+
+#[test]
+fn of_two_clocks_the_wrong_one_neither_locks_a_principal_out_nor_saves_its_token() {
+    let mut cluster = start(3, &[]);
+    let mishaps = Mishaps::of(&mut cluster, 1);
+    cluster.kill(&[3]).unwrap();
+    for (granted_ahead, revoked_ahead) in [(3 * HOUR, 0), (0, 3 * HOUR), (0, 0)] {
+        mishaps.set(Mishap::ClockAheadSeconds, granted_ahead);
+        let token = grant(&mut cluster, 2);
+        assert_eq!(token.get(&cluster, 2, "/v1/token").status, 200);
+        mishaps.set(Mishap::ClockAheadSeconds, revoked_ahead);
+        revoke(&mut cluster, 2, "bob");
+        assert_eq!(refusal(&token.get(&cluster, 2, "/v1/token"), 401), "token_revoked");
+    }
+}
+
+#[test]
+fn a_founders_wrong_clock_does_not_date_the_end_of_the_tokens_from_before_a_restore() {
+    let mut cluster = start(3, &[]);
+    let folder = cluster.folder().to_owned();
+    let [export, keys] = ["export", "authority"].map(|it| folder.join(it).display().to_string());
+    crank(&cluster, &["history", "export", &export]);
+    Mishaps::of(&mut cluster, 1).set(Mishap::ClockAheadSeconds, 3 * HOUR);
+    cluster.kill(&cluster.all()).unwrap();
+    for node in cluster.all() {
+        fs::remove_dir_all(&cluster.node(node).data_dir).unwrap();
+        cluster.set_flag(node, "--restore", &export).unwrap();
+    }
+    let (library, switches) = (folder.join("mishaps.so"), folder.join("mishaps-1"));
+    cluster.restart_with(1, &[("LD_PRELOAD", &library), ("MISHAPS", &switches)]).unwrap();
+    cluster.restart(&[2, 3]).unwrap();
+    cluster.wait_for("a restored node", |cluster| cluster.get(2, "/healthz").ok()).unwrap();
+    let new = Token::of_firm(&cluster, "a", &format!("--authority {keys}"));
+    assert_eq!(new.get(&cluster, 2, "/v1/token").status, 200);
 }
 
 #[test]

@@ -226,3 +226,41 @@ fn the_last_seed_with_the_authoritys_key_is_not_removed() {
         assert!(refusal_of(&mut remove(words)).contains("no certificate would be renewed"));
     }
 }
+
+#[test]
+fn the_status_warns_of_a_certificate_that_nobody_renews() {
+    let mut cluster = start(4, &["--certificate-lifetime", "40s"]);
+    let status = |cluster: &Cluster| {
+        let mut command = cluster.crank();
+        let output = command.arg("status").env("CRANK_URL", &cluster.node(4).url).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    cluster.kill(&[1, 2, 3]).unwrap();
+    let warns = |cluster: &Cluster| {
+        status(cluster).contains("the certificate of node 4 expires in").then_some(())
+    };
+    cluster.wait_for("a warning", warns).unwrap();
+    cluster.restart(&[1, 2, 3]).unwrap();
+    let is_calm = |cluster: &Cluster| {
+        Some(status(cluster)).filter(|it| it.contains("4 of 4") && !it.contains("certificate"))
+    };
+    cluster.wait_for("the renewal", is_calm).unwrap();
+}
+
+/// Node 4 has a good certificate and an old secret, just as a node that was removed has.
+#[test]
+fn a_wiped_seed_takes_its_map_only_from_a_holder_of_the_key_or_the_current_secret() {
+    let mut cluster = start(4, &[]);
+    let keys = cluster.folder().join("authority");
+    cluster.kill(&[1, 2, 3]).and_then(|()| cluster.wipe(1)).unwrap();
+    authority(&cluster, "rotate-secret", &keys);
+    cluster.restart(&[1]).unwrap();
+    let has_joined = |cluster: &Cluster| {
+        let declines = cluster.log(1).ok()?.contains("it has shown neither");
+        if declines { Some(false) } else { cluster.get(1, "/healthz").ok().map(|_| true) }
+    };
+    assert!(!cluster.wait_for("the seed to hear node 4", has_joined).unwrap());
+
+    fs::copy(keys.join("join.secret"), cluster.folder().join("join.secret")).unwrap();
+    cluster.wait_for("the seed to join", |cluster| cluster.get(1, "/healthz").ok()).unwrap();
+}

@@ -152,7 +152,7 @@ fn a_node_that_was_away_during_a_revocation_never_honours_the_token() {
             cluster.http(4, (Method::GET, "/v1/token"), &[("authorization", &bearer)], "").ok()
         };
         let first = cluster.wait_for("its first answer", ask).unwrap();
-        let is_excused = cluster.log(4).unwrap().contains("too few nodes have said");
+        let is_excused = cluster.log(4).unwrap().contains("no other node has said");
         assert!(is_excused || refusal(&first, 401) == "token_revoked");
     }
 }
