@@ -328,3 +328,12 @@ Checked by someone who wrote none of these changes. The verdicts rest on reading
 | `tokens_are_judged_by_a_node_that_restarts_all_alone` restarts two seeds, not one, before it expects a token | *The test was wrong*: it demanded a token on a map that nobody had confirmed, which is `removed-node-renews`. What it demands of a node that is all alone is unchanged, and the refusal has a test of its own |
 | `a_node_that_was_away_during_a_revocation_never_honours_the_token` excused a node that too few had answered | *Too loose*: it used to excuse only one that nobody had answered. The log tells the two apart again, and the old excuse is restored |
 | The seed in `trust/tests.rs` founds its cluster alone | *As strict*: the same nodes are members and removed, and each assertion is the same. A seed that must ask others is tested in `stale_maps.rs` |
+
+## Upgrades among messages in flight
+
+Checked by reading, by someone who wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| `upgrades::old_tasks_finish_on_their_own_code_and_drop_nothing_that_new_code_has_written` no longer demands that the first module is dropped | *The test was wrong, and the pair is as strict.* That module alone has retired methods, which a timer may still name. The three demands that went (draining where a task waits, gone elsewhere, gone when the task ends) are all in the new `a_module_that_a_later_one_can_stand_in_for_is_dropped_when_its_last_task_ends`. The checks of state are unchanged |
+| `apps::schema::tests` no longer lists `int64` to a float, or a lost property, as widenings | *Stricter.* Both lose part of a value, and a new test demands that they are refused. `int32` to a float takes the first one's place |

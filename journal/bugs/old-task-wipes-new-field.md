@@ -22,3 +22,12 @@ A task keeps 4 MiB of such rows across its awaits, which is about 3,000 small on
 ## Cost
 
 A task's record has changed. In an app that has migrations, a removal looks its row up twice, and pays fuel for the bytes that it keeps.
+
+## Independent check
+
+The fix was read, and the reproduction no longer shows the bug. The rows that a removal keeps are now paid for from [the budget of migrations](migration-fails-a-message.md), so they cannot fail the old task.
+
+## Still open
+
+A row that an old task moves to another key loses the fields that only the new shape has. So does one that it puts back after an await, if it has taken more than 4 MiB.
+The kernel sees a removal and a write of other bytes, and cannot tell a move from the end of one row and the birth of another. To guess would give a new row another's fields.

@@ -30,3 +30,12 @@ To refuse such a rollback was rejected. Any new optional field would have barred
 
 Each message that starts a method, and each undo, is 8 bytes longer, in streams and checkpoints. Incidents have changed, and checkpoints have a new section with 16 bytes for each module
 that was dropped. A module that was rolled back, or whose method was retired, is kept until a release can stand in for it, which may be never. A timer that sets itself again can keep such code running.
+
+## Independent check
+
+A kernel that never had the new module, as after lost batches, held its messages back only until the rollback, and then ran them on the old code. That was reproduced. A message that names a module
+which the kernel has never had is now held back until that module is deployed (`in_flight::a_kernel_that_never_had_a_module_which_was_rolled_back_holds_back_its_messages`, which failed first).
+So a kernel that has lost two deploys may need both again.
+
+Forwards, retries, calls between apps and the heirs of dropped modules were read, and no fault was found. A timer that sets itself again stays on rolled-back code only while the active
+version cannot read its argument. To move it would change its meaning, so that was left. The simulator's two versions do not differ in an argument, so it cannot find this bug.

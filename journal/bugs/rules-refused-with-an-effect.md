@@ -12,8 +12,8 @@ The handler changed the map first, and then passed on kernel 0's refusal as its 
 
 ## Fix
 
-Whatever goes wrong after the map has changed is `unknown`. A deploy had the same fault, and now says `unknown` when a passing trouble stops it after its
-first install. A module that a later kernel finds unfit is still `refused`: it stays installed on some kernels, and is never released.
+Whatever goes wrong after the map has changed is `unknown`. A deploy that is stopped before its release is still `refused`, since
+[a module that is only installed has no effect](unreleased-code-runs.md). One that a later deploy has overtaken says `unknown`.
 
 ## Test
 

@@ -23,3 +23,8 @@ whose retry stalled refuses another, and stays listed until it is discarded. In 
 ## Cost
 
 A kernel's results differ: an incident's `failed_undos` can be shorter.
+
+## Independent check
+
+The paths by which an undo or a letter can run again were read: a retry that stalls, two equal undos of which one failed, an operator's `call` that equals a failed undo,
+and a repair whose reply never comes. None runs a half-done call again. The reproduction no longer shows the bug.

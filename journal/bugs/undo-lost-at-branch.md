@@ -30,3 +30,14 @@ That includes a hold whose commit must go to the home.
 ## Cost
 
 The guest interface has two more asks, `Interlude` and `Revert`, and the escrow one more message, `Revert`. A change that a branch passes to its home makes two more asks.
+
+## Independent check
+
+The fix left a way to create money, which was reproduced at a split actor. In `undo(x); apply(x); undo(y); apply(y)`, the wait for y committed both undos. When y was refused
+both were sent, and a shop with 600 had 1,000 behind a `failed`. The kernel now notices an undo that has followed no change. If the crank after such an interlude fails, it sends
+none of those undos, and the task stalls (`typescript::the_undo_of_a_change_that_is_refused_is_never_sent`, which failed first). A handler that writes each undo after its change still fails cleanly.
+In an interlude, an undo to the task's own actor could also be taken for a call that had just returned. That was found by reading, and removed.
+
+Two changes with no undo between them still stall at a branch if the handler then fails, where a whole actor rolls both back. The first is an effect with no undo before an await, and the answer is true.
+
+The escrow's model has no `Revert`. By reading, the home treats one exactly as a change of its own, which the model has.

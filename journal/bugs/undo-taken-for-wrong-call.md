@@ -31,3 +31,21 @@ fails would be sound, but would stall `charge; undo(refund); fail`, which is the
 
 Some handlers that were rightly `failed` by luck are now `stalled`: those that undo a call by way of a third actor, or by way of their own in a crank that also
 changes it, and those that write to the actor just called in the crank that fails. `undo_with` serves all of them. A task's record has changed.
+
+## Independent check
+
+Two more ways to hear `failed` with an effect left were reproduced and fixed. Their tests failed first.
+
+- `undo(b.add(-1)); b.add(1).await?` sent the undo although the call had failed. Such an undo is now attached to its call. If there are several calls to that actor
+  and one had no effect, the task stalls (`undo::an_undo_that_stands_before_its_call_is_not_sent_for_a_call_that_did_nothing`).
+- The undo of a one-way message was run although that message had become a dead letter. The receiver now refuses it, and the task stalls until an operator retries or discards both
+  (`undo::the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator`). Each message that starts a method is a byte longer for this, and a task's record has changed.
+
+Both cases of the reproduction end as `stalled`. The first has a call with no undo, so it must. For the second, a way to end as `failed` was looked for, and there is none.
+In `b.add(1).await; b.add(5).send(); undo(X); undo(Y); fail`, X and Y are only bytes. Either order is a right program, and each needs the other undo sent. So any rule that sends one
+leaves -4 in one of them. To send the message and both undos would leave nothing, but would carry out a payment from a crank that has failed. With `undo_with` on the call, both programs fail cleanly.
+An undo by way of a third actor stalls for the same reason: it cannot be told from one that is for something else.
+
+## Still open
+
+A one-way message whose handler waits, and fails only after its undo has run, still leaves that undo's effect behind a `failed`. The message is then a dead letter, whose retry evens the books.

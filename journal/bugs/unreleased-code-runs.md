@@ -22,3 +22,8 @@ To announce first releases was rejected, since it would put a frame on every pai
 ## Cost
 
 During an app's first deploy, another app's call from a kernel that has not yet heard of the release fails cleanly if it goes to another such kernel.
+
+## Independent check
+
+A module that was never released still had an effect: it fixed its types' app and vats for good, so a mended version could be refused. That was reproduced. Only a release claims a type now
+(`in_flight::a_module_that_was_never_released_does_not_bind_the_next`, which failed first). So a deploy that is stopped before its release has had no effect, and says 503 `refused` again, as the reproduction expects.

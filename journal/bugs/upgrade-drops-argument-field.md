@@ -22,3 +22,8 @@ A result may still lose an optional field, but the new method then does not [sta
 ## Cost
 
 Such upgrades are refused. To stop using a field, keep it and ignore it, or retire the method.
+
+## Independent check
+
+The check was read for renames, aliases and defaults. A rename changes the schema and is refused. A changed default touches only a field that a message leaves out, and the SDKs leave none out
+unless the author says `skip_serializing_if`. The reproduction no longer shows the bug.

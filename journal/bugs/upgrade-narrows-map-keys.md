@@ -13,8 +13,7 @@ A field went from `BTreeMap<u64, _>` to `BTreeMap<u16, _>` with no migration, an
 ## Fix
 
 The SDKs add the keyword `x-keys`, with the keys' own schema, and the check compares it. The Rust SDK learns it from the type's decoder, which it gives a fraction in
-the place of each key (`sdk/src/schema.rs`). Reading the type's name in a macro was rejected, since that misses aliases and wrappers. The decoder of an `untagged` enum does not say what
-it expects, so the keys of a map inside one are still not seen.
+the place of each key (`sdk/src/schema.rs`). Reading the type's name in a macro was rejected, since that misses aliases and wrappers.
 
 ## Test
 
@@ -23,3 +22,8 @@ it expects, so the keys of a map inside one are still not seen.
 ## Cost
 
 Manifests have a new keyword.
+
+## Independent check
+
+Keys and strings inside an `untagged` enum were not seen, since such an enum drops its variants' complaints. The SDK now overhears them as they are made
+(`schema::tests::keys_and_strings_are_seen_inside_an_untagged_enum`, which failed first). If two variants have maps in the same place, any change to either's keys is refused.

@@ -13,7 +13,6 @@ The check took a string's `format` for a comment. Some types, such as `SocketAdd
 ## Fix
 
 A reader that has a format takes only strings of that format. Where a schema has none, the Rust SDK [asks the decoder](upgrade-narrows-map-keys.md) what it expects, and makes that the format.
-A check that an author's own code makes on a `String`, as with `try_from`, is a change of meaning, which no schema shows.
 
 ## Test
 
@@ -22,3 +21,8 @@ A check that an author's own code makes on a `String`, as with `try_from`, is a 
 ## Cost
 
 Such upgrades are refused unless they have a migration.
+
+## Independent check
+
+A `String` could still become a type with `#[serde(try_from = "String")]`, whose schema is the same. `#[data]` now marks a type that is made in that way from a string or a number, so that change needs a migration
+(a new case of the test above). No schema can show that such a check has become stricter. A rollback makes the actor readable again, since nothing is overwritten.

@@ -103,7 +103,7 @@ pub(crate) struct Apps {
     careers: Table<Hash, Career>,
     /// By app: a release that is later than the active one, and that this kernel could not yet take.
     pending: Table<String, Release>,
-    /// For each released module that has been dropped, the one that is kept in its place.
+    /// For each module that has been dropped, the one that is kept in its place.
     heirs: Table<ModuleTag, ModuleTag>,
     /// Derived, as is all below. The latest release comes first.
     kept: Vec<Kept>,
@@ -282,7 +282,10 @@ impl Apps {
         for kept in &mut self.kept {
             kept.career = *self.careers.get(&kept.program.hash).expect("each module has a career");
         }
-        self.kept.sort_by_key(|kept| Reverse((kept.career.release, kept.program.hash)));
+        // Of the modules without a release, the last to be installed is the likeliest to get one.
+        self.kept.sort_by_key(|Kept { program, career, .. }| {
+            Reverse((career.release, career.offered.filter(|_| career.release == 0), program.hash))
+        });
         self.has_migrations = self.kept.iter().any(|kept| kept.program.has_migrations());
         self.types.clear();
         let mut releases = BTreeMap::<String, usize>::new();

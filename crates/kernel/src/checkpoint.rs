@@ -60,6 +60,7 @@ pub(crate) enum Section {
     Feed = 50,
     FeedExtent = 51,
     Fetches = 52,
+    WaitingFetches = 53,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

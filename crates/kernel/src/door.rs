@@ -16,6 +16,7 @@ use crate::lineage::Lineage;
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::shape::Lens;
 use crate::state::State;
+use crate::usage::Origin;
 use crate::work::Work;
 use crate::{
     Answer, Attempt, BatchIndex, Code, Fault, Finished, Key, KeyDigest, NAME_BYTES_MAX, Notice,
@@ -62,8 +63,10 @@ impl State {
         let envelope = Envelope { to, method, argument };
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let lineage = Lineage::of_request(claim, work.seed, attempt);
-        let body = Body::Start(Start { lineage, ..Start::new(caller, envelope, manner) });
-        let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
+        let client = xxh3_64(principal.as_bytes());
+        let origin = Origin::new(client, claim.digest);
+        let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
+        let lane = Lane { to: vat, from: Sender::Client(client) };
         work.needs.note(vat, &body);
         self.mail.post(Message::new(
             lane,

@@ -3,6 +3,9 @@
 //! A kernel only keeps the list. Whoever leads it makes the calls once they have passed the gate, and logs what came
 //! of each. The first answer in the log takes the call off the list and is the only one that counts, so an actor gets
 //! exactly one however many leaders have tried, and a replay gets the same one without calling anybody.
+//!
+//! The list has a bound. A call beyond it fails unsent only if it is the first thing that a client's request does. Any
+//! other waits for room, since to fail it could leave a request half done through no fault of its own.
 
 use bytes::Bytes;
 use crank_abi::{Failure, FailureKind, VatId};
@@ -17,8 +20,13 @@ use crate::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX};
 use crate::state::State;
 use crate::stored::Stored;
 use crate::table::Table;
+use crate::task::{Phase, Task};
+use crate::usage::{Origin, Usage};
 use crate::work::Work;
-use crate::{DeliveryId, Fault, Source};
+use crate::{BatchIndex, DeliveryId, Fault, Source};
+
+/// The calls of requests that hold less than this take their turns in the order in which they came.
+const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 
 /// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
 /// from its task's lineage.
@@ -32,6 +40,8 @@ pub struct Fetch {
     pub key: FetchKey,
     /// The crank that asked for it.
     pub delivery: DeliveryId,
+    /// The batch that put it on the list, which is a later one if it had to wait for room.
+    pub opened: BatchIndex,
     /// The app whose code did.
     pub app: String,
     /// A [`crank_abi::HttpRequest`] as CBOR, unless the guest is at fault.
@@ -52,26 +62,81 @@ pub struct Fetched {
 /// The calls that have no answer yet, each with who waits for it.
 pub(crate) struct Fetches {
     open: Table<FetchKey, Stored>,
-    /// Of them all. It follows from them, so it is not saved.
+    /// Those for which the list has no room yet.
+    waiting: Table<Turn, (Origin, Stored)>,
+    /// Of those that are open, and of those that wait. Both follow from the calls, so they are not saved.
     weight: u64,
+    usage: Usage,
 }
 
 type Open = (Fetch, VatId, Waiter);
 
+/// Undos go first, and then the calls of requests that held little, so that nobody waits for all of a flood.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Turn {
+    is_ordinary: bool,
+    /// The logarithm of what its request held.
+    size: u32,
+    number: u64,
+}
+
 impl Fetches {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let open = Table::restore(Section::Fetches, saved)?;
-        Ok(Self { weight: open.range(..).map(|(_, call)| weight(call)).sum(), open })
+        let waiting = Table::<Turn, (Origin, Stored)>::restore(Section::WaitingFetches, saved)?;
+        let mut usage = Usage::new();
+        waiting.range(..).for_each(|(_, (origin, call))| usage.add(*origin, call.len() as u64));
+        let weight = open.range(..).map(|(_, call)| weight(call)).sum();
+        Ok(Self { open, waiting, weight, usage })
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
     }
 
     /// Who waits for each.
     pub fn handles(&self) -> Result<Vec<Handle>, Fault> {
         let handle = |(_, vat, waiter): Open| Handle { vat, waiter };
-        self.open.range(..).map(|(_, call)| decode_own(call.read()?).map(handle)).collect()
+        let waiting = self.waiting.range(..).map(|(_, (_, call))| call);
+        let calls = self.open.range(..).map(|(_, call)| call).chain(waiting);
+        calls.map(|call| decode_own(call.read()?).map(handle)).collect()
     }
 
     pub fn all(&self) -> Result<Vec<Fetch>, Fault> {
         self.open.range(..).map(|(_, call)| Ok(decode_own::<Open>(call.read()?)?.0)).collect()
+    }
+
+    /// After a reopening one message may run twice, and each of its tasks needs an answer.
+    fn unused(&self, mut key: FetchKey) -> FetchKey {
+        while self.open.contains(&key) {
+            key = FetchKey::of(&[&key.0]);
+        }
+        key
+    }
+
+    fn has_room_for(&self, origin: Origin, call: &Stored) -> bool {
+        self.weight + weight(call) <= OPEN_FETCH_BYTES_MAX * (1 + u64::from(origin.is_undo))
+    }
+
+    fn open(&mut self, fetch: Fetch, call: Stored, work: &mut Work) {
+        self.weight += weight(&call);
+        self.open.insert(fetch.key, call);
+        work.fetches.push(fetch);
+    }
+
+    /// Opens as many of the waiting calls as there is room for.
+    fn open_waiting(&mut self, batch: BatchIndex, work: &mut Work) -> Result<(), Fault> {
+        while let Some(&turn) = self.waiting.first()
+            && self.waiting.get(&turn).is_some_and(|(of, call)| self.has_room_for(*of, call))
+        {
+            let (origin, call) = self.waiting.remove(&turn).expect("just found");
+            self.usage.remove(origin, call.len() as u64);
+            let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
+            let fetch = Fetch { key: self.unused(fetch.key), opened: batch, ..fetch };
+            let call = Stored::new(encode(&mut work.scratch, &(&fetch, vat, waiter)));
+            self.open(fetch, call, work);
+        }
+        Ok(())
     }
 }
 
@@ -88,25 +153,35 @@ impl FetchKey {
 }
 
 impl Crank<'_> {
-    /// Lists a call of a crank that is being committed, or fails it if too many are open.
-    pub fn open_fetch(&mut self, mut fetch: Fetch, waiter: Waiter) -> Result<(), Fault> {
-        // After a reopening one message may run twice, and each of its tasks needs an answer.
-        while self.state.fetches.open.contains(&fetch.key) {
-            fetch.key = FetchKey::of(&[&fetch.key.0]);
-        }
+    /// Takes a call of a crank that is being committed.
+    pub fn open_fetch(
+        &mut self,
+        mut fetch: Fetch,
+        waiter: Waiter,
+        task: &Task,
+    ) -> Result<(), Fault> {
+        fetch.key = self.state.fetches.unused(fetch.key);
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
-        let fetches = &mut self.state.fetches;
-        if fetches.weight + weight(&call) > OPEN_FETCH_BYTES_MAX {
+        let origin = task.origin;
+        if self.state.fetches.has_room_for(origin, &call) {
+            self.observe(|trace| trace.fetches.push(fetch.clone()));
+            self.state.fetches.open(fetch, call, self.work);
+            return Ok(());
+        }
+        let is_new = matches!((&task.phase, task.start.lane.from), (Phase::New, Sender::Client(_)));
+        if is_new && !task.effects && task.calls.len() == 1 {
             let words = "not sent: this kernel has too many calls to the outside under way";
             let failure = Failure::new(FailureKind::Unsent, words);
             let refusal = self.alarm(Body::Reply(waiter, Verdict::Failed(failure)));
             return self.post(refusal);
         }
-        fetches.weight += weight(&call);
-        fetches.open.insert(fetch.key, call);
-        self.observe(|trace| trace.fetches.push(fetch.clone()));
-        self.work.fetches.push(fetch);
+        self.observe(|trace| trace.fetches.push(fetch));
+        let size = self.state.held_for(origin).request.max(SMALL_REQUEST_BYTES).ilog2();
+        let number = self.state.head.next_number();
+        let fetches = &mut self.state.fetches;
+        fetches.usage.add(origin, call.len() as u64);
+        fetches.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
         Ok(())
     }
 }
@@ -122,18 +197,21 @@ impl State {
             Letter { source: Source::Delivery(fetch.delivery), body: Body::Reply(waiter, verdict) };
         let lane = Lane { to: vat, from: Sender::Clock };
         self.mail.post(Message::new(lane, &letter, &mut work.scratch));
-        Ok(())
+        self.fetches.open_waiting(self.head.batch, work)
     }
 }
 
 impl Part for Fetches {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.open.checkpoint(delta);
+        self.waiting.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { open, weight } = self;
+        let Self { open, waiting, weight, usage } = self;
         open.list(listing);
+        waiting.list(listing);
+        listing.unsaved("Fetches::usage", || usage.describe());
         listing.unsaved("Fetches::weight", || weight);
     }
 }

@@ -3,21 +3,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Envelope, Failure, VatId};
+use crank_abi::{Address, Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::apps::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::dead_letters::DeadLetters;
 use crate::keys::Owner;
 use crate::message::Waiter;
+use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
-use crate::{
-    ActorId, DEAD_LETTERS_MAX, DeliveryId, Fault, OpenHold, Outcome, REMEDY_BYTES_MAX, RequestId,
-    Time,
-};
+use crate::usage::{Origin, Usage};
+use crate::{ActorId, DeliveryId, Fault, OpenHold, Outcome, RequestId, Time};
 
-/// How many incidents one answer lists.
+/// How many incidents one answer lists. It takes no further one once it has so many bytes.
 const LISTED_MAX: usize = 100;
+const LISTED_BYTES_MAX: u64 = 2 << 20;
 
 /// A method of an actor, with its argument.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +54,7 @@ pub struct Incident {
     /// When.
     pub time: Time,
     /// What failed. Nothing if it was a call whose caller had ended without waiting for it, or if it went with lost batches.
-    /// A dead letter's argument is left empty if it is over 16 KiB, or if a retry would not be safe.
+    /// A dead letter's argument is left empty if a retry would not be safe.
     pub invocation: Option<Invocation>,
     /// How.
     pub failure: Failure,
@@ -69,6 +70,9 @@ pub struct Incident {
     pub repairs: Vec<Repair>,
     /// The holds that a stalled task has left open. To close the incident ends them.
     pub holds: Vec<OpenHold>,
+    /// How many dead letters were dropped for lack of room, if this is the one that stays to say so.
+    pub dropped: u64,
+    pub(crate) origin: Origin,
     pub(crate) owner: Owner,
     /// From where repairs are sent.
     pub(crate) vat: VatId,
@@ -78,6 +82,20 @@ pub struct Incident {
 }
 
 impl Incident {
+    /// About how much memory it takes.
+    pub(crate) fn weight(&self) -> u64 {
+        let repairs = self.repairs.iter().map(|repair| &repair.invocation);
+        let calls = self.invocation.iter().chain(&self.undos).chain(&self.failed_undos);
+        let calls = calls.chain(repairs).map(|call| call.actor.id.len() + call.argument.len());
+        let outcomes = self.repairs.iter().filter_map(|repair| match repair.outcome.as_ref()? {
+            Outcome::Returned(result) => Some(result.len()),
+            Outcome::Failed(why) | Outcome::Stalled(why) => Some(why.message.len()),
+        });
+        let holds = self.holds.iter().map(|hold| hold.row.len());
+        let parts = calls.chain(outcomes).chain(holds).chain([self.failure.message.len()]);
+        parts.map(|bytes| INCIDENT_ENTRY_BYTES + bytes as u64).sum()
+    }
+
     /// The module that a repair's call was written for. One that an operator has written is for the active one.
     pub(crate) fn module_for(&self, kind: Kind, call: &Invocation) -> ModuleTag {
         if kind == Kind::DeadLetter {
@@ -107,33 +125,38 @@ pub(crate) enum Kind {
 }
 
 pub(crate) struct Incidents {
-    /// They left no effect, so the oldest may be forgotten.
-    dead_letters: Table<u64, Arc<Incident>>,
+    dead_letters: DeadLetters,
     /// Each marks books that do not balance, so only an operator removes one.
     stalled: Table<u64, Arc<Incident>>,
+    /// Of the stalled tasks.
+    usage: Usage,
 }
 
 impl Incidents {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
-        Ok(Self {
-            dead_letters: Table::restore(Section::DeadLetters, saved)?,
-            stalled: Table::restore(Section::Stalled, saved)?,
-        })
+        let stalled = Table::<u64, Arc<Incident>>::restore(Section::Stalled, saved)?;
+        let mut usage = Usage::new();
+        stalled.range(..).for_each(|(_, task)| usage.add(task.origin, task.weight()));
+        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, usage })
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
     }
 
     pub fn add_dead_letter(&mut self, mut incident: Incident) {
         (incident.undos, incident.undos_written_for) = Default::default();
-        if let Some(invocation) = &mut incident.invocation
-            && invocation.argument.len() > REMEDY_BYTES_MAX
-        {
-            invocation.argument = Bytes::new();
-        }
-        self.dead_letters.insert(incident.number, Arc::new(incident));
-        if self.dead_letters.len() > DEAD_LETTERS_MAX
-            && let Some(&oldest) = self.dead_letters.first()
-        {
-            self.dead_letters.remove(&oldest);
-        }
+        self.dead_letters.add(incident);
+    }
+
+    /// The number of a dead letter that one request has caused between two actors.
+    pub fn dead_letter_of(
+        &self,
+        origin: Origin,
+        from: Address<'_>,
+        to: Address<'_>,
+    ) -> Option<u64> {
+        self.dead_letters.of_route(origin, from, to)
     }
 
     /// Drops the arguments of some dead letters, which can then no longer be retried.
@@ -142,12 +165,12 @@ impl Incidents {
         let chosen = letters.filter(|letter| letter.invocation.as_ref().is_some_and(&is_chosen));
         for mut letter in chosen.map(|letter| Incident::clone(letter)).collect::<Vec<_>>() {
             letter.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
-            self.dead_letters.insert(letter.number, Arc::new(letter));
+            self.dead_letters.set(letter.number, Some(letter));
         }
     }
 
     pub fn add_stalled(&mut self, incident: Incident) {
-        self.stalled.insert(incident.number, Arc::new(incident));
+        self.set(Kind::Stalled, incident.number, Some(incident));
     }
 
     pub fn find(&self, number: u64) -> Option<(Kind, Incident)> {
@@ -166,8 +189,13 @@ impl Incidents {
 
     /// Replaces an incident or, with nothing, closes it.
     pub fn set(&mut self, kind: Kind, number: u64, incident: Option<Incident>) {
-        let table = if kind == Kind::Stalled { &mut self.stalled } else { &mut self.dead_letters };
-        table.set(&number, incident.map(Arc::new));
+        if kind == Kind::DeadLetter {
+            return self.dead_letters.set(number, incident);
+        }
+        incident.iter().for_each(|new| self.usage.add(new.origin, new.weight()));
+        if let Some(old) = self.stalled.set(&number, incident.map(Arc::new)) {
+            self.usage.remove(old.origin, old.weight());
+        }
     }
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
@@ -181,7 +209,15 @@ impl Incidents {
 
 fn page(table: &Table<u64, Arc<Incident>>, after: u64) -> Vec<Incident> {
     let incidents = table.range(after.saturating_add(1)..).take(LISTED_MAX);
-    incidents.map(|(_, incident)| Incident::clone(incident)).collect()
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for (_, incident) in incidents {
+        if bytes >= LISTED_BYTES_MAX {
+            break;
+        }
+        bytes += incident.weight();
+        page.push(Incident::clone(incident));
+    }
+    page
 }
 
 impl Part for Incidents {
@@ -191,7 +227,8 @@ impl Part for Incidents {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { dead_letters, stalled } = self;
+        let Self { dead_letters, stalled, usage } = self;
+        listing.unsaved("Incidents::usage", || usage.describe());
         dead_letters.list(listing);
         stalled.list(listing);
     }

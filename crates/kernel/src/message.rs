@@ -12,6 +12,7 @@ use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::lineage::Lineage;
 use crate::stored::Stored;
+use crate::usage::Origin;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time};
 
 /// Names the FIFO from one sender to one vat.
@@ -86,20 +87,26 @@ pub(crate) struct Start<'a> {
     pub lineage: Lineage,
     /// It was forwarded by a handler that left effects, so it can no longer fail cleanly.
     pub after_effects: bool,
+    /// It is an undo, perhaps of a one-way message, which has not said whether it had an effect.
+    pub may_undo_send: bool,
     /// The module whose method its sender had in mind.
     pub written_for: ModuleTag,
+    pub origin: Origin,
 }
 
 impl<'a> Start<'a> {
-    /// A message for the active module, which comes after no effects.
+    /// A message for the active module, which comes after no effects and from no request.
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
+        let (lineage, written_for, origin) = Default::default();
         Self {
             caller,
             envelope,
             manner,
-            lineage: Lineage::default(),
             after_effects: false,
-            written_for: ModuleTag::default(),
+            may_undo_send: false,
+            lineage,
+            written_for,
+            origin,
         }
     }
 }

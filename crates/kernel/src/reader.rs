@@ -6,7 +6,7 @@ use crank_sandbox::{End, Host, Module, Stop};
 use crate::actors::Span;
 use crate::branches::Branches;
 use crate::encoding::{append, decode, encode};
-use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, ROW_KEY_BYTES_MAX};
+use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::shape::Lens;
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
@@ -56,8 +56,14 @@ pub(crate) fn check_row(map: &str, key: &[u8]) -> Result<(), Halt> {
 
 /// Answers decoded asks.
 pub(crate) trait Answers {
-    /// Returns the fuel that the ask costs beyond its size.
-    fn answer(&mut self, ask: Ask<'_>, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt>;
+    /// Returns the fuel that the ask costs the guest beyond its size. What migrations take is added to `converted`.
+    fn answer(
+        &mut self,
+        ask: Ask<'_>,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt>;
 }
 
 /// How a guest's run went: its fuel, and its image if it waits.
@@ -70,7 +76,7 @@ pub(crate) fn run_guest(
     image: Option<&crank_sandbox::Image>,
     answers: &mut impl Answers,
 ) -> Result<Ran, Fault> {
-    let mut host = Decoder { answers, halt: None };
+    let mut host = Decoder { answers, halt: None, converted: 0 };
     let run = module.run(entry, image, CRANK_FUEL, &mut host)?;
     let end = match (host.halt, run.end) {
         (Some(halt), _) => Err(halt.into_failure()?),
@@ -79,18 +85,20 @@ pub(crate) fn run_guest(
         (None, End::Failed(failure)) => Err(failure),
         (None, End::Stopped) => unreachable!("the host gives a reason whenever it stops a run"),
     };
-    Ok((run.fuel_used, end))
+    Ok((run.fuel_used + host.converted, end))
 }
 
 struct Decoder<'a, A> {
     answers: &'a mut A,
     halt: Option<Halt>,
+    /// The fuel of migrations. The batch pays for it, but the guest has as much left as it would have without them.
+    converted: u64,
 }
 
 impl<A: Answers> Host for Decoder<'_, A> {
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
         let fuel = match decode(question) {
-            Some(ask) => self.answers.answer(ask, question, answer),
+            Some(ask) => self.answers.answer(ask, question, answer, &mut self.converted),
             None => Err(Halt::violation("the guest put a malformed question to the host")),
         };
         match fuel {
@@ -114,15 +122,19 @@ pub(crate) struct Reader<'a> {
 
 impl Reader<'_> {
     /// Answers an ask that has no effect, and refuses any other.
-    pub fn read(&mut self, ask: Ask<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
-        let mut fuel = 0;
+    pub fn read(
+        &mut self,
+        ask: Ask<'_>,
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
         match (ask, &self.lens) {
             (Ask::Get { map, key }, Some(lens)) => {
                 check_row(map, key)?;
                 let stored = lens.state.actors.row(lens.name, map, key)?;
-                let value = stored.map(|it| lens.show(Some(map), it, &mut fuel)).transpose()?;
+                let value = stored.map(|it| lens.show(Some(map), it, converted)).transpose()?;
                 append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
-                Ok(fuel)
+                Ok(0)
             }
             (Ask::Range { map, from, until, reverse, limit }, Some(lens)) => {
                 // A byte longer than any key, since that is how a scan goes on after one.
@@ -131,11 +143,19 @@ impl Reader<'_> {
                 check_size("a map's name", map, NAME_BYTES_MAX)?;
                 let span = Span { map, from, until, reverse, limit };
                 let Rows { rows, more } = lens.state.actors.range(lens.name, &span)?;
-                let values = rows.iter().map(|(_, stored)| lens.show(Some(map), stored, &mut fuel));
-                let values = values.collect::<Result<Vec<_>, _>>()?;
+                // A page ends at the same size, whether its rows had to be converted or not.
+                let (mut values, mut bytes) = (Vec::with_capacity(rows.len()), 0);
+                while let Some((key, stored)) = rows.get(values.len())
+                    && bytes < RANGE_BYTES_MAX
+                {
+                    let value = lens.show(Some(map), stored, converted)?;
+                    bytes += key.len() + value.len();
+                    values.push(value);
+                }
+                let more = more || values.len() < rows.len();
                 let rows = rows.iter().zip(&values).map(|((key, _), value)| (*key, &**value));
                 append(answer, &Rows { rows: rows.collect(), more });
-                Ok(fuel + ASK_FUEL * values.len() as u64)
+                Ok(ASK_FUEL * values.len() as u64)
             }
             (Ask::ReadBranches { branches, view, argument, again }, Some(_)) => {
                 self.branches()?.read(branches, view, argument, again).map(|()| 0)
@@ -189,8 +209,14 @@ struct View<'a> {
 }
 
 impl Answers for View<'_> {
-    fn answer(&mut self, ask: Ask<'_>, _: &[u8], answer: &mut Vec<u8>) -> Result<u64, Halt> {
-        let Ask::Return(result) = ask else { return self.reader.read(ask, answer) };
+    fn answer(
+        &mut self,
+        ask: Ask<'_>,
+        _: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        let Ask::Return(result) = ask else { return self.reader.read(ask, answer, converted) };
         check_size("a result", result, VALUE_BYTES_MAX)?;
         match self.result.replace(result.to_vec()) {
             Some(_) => Err(answered_twice()),

@@ -92,16 +92,20 @@ impl State {
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
 
-        for (to, invocation) in vats.into_iter().zip(calls) {
+        for (to, mut invocation) in vats.into_iter().zip(calls) {
             let waiter = Waiter::Repair(number, incident.repairs.len() as u32);
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let start = Start::new(caller, invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
             let lineage = Lineage::fresh(work.seed, attempt, incident.repairs.len() as u64);
-            let body = Body::Start(Start { lineage, written_for, ..start });
+            let origin = incident.origin.undoing();
+            let body = Body::Start(Start { lineage, origin, written_for, ..start });
             let letter = Letter { source: Source::Request(attempt), body };
             let lane = Lane { to, from: Sender::Vat(incident.vat) };
             self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+            if kind == Kind::DeadLetter && invocation.argument.len() > REMEDY_BYTES_MAX {
+                invocation.argument = Default::default();
+            }
             incident.repairs.push(Repair {
                 principal: principal.into(),
                 invocation,

@@ -6,6 +6,8 @@
 //!
 //! The kernel's own work is priced in the guest's fuel, at about five units a nanosecond.
 
+use std::ops::RangeInclusive;
+
 /// The latest version of the rules that this build knows. It knows all earlier ones.
 pub const RULES: u8 = VERSIONS.len() as u8;
 /// The version under which every kernel is born.
@@ -37,6 +39,8 @@ impl Rules {
 
 /// The most that one crank or view may spend: about 100 ms of work.
 pub const CRANK_FUEL: u64 = 500_000_000;
+/// What the migrations of one crank or view may spend besides.
+pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
 /// A good budget for a batch: 1 to 2 ms of work. It is advice; the logged budget is what counts.
 pub const BATCH_FUEL: u64 = 8_000_000;
 /// What a vat or a lane may spend before the next one's turn: a few ordinary deliveries.
@@ -81,12 +85,24 @@ pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 pub(crate) const ALARMS_PER_BATCH_MAX: u64 = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
-/// How many dead letters a kernel keeps. The oldest make room; replay can find them again.
-pub const DEAD_LETTERS_MAX: usize = 1000;
+/// How much a kernel keeps of dead letters, and what an incident, or a call in one, weighs besides its bytes.
+pub(crate) const DEAD_LETTER_BYTES_MAX: u64 = 16 << 20;
+pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
+/// How much a kernel [holds for unfinished work](crate::usage) before it admits no more, before that work may
+/// grow no further, and before its undos may not either.
+pub(crate) const ADMITTED_BYTES_MAX: u64 = 512 << 20;
+pub(crate) const HELD_BYTES_MAX: u64 = 640 << 20;
+pub(crate) const UNDOING_BYTES_MAX: u64 = 768 << 20;
+/// How much of that one request may have. The upper end is divided among a cluster's kernels.
+pub(crate) const REQUEST_BYTES: RangeInclusive<u64> = 16 << 20..=256 << 20;
+/// What a task weighs besides its bytes, and what a timer, an open call or an undo does.
+pub(crate) const TASK_ENTRY_BYTES: u64 = 512;
+pub(crate) const ALARM_ENTRY_BYTES: u64 = 192;
 /// How much of its latest events a kernel keeps for readers, and what each weighs besides its bytes.
 pub(crate) const FEED_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FEED_ENTRY_BYTES: u64 = 64;
 /// How much a kernel may have open in calls to the outside, and what each weighs besides its bytes.
+/// Undos have as much again.
 pub(crate) const OPEN_FETCH_BYTES_MAX: u64 = 16 << 20;
 pub(crate) const FETCH_ENTRY_BYTES: u64 = 16 << 10;
 /// How long a module that was installed waits for its release, once another of its app has been released: far longer than any deploy takes.
@@ -98,5 +114,5 @@ pub(crate) const LOGBOOK_ENTRIES_MAX: usize = 1000;
 pub(crate) const OVERTAKING_MS: u64 = 100;
 /// The longest note on a directive.
 pub const NOTE_BYTES_MAX: usize = 1024;
-/// The largest argument or result that an operator can give, and that a dead letter keeps.
+/// The largest argument or result that an operator can give, and that the record of a repair keeps.
 pub const REMEDY_BYTES_MAX: usize = 16 << 10;

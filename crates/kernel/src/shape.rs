@@ -23,10 +23,10 @@ use crate::actors::{ActorName, RowName};
 use crate::apps::Program;
 use crate::encoding::encode;
 use crate::reader::{Halt, Reader};
-use crate::rules::{ROW_KEY_BYTES_MAX, TAKEN_BYTES_MAX};
+use crate::rules::{BYTE_FUEL, CONVERSION_FUEL, ROW_KEY_BYTES_MAX, TAKEN_BYTES_MAX};
 use crate::state::State;
 use crate::stored::Stored;
-use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX};
+use crate::{Fault, NAME_BYTES_MAX};
 
 /// Leads a value that names its shape. No CBOR begins with it.
 const MARK: u8 = 0xff;
@@ -66,6 +66,10 @@ pub(crate) struct Taken {
 }
 
 impl Taken {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn get(&self, row: &RowName) -> Option<&Stored> {
         self.rows.get(row)
     }
@@ -150,14 +154,31 @@ impl Lens<'_> {
 
     /// A copy of a row, if it says more than the code's own shape can.
     #[inline]
-    pub fn later_row(&self, map: &str, key: &[u8]) -> Result<Option<Stored>, Fault> {
+    pub fn later_row(&self, map: &str, key: &[u8], fuel: &mut u64) -> Result<Option<Stored>, Halt> {
         if !self.state.apps.has_migrations() {
             return Ok(None);
         }
         let row = self.state.actors.row(self.name, map, key)?;
-        Ok(row
-            .filter(|row| unmark(row).0 > self.shape_of(self.program, Some(map)))
-            .map(Stored::new))
+        let Some(row) = row.filter(|row| unmark(row).0 > self.shape_of(self.program, Some(map)))
+        else {
+            return Ok(None);
+        };
+        self.check_budget(*fuel)?;
+        *fuel += BYTE_FUEL * row.len() as u64;
+        Ok(Some(Stored::new(row)))
+    }
+
+    /// A run that would convert more is held back, like one whose migration fails.
+    fn check_budget(&self, fuel: u64) -> Result<(), Halt> {
+        if fuel <= CONVERSION_FUEL {
+            return Ok(());
+        }
+        let Address { actor_type, id } = self.actor;
+        let message = format!(
+            "one delivery to {actor_type}/{id} needs more values converted than there is fuel for; \
+             roll back, or deploy a version that uses fewer at a time or converts them faster"
+        );
+        Err(Halt::Failure(Failure::new(FailureKind::Migration, message)))
     }
 
     #[inline]
@@ -219,11 +240,7 @@ impl Lens<'_> {
             );
             Halt::Failure(Failure::new(FailureKind::Migration, message))
         };
-        // One scan can ask for many conversions before the sandbox next looks at its fuel.
-        if *fuel > CRANK_FUEL {
-            let message = "the actor ran out of fuel, converting the values that it read";
-            return Err(Halt::Failure(Failure::new(FailureKind::OutOfFuel, message)));
-        }
+        self.check_budget(*fuel)?;
         let released = self.state.apps.converter(actor_type, map, Shape(below.0 + 1));
         let program = released.unwrap_or(self.program);
         let migration = program.migrations_of(actor_type, map).nth(below.0.into());

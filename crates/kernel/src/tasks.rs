@@ -8,30 +8,43 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::id::TaskId;
 use crate::table::HashedTable;
 use crate::task::{Phase, Task};
+use crate::usage::Usage;
 use crate::{Fault, Hash};
 
 pub(crate) struct Tasks {
     table: HashedTable<TaskId, Arc<Task>>,
     /// Derived. There are seldom more than two.
     counts: Vec<(Hash, u64)>,
+    usage: Usage,
 }
 
 impl Tasks {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = HashedTable::<TaskId, Arc<Task>>::restore(Section::Tasks, saved)?;
-        let mut counts = Vec::new();
-        table.sorted().for_each(|(_, task)| count(&mut counts, task, 1));
-        Ok(Self { table, counts })
+        let (mut counts, mut usage) = (Vec::new(), Usage::new());
+        for (_, task) in table.sorted() {
+            count(&mut counts, task, 1);
+            usage.add(task.origin, task.weight());
+        }
+        Ok(Self { table, counts, usage })
     }
 
     pub fn insert(&mut self, task: Arc<Task>) {
         count(&mut self.counts, &task, 1);
+        self.usage.add(task.origin, task.weight());
         let earlier = self.table.insert(&{ task.id }, task);
         assert!(earlier.is_none(), "a task is out of the table while it runs");
     }
 
     pub fn remove(&mut self, id: &TaskId) -> Option<Arc<Task>> {
-        self.table.remove(id).inspect(|task| count(&mut self.counts, task, -1))
+        let task = self.table.remove(id)?;
+        count(&mut self.counts, &task, -1);
+        self.usage.remove(task.origin, task.weight());
+        Some(task)
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
     }
 
     /// How many would resume on a module. One that has failed runs no more code.
@@ -67,8 +80,9 @@ impl Part for Tasks {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, counts } = self;
+        let Self { table, counts, usage } = self;
         table.list(listing);
+        listing.unsaved("Tasks::usage", || usage.describe());
         listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));
     }
 }

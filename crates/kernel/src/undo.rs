@@ -7,13 +7,14 @@
 //!
 //! - An undo that is *attached* to a call covers that call, and is sent only if the call had an effect.
 //! - An undo to another actor covers one message to that actor: a call that has just returned, or else a
-//!   one-way message or a call of its own crank.
+//!   one-way message or a call of its own crank. To such a call it is then attached.
 //! - An undo to the task's own actor covers all of its crank's own changes. If the crank has none, it
 //!   covers one call: one that has just returned, or else one that the crank makes.
 //!
 //! The escrow library ends a crank in the middle of a change if the actor is split, and not if it is whole. Two
 //! asks make a failure come out the same either way. An *interlude* keeps an undo waiting for the crank that
 //! makes the change. A *revert* takes back the home's part of a change whose crank at the branch is rolled back.
+//! If an interlude has changes of its own and also an undo that may be for the change to come, a failure stalls.
 
 use std::collections::BTreeMap;
 
@@ -58,6 +59,8 @@ pub(crate) struct Undo {
     pub written_for: ModuleTag,
     pub to: Receiver,
     pub condition: Condition,
+    /// Its crank has sent a one-way message to its receiver.
+    pub may_be_for_send: bool,
 }
 
 /// What must yet happen before an undo would be sent.
@@ -77,7 +80,7 @@ impl Undo {
     }
 
     /// Whether it is to this receiver, and waits for nothing.
-    fn is_plain_to(&self, receiver: Receiver) -> bool {
+    pub fn is_plain_to(&self, receiver: Receiver) -> bool {
         self.to == receiver && self.condition == Condition::None
     }
 }
@@ -91,6 +94,10 @@ pub(crate) struct Undos {
     just_returned: Vec<(CallId, Receiver)>,
     /// Whether there is an effect that can no longer be covered.
     is_beyond_undo: bool,
+    /// The calls in flight whose undos are sent whatever comes of them, since nothing says which is whose.
+    must_have_effects: Vec<CallId>,
+    /// Whether an undo that waits for the next commit may be for changes that are committed already.
+    is_in_doubt: bool,
 }
 
 impl Undos {
@@ -118,42 +125,65 @@ impl Undos {
     pub fn commit(&mut self, crank: &mut Effects, mut has_changes: bool) {
         has_changes |= crank.revert.is_some() && self.cover_resuming_call(crank);
         let waiting = self.list.extract_if(.., |undo| undo.condition == Condition::NextCommit);
-        let waiting = waiting.map(|undo| Undo { condition: Condition::None, ..undo });
-        let undos = &mut crank.undos;
-        undos.splice(..0, waiting);
+        let waiting: Vec<_> =
+            waiting.map(|undo| Undo { condition: Condition::None, ..undo }).collect();
+        let is_any_ahead = !waiting.is_empty() || crank.own_undos.is_any_ahead();
+        crank.undos.splice(..0, waiting);
+        self.pair_with_messages(crank);
 
-        for undo in undos.iter().filter(|it| it.condition == Condition::None) {
-            if undo.to != Receiver::Own
-                && !self.cover_returned(|to| to == undo.to)
-                && !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
-            {
-                cover_call(&mut crank.calls, |to| to == undo.to);
+        has_changes |= !crank.sent_one_way.is_empty();
+        self.is_in_doubt = crank.is_interlude && (self.is_in_doubt || has_changes && is_any_ahead);
+        let own = crank.undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own));
+        let mut own = own.peekable();
+        self.is_beyond_undo |= has_changes && own.peek().is_none();
+        for undo in own {
+            if crank.is_interlude && (self.is_in_doubt || !has_changes) {
+                undo.condition = Condition::NextCommit;
+            } else if !has_changes && !self.cover_returned(|_| true) {
+                cover_call(&mut crank.calls, |_| true);
             }
         }
-        let mut own = undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own));
-        if has_changes || !crank.sent_one_way.is_empty() {
-            self.is_beyond_undo |= own.next().is_none();
-        } else {
-            let is_interlude = crank.is_interlude;
-            for undo in own {
-                let covers = self.cover_returned(|_| true)
-                    || cover_call(&mut crank.calls, |to| !is_interlude || to != Receiver::Own);
-                if is_interlude && !covers {
-                    undo.condition = Condition::NextCommit;
-                }
-            }
-        }
-        self.list.append(undos);
+        self.list.append(&mut crank.undos);
         if !crank.calls.is_empty() {
             self.is_beyond_undo |= !self.just_returned.is_empty();
             self.just_returned.clear();
         }
     }
 
+    /// Has each undo to another actor cover one message to that actor.
+    fn pair_with_messages(&mut self, crank: &mut Effects) {
+        let is_loose = |undo: &Undo| undo.to != Receiver::Own && undo.condition == Condition::None;
+        if !crank.undos.iter().any(is_loose) {
+            return;
+        }
+        // For each receiver, how many undos and how many messages there are to pair.
+        let mut counts = BTreeMap::<Receiver, (usize, usize)>::new();
+        for undo in crank.undos.iter_mut().filter(|undo| is_loose(undo)) {
+            counts.entry(undo.to).or_default().0 += 1;
+            undo.may_be_for_send = crank.sent_one_way.contains(&undo.to);
+        }
+        for call in crank.calls.iter().filter(|call| !call.covered) {
+            counts.entry(call.to).or_default().1 += 1;
+        }
+        for undo in crank.undos.iter_mut().filter(|undo| is_loose(undo)) {
+            if !self.cover_returned(|to| to == undo.to)
+                && !remove_first(&mut crank.sent_one_way, |to| *to == undo.to)
+                && let Some(call) = cover_call(&mut crank.calls, |to| to == undo.to)
+            {
+                match counts[&undo.to] {
+                    (1, 1) => undo.condition = Condition::EffectOf(call),
+                    _ => self.must_have_effects.push(call),
+                }
+            }
+        }
+    }
+
     /// Takes, of the undos of a crank that has failed, those that can only be for a call that had just returned.
     /// The others may be for something that is rolled back, so to send them could do harm.
     pub fn keep_after_failure(&mut self, crank: &mut Effects) {
-        self.list.retain(|undo| undo.condition != Condition::NextCommit);
+        // Those that are in doubt are listed for an operator, and not sent.
+        self.list.retain(|undo| undo.condition != Condition::NextCommit || self.is_in_doubt);
+        self.is_beyond_undo |= self.is_in_doubt;
 
         // How many calls each receiver has to spare for its undos. A message that is rolled back leaves none.
         let mut spare = BTreeMap::<Receiver, isize>::new();
@@ -182,8 +212,10 @@ impl Undos {
     /// Takes note of how a call has ended. `is_late` says that the handler will not hear of it.
     pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>, is_late: bool) {
         let attached = |undo: &Undo| undo.condition == Condition::EffectOf(call.id);
+        let must_have_effects = remove_first(&mut self.must_have_effects, |id| *id == call.id);
         match verdict {
             Verdict::Returned { effects: false, .. } | Verdict::Failed(_) => {
+                self.is_beyond_undo |= must_have_effects;
                 self.list.retain(|undo| !attached(undo));
             }
             Verdict::Returned { effects: true, .. } if call.covered => {
@@ -218,10 +250,33 @@ impl Undos {
     }
 }
 
-/// Covers one of the calls that are being made to such a receiver, and says whether there was one.
-fn cover_call(calls: &mut [OpenCall], is_it: impl Fn(Receiver) -> bool) -> bool {
-    let call = calls.iter_mut().find(|call| !call.covered && is_it(call.to));
-    call.map(|call| call.covered = true).is_some()
+/// Tells whether a crank's undos to its own actor follow the changes that they are for.
+#[derive(Default)]
+pub(crate) struct OwnUndos {
+    /// How many changes the crank had made when it registered the last.
+    changes: usize,
+    /// How many came with no change since the one before.
+    ahead: usize,
+    /// The SDKs write the root value at the end of a crank, so its undo always seems to be ahead.
+    pub has_set_root: bool,
+}
+
+impl OwnUndos {
+    pub fn register(&mut self, changes_so_far: usize) {
+        self.ahead += usize::from(changes_so_far == self.changes);
+        self.changes = changes_so_far;
+    }
+
+    fn is_any_ahead(&self) -> bool {
+        self.ahead > usize::from(self.has_set_root)
+    }
+}
+
+/// Covers one of the calls that are being made to such a receiver, if there is one.
+fn cover_call(calls: &mut [OpenCall], is_it: impl Fn(Receiver) -> bool) -> Option<CallId> {
+    let call = calls.iter_mut().find(|call| !call.covered && is_it(call.to))?;
+    call.covered = true;
+    Some(call.id)
 }
 
 fn remove_first<T>(all: &mut Vec<T>, is_it: impl Fn(&T) -> bool) -> bool {

@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use crank_abi::{CallId, Caller, Failure};
+use crank_abi::{CallId, Caller, Failure, FailureKind};
 
 use crate::chain::Link;
 use crate::crank::Crank;
@@ -84,12 +84,25 @@ impl Crank<'_> {
             task.calls.push(OpenCall::plain(id, Wait::LateReply));
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
             let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
-            let start = Start { lineage: task.lineage.undo(place), ..start };
-            let message = self.address(Start { written_for: undo.written_for, ..start });
+            let start = Start { may_undo_send: undo.may_be_for_send, ..start };
+            let (written_for, origin) = (undo.written_for, task.origin.undoing());
+            let lineage = task.lineage.undo(place);
+            let message = self.address(Start { lineage, written_for, origin, ..start });
             self.fuel += EFFECT_FUEL;
             self.post(message)?;
         }
         Ok(())
+    }
+
+    /// Why the undo of a one-way message must not run, if that message may be a dead letter here.
+    pub fn objection_to_undo(&self, undo: &Start<'_>) -> Option<Failure> {
+        let (Caller::Actor(sender), true) = (undo.caller, undo.may_undo_send) else { return None };
+        let letter = self.state.incidents.dead_letter_of(undo.origin, sender, undo.envelope.to)?;
+        let message = format!(
+            "it may be the undo of dead letter {}:{letter}; retry that and then this, or discard both",
+            self.state.id
+        );
+        Some(Failure::new(FailureKind::Error, message))
     }
 
     /// Ends a task that has failed.
@@ -140,6 +153,8 @@ impl Crank<'_> {
             request: told.map(|(request, _)| request),
             repairs: Vec::new(),
             holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
+            dropped: 0,
+            origin: task.map(|task| task.origin).unwrap_or_default(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,
             written_for: start.map(|start| start.written_for).unwrap_or_default(),

@@ -63,11 +63,15 @@ impl State {
         let (Sender::Vat(vat), Caller::Actor(caller)) = (message.lane.from, start.caller) else {
             return None;
         };
-        let (app, release) = self.apps.pending_for([caller, start.envelope.to])?;
+        let module = match self.apps.pending_for([caller, start.envelope.to]) {
+            Some((app, release)) => format!("{} of `{app}`", release.module),
+            // It may have been rolled back since.
+            None if !self.apps.has_had(start.written_for) => format!("{}...", start.written_for),
+            None => return None,
+        };
         (self.mail.slots.owner(vat) != self.id).then(|| {
-            let module = release.module;
             let words =
-                format!("other kernels run module {module} of `{app}`, which this one lacks; deploy it again");
+                format!("other kernels run module {module}, which this one lacks; deploy it again");
             Failure::new(FailureKind::Migration, words)
         })
     }

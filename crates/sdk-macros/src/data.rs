@@ -4,11 +4,25 @@ use heck::ToUpperCamelCase;
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote};
 use syn::ext::IdentExt;
-use syn::{DeriveInput, ItemStruct, PathArguments, Type, parse_quote};
+use syn::{Attribute, DeriveInput, ItemStruct, Meta, PathArguments, Type, parse_quote};
 
 pub fn expand_data(item: &DeriveInput) -> TokenStream {
     let derives = derives();
-    quote!(#derives #item)
+    let mark =
+        item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
+    quote!(#derives #mark #item)
+}
+
+/// Whether an attribute has serde check a string or a number. Its schema must then differ from theirs, since it takes less.
+fn is_checked(attribute: &Attribute) -> bool {
+    let Meta::List(list) = &attribute.meta else { return false };
+    let words: Vec<_> = list.tokens.clone().into_iter().map(|word| word.to_string()).collect();
+    let is_plain = |source: &str| {
+        let bits = source.strip_prefix(['u', 'i', 'f']);
+        source == "String" || bits.is_some_and(|bits| bits.parse::<u8>().is_ok())
+    };
+    list.path.is_ident("serde")
+        && words.windows(3).any(|it| it[0] == "try_from" && is_plain(it[2].trim_matches('"')))
 }
 
 /// Takes each map out of the root value, and gives it its field's name as a type.

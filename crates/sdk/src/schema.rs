@@ -3,10 +3,13 @@
 //! `schemars` gives a map the same schema whether its keys are `u16` or `u64`, and a `SocketAddr` that of any string.
 //! The type's decoder knows better. So it is given a value with a fraction in the place of each key and each
 //! string, and its complaint says what it expects there. That sees through aliases and wrappers alike.
+//! An untagged enum drops the complaints of its variants, so those are overheard as they are made.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use schemars::JsonSchema;
+use serde::de::Expected;
 use serde_json::{Value, json};
 
 use crate::encoding::{Data, decode, encode};
@@ -16,6 +19,22 @@ const ARRAY: u8 = 0x9a;
 const MAP: u8 = 0xba;
 /// Samples of types that hold themselves are cut off here.
 const DEPTH_MAX: u32 = 16;
+
+/// What an untagged enum's variants may expect in some place, other than a string or a key.
+const NO_STRINGS: [&str; 7] =
+    ["a boolean", "a map", "a sequence", "a tuple", "an array", "struct ", "unit"];
+
+thread_local! {
+    /// While a decoder is being tried: all that it has expected in place of a fraction.
+    static OVERHEARD: Cell<Option<BTreeSet<String>>> = const { Cell::new(None) };
+}
+
+/// Notes what a decoder expected in place of a fraction, if one is being tried.
+pub fn overhear(expected: &dyn Expected) {
+    let mut overheard = OVERHEARD.take();
+    overheard.iter_mut().for_each(|all| _ = all.insert(expected.to_string()));
+    OVERHEARD.set(overheard);
+}
 
 /// A type's JSON Schema, as text.
 pub fn schema<T: Data>() -> String {
@@ -65,7 +84,7 @@ impl Probe<'_> {
             ["format", "const", "enum", "maxLength"].iter().any(|it| schema.get(it).is_some());
         if kinds(schema).iter().any(|kind| kind == "string")
             && !is_described
-            && let Some(expected) = self.expected(&[path, &encode(&0.5)])
+            && let Some(expected) = self.expected(&[path, &encode(&0.5)], false)
         {
             self.notes.push((pointer.clone(), "format", expected.into()));
         }
@@ -89,7 +108,7 @@ impl Probe<'_> {
 
         let has_rest = schema.get("additionalProperties").is_some_and(|rest| *rest != false);
         if (has_rest || schema.get("patternProperties").is_some())
-            && let Some(expected) = self.expected(&[&path, &encode(&0.5), &encode(&())])
+            && let Some(expected) = self.expected(&[&path, &encode(&0.5), &encode(&())], true)
         {
             self.notes.push((pointer.into(), "x-keys", key_schema(&expected)));
         }
@@ -105,15 +124,26 @@ impl Probe<'_> {
     }
 
     /// What the decoder wants in place of the fraction in a value, if it says so and any string will not do.
-    fn expected(&self, parts: &[&[u8]]) -> Option<String> {
-        let complaint = (self.complain)(&parts.concat()).filter(|it| it.contains("floating"))?;
-        let (_, rest) = complaint.rsplit_once("expected ")?;
-        let expected = rest.split_once(", found").map_or(rest, |(expected, _)| expected);
+    fn expected(&self, parts: &[&[u8]], is_key: bool) -> Option<String> {
+        OVERHEARD.set(Some(BTreeSet::new()));
+        let (complaint, overheard) = ((self.complain)(&parts.concat()), OVERHEARD.take());
         // The names of an author's own types must make no difference.
-        let is_plain = expected == "a string"
-            || expected.starts_with("enum ")
-            || expected.ends_with(" identifier");
-        (!is_plain).then(|| expected.to_owned())
+        let is_plain =
+            |it: &str| it == "a string" || it.starts_with("enum ") || it.ends_with(" identifier");
+        if let Some(complaint) = complaint.filter(|it| it.contains("floating")) {
+            let (_, rest) = complaint.rsplit_once("expected ")?;
+            let expected = rest.split_once(", found").map_or(rest, |(expected, _)| expected);
+            return (!is_plain(expected)).then(|| expected.to_owned());
+        }
+        // Nothing says which variant has expected what, so all that may be meant is named.
+        let overheard = overheard.filter(|all| is_key || !all.contains("a string"))?;
+        let is_number = |it: &str| key_schema(it)["type"] == "integer" || it.ends_with("size");
+        let meant = overheard.into_iter().filter(|it| {
+            !is_plain(it)
+                && (is_key || !is_number(it))
+                && !NO_STRINGS.iter().any(|other| it.contains(other))
+        });
+        meant.reduce(|all, next| format!("{all} or {next}"))
     }
 
     /// A value that a schema probably takes.
@@ -214,6 +244,26 @@ mod tests {
         ] {
             assert!(schema.contains(r#""x-keys":{"format":"uint16""#), "{schema}");
         }
+    }
+
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    #[serde(untagged)]
+    enum Untagged<T> {
+        Number(u64),
+        Record { name: String, inside: T },
+        Bare(T),
+    }
+
+    #[test]
+    fn keys_and_strings_are_seen_inside_an_untagged_enum() {
+        assert_ne!(
+            schema::<Untagged<BTreeMap<u16, u8>>>(),
+            schema::<Untagged<BTreeMap<u64, u8>>>()
+        );
+        assert_ne!(schema::<Untagged<SocketAddr>>(), schema::<Untagged<String>>());
+        type Plain = Untagged<(String, BTreeMap<String, String>)>;
+        assert_eq!(schema::<Plain>(), plain_schema::<Plain>());
+        assert_eq!(schema::<Untagged<String>>(), plain_schema::<Untagged<String>>());
     }
 
     #[test]

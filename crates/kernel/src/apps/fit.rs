@@ -51,11 +51,11 @@ impl Apps {
         Ok(())
     }
 
-    /// A type's app and vats are fixed by the first module that declares it, because its actors'
+    /// A type's app and vats are fixed by the first release that declares it, because its actors'
     /// state and the messages on their way to them are placed by those.
     fn check_types(&self, manifest: &Manifest) -> Result<(), String> {
         for actor_type @ ActorType { name, .. } in &manifest.types {
-            match self.types.get(name) {
+            match self.types.get(name).filter(|entry| entry.is_released()) {
                 Some(entry) if entry.app != manifest.name => {
                     let owner = &entry.app;
                     return Err(format!(

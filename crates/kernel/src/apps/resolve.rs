@@ -54,6 +54,10 @@ impl TypeEntry {
         (app, vats, hashes(active.as_slice()), hashes(others), detours.collect::<Vec<_>>(), shapes)
     }
 
+    pub fn is_released(&self) -> bool {
+        self.active.is_some() || !self.others.is_empty()
+    }
+
     pub fn add_runner(&mut self, program: &Arc<Program>, is_active: bool) {
         match is_active {
             true => self.active = Some(program.clone()),

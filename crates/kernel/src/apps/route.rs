@@ -12,6 +12,7 @@
 //! stand in for all its methods. That release is its *heir*, and takes over the messages that name it.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use crank_abi::{Address, Manifest, Method};
@@ -31,6 +32,13 @@ impl ModuleTag {
     }
 }
 
+/// As the start of its module's hash.
+impl fmt::Display for ModuleTag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
 /// By the module that a message was written for and its method: the module that must run it, where that is not
 /// the latest release to have the method.
 pub(super) type Detours = BTreeMap<ModuleTag, BTreeMap<String, Arc<Program>>>;
@@ -44,6 +52,13 @@ impl Apps {
                 self.active_for(to.actor_type).map(|it| ModuleTag::of(it.hash)).unwrap_or_default()
             }
         }
+    }
+
+    /// Whether this kernel has ever had a module. If not, it cannot tell what a message for that module means.
+    pub fn has_had(&self, tag: ModuleTag) -> bool {
+        self.kept.iter().any(|kept| ModuleTag::of(kept.program.hash) == tag)
+            || tag == ModuleTag::default()
+            || self.heirs.contains(&tag)
     }
 
     /// The module that must run a message, if that is not the latest to have its method.
@@ -61,7 +76,10 @@ impl Apps {
 
     /// Hands the messages of a module that is being dropped to its heir, with those that it had inherited.
     pub(super) fn bequeath(&mut self, dropped: &Kept) {
-        let (Some(heir), tag) = (dropped.heir, ModuleTag::of(dropped.program.hash)) else { return };
+        // One that was never released here may have been elsewhere, and its successors checked against it there.
+        let active = self.of_app(dropped.app()).next().map(|it| ModuleTag::of(it.program.hash));
+        let Some(heir) = dropped.heir.or(active) else { return };
+        let tag = ModuleTag::of(dropped.program.hash);
         let inherited = self.heirs.range(..).filter(|(_, owner)| **owner == tag);
         for tag in inherited.map(|(tag, _)| *tag).chain([tag]).collect::<Vec<_>>() {
             self.heirs.insert(tag, heir);

@@ -10,6 +10,8 @@ use crate::cluster::{Cluster, encode};
 use crate::network::Weather;
 use crate::puppets::stage;
 
+const DAY_MS: u64 = 86_400_000;
+
 fn post() -> Step {
     Step::Fetch("POST".into(), "http://outside/".into(), 1000)
 }
@@ -105,4 +107,36 @@ fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_us
         assert_eq!(first == again, is_same);
         cluster.drain();
     }
+}
+
+#[test]
+fn a_request_under_way_waits_for_room_and_its_undo_has_room_of_its_own() {
+    let (mut cluster, [a, ..]) = stage(Weather::Calm, 1);
+    let to = |path: &str| format!("http://shop/{path}");
+    let charge = Step::Post(to("charge"), vec![Step::Post(to("refund"), vec![])]);
+    let ship = Step::Post(to("ship"), vec![]);
+    let ticket =
+        cluster.begin(&a, &[charge, Step::Sleep(DAY_MS), ship, Step::Sleep(DAY_MS), Step::Refuse]);
+    let find = |cluster: &Cluster, path: &str| {
+        let is_it = |it: &Fetch| String::from_utf8_lossy(&it.request).contains(&to(path));
+        open(cluster).into_iter().find(is_it)
+    };
+    // While the order sleeps, a flood takes whatever room there is.
+    let answer_and_flood = |cluster: &mut Cluster, path, calls| {
+        cluster.drain();
+        let fetch = find(cluster, path).unwrap_or_else(|| panic!("no call to {path}"));
+        answer(cluster, &fetch, "");
+        cluster.tell(&a, &vec![Step::Send(a.clone(), vec![post()]); calls]);
+        cluster.drain();
+        cluster.pass_time(DAY_MS);
+    };
+    answer_and_flood(&mut cluster, "charge", 1100);
+    // The order is ahead of what is left of the flood.
+    let slow = open(&cluster).remove(0);
+    answer(&mut cluster, &slow, "");
+    answer_and_flood(&mut cluster, "ship", 100);
+    answer_and_flood(&mut cluster, "refund", 0);
+    cluster.wait(ticket).failure();
+    cluster.assert_no_incidents();
+    cluster.assert_replays(20);
 }

@@ -17,6 +17,10 @@ const NARROW_KEYS: u8 = b'h';
 const TEXT: u8 = b'i';
 const HOST: u8 = b'j';
 const SOCKET: u8 = b'k';
+const WORD: u8 = b'v';
+const POOLED: u8 = b'w';
+const SHORT_PAGES: u8 = b'x';
+const LONG_PAGES: u8 = b'y';
 
 const WAYS: [&str; 5] = ["call", "forward", "send", "timer", "undo"];
 
@@ -136,6 +140,7 @@ fn a_module_that_would_misread_what_was_written_before_it_is_refused() {
         (WITH_FEE, PLAIN, "purse.take argument at .fee: was optional, is now absent"),
         (WIDE_KEYS, NARROW_KEYS, "is now integer (0 to 65535)"),
         (TEXT, HOST, "purse state at .field: was string, is now string (ip)"),
+        (TEXT, WORD, "purse state at .field: its `x-checked` cannot be shown to agree"),
         (TEXT, SOCKET, "purse state at .field: was string, is now string ("),
     ] {
         let refusal = Stage::new(&[old]).cluster.deploy(&build(new, 0)).unwrap_err();
@@ -144,4 +149,69 @@ fn a_module_that_would_misread_what_was_written_before_it_is_refused() {
             "{refusal}"
         );
     }
+}
+
+#[test]
+fn no_message_fails_for_the_fuel_that_its_rows_take_to_convert() {
+    // The rows grow, or take long, or take longer than any crank may.
+    for (page, is_held_back) in
+        [((600_000, 0), false), ((1, 2_000_000), false), ((1, 20_000_000), true)]
+    {
+        let mut stage = Stage::new(&[SHORT_PAGES]);
+        stage.cluster.call(&stage.payer, "fill", &(60, page)).bytes();
+        stage.cluster.deploy(&build(LONG_PAGES, 0)).unwrap();
+        stage.cluster.call(&stage.payer, "post", &29).bytes();
+        stage.cluster.drain();
+        stage.cluster.assert_no_incidents();
+        assert_eq!(stage.cluster.standing(0).paused.len(), usize::from(is_held_back), "{page:?}");
+        if is_held_back {
+            stage.roll_back(0, SHORT_PAGES);
+            stage.cluster.drain();
+        }
+        assert_eq!(stage.cluster.view::<u64>(&stage.payer, "pages_read", &()), 29);
+    }
+}
+
+/// The payee's kernel lacks the new module, as if it had lost the batch that installed it.
+#[test]
+fn a_kernel_that_never_had_a_module_which_was_rolled_back_holds_back_its_messages() {
+    let mut stage = Stage::new(&[PLAIN]);
+    let module = build(WITH_FEE, 0);
+    stage.cluster.direct(0, Command::Install { module: module.clone().into() });
+    stage.cluster.direct(0, Command::Activate { module: Hash::of(&module) });
+    let payment = stage.pay("call");
+    stage.cluster.drain();
+    stage.roll_back(0, PLAIN);
+    stage.cluster.drain();
+    assert!(stage.cluster.fate(payment).is_open(), "the old code has taken the payment");
+
+    stage.cluster.deploy(&module).unwrap();
+    stage.cluster.wait(payment).bytes();
+    stage.assert_balanced();
+}
+
+#[test]
+fn a_module_that_was_never_released_does_not_bind_the_next() {
+    let mut stage = Stage::new(&[]);
+    let draft = Hash::of(&build(POOLED, 0));
+    stage.cluster.command(&Command::Install { module: build(POOLED, 0).into() }).unwrap();
+    stage.cluster.deploy(&build(PLAIN, 0)).unwrap();
+    let refusal = stage.cluster.command(&Command::Activate { module: draft }).unwrap_err();
+    assert_eq!(refusal.code, Code::BadModule);
+    stage.pay_across(|_| {});
+}
+
+/// This is the known issue `old-task-moves-a-row`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the count of deposits is lost")]
+fn an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written() {
+    let Stage { mut cluster, payer, .. } = Stage::new(b"1");
+    let task = cluster.start(&payer, "repack", &(100_000, false, 1));
+    cluster.drain();
+    cluster.deploy(&build(b'2', 0)).unwrap();
+    cluster.call(&payer, "add", &5).bytes();
+    cluster.pass_time(100_000);
+    cluster.wait(task).bytes();
+    let summary: [i64; 4] = cluster.view(&payer, "summary", &());
+    assert_eq!(summary, [5, 6, 1, 1], "the count of deposits is lost");
 }

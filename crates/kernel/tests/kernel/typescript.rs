@@ -242,6 +242,40 @@ fn a_handler_that_fails_cleanly_while_its_actor_is_whole_does_so_at_a_branch() {
     }
 }
 
+/// The first change takes 400 of the 600, so the second is refused.
+#[test]
+fn the_undo_of_a_change_that_is_refused_is_never_sent() {
+    for module in [crank_forge::app("shops"), typescript()] {
+        let mut shops = Shops::new(Weather::Calm, 1, 600);
+        shops.cluster.deploy(&module).unwrap();
+        for (plan, is_clean) in [
+            ("apply undo apply", true),
+            ("undo apply undo apply", false),
+            ("apply undo undo apply", false),
+        ] {
+            for kernel in 0..3 {
+                for change in ["merge", "split"] {
+                    shops.cluster.call("shop/a", change, &());
+                    shops.cluster.drain();
+                }
+                let plan = (order(&[("stock", -400)]), plan.split(' ').collect::<Vec<_>>());
+                println!("{plan:?} on kernel {kernel}");
+                let fate = shops.call_at(kernel, "regret", &plan);
+                shops.cluster.drain();
+                let left = stock(&shops.cluster)["amounts"]["stock"].clone();
+                if is_clean || left == 600 {
+                    fate.failure();
+                    assert_eq!(left, 600);
+                } else {
+                    assert_eq!(left, 200);
+                    fate.stall();
+                    shops.cluster.call("shop/a", "change", &order(&[("stock", 400)])).bytes();
+                }
+            }
+        }
+    }
+}
+
 /// It has more assets than TypeScript has the fuel to merge in one crank.
 #[test]
 fn an_upgrade_changes_the_language_of_a_shop_that_is_split() {

@@ -1,7 +1,7 @@
 //! Failure is never half: it leaves nothing, or is undone before it is reported, or is a stall.
 
 use crank_abi::FailureKind;
-use crank_kernel::KernelId;
+use crank_kernel::{KernelId, Remedy};
 use probe_actors::Script;
 use probe_actors::Step::{self, *};
 
@@ -267,4 +267,48 @@ fn a_tasks_undo_calls_have_a_limit_in_bytes_over_all_its_cranks() {
     cluster.tell(&a, &[crank.clone(), crank.clone()].concat());
     let fate = cluster.perform(&a, &[crank.clone(), crank.clone(), crank].concat());
     assert!(fate.failure().message.contains("bytes of undo calls"), "{fate:?}");
+}
+
+#[test]
+fn an_undo_that_stands_before_its_call_is_not_sent_for_a_call_that_did_nothing() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    for call in [vec![Refuse], vec![Count]] {
+        cluster.perform(&a, &[release(&b), Call(b.clone(), call), Panic]).failure();
+        assert_eq!(cluster.count(&b), 0);
+    }
+    // Nothing says which undo is for the call that failed.
+    let both = Join(vec![(b.clone(), vec![Add(1)]), (b.clone(), vec![Refuse])]);
+    cluster.perform(&a, &[release(&b), release(&b), both, Panic]).stall();
+}
+
+#[test]
+fn the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&b, &[Add(1)]);
+    let payment = Send(b.clone(), vec![Add(i64::MAX), Add(-i64::MAX), Add(5)]);
+    cluster.perform(&a, &[payment, Undo(b.clone(), vec![Add(-5)]), Sleep(1), Refuse]).stall();
+    assert_eq!(cluster.count(&b), 1);
+
+    cluster.tell(&b, &[Add(-1)]);
+    for incident in [cluster.incidents(1), cluster.incidents(0)].concat() {
+        assert_eq!(cluster.resolve(&incident, Remedy::Retry), Fate::Done);
+        cluster.drain();
+    }
+    assert_eq!((cluster.count(&b), cluster.incidents(1)), (0, vec![]));
+
+    // A call's undo does not wait for some other message.
+    let notice = Send(b.clone(), vec![Refuse]);
+    let script = [notice, Undo(a.clone(), vec![]), add(&b), release(&b), Sleep(1), Refuse];
+    cluster.perform(&a, &script).failure();
+}
+
+/// This is the known issue `undo-overtakes-slow-message`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "an effect is left")]
+fn the_undo_of_a_message_that_fails_only_later_leaves_nothing() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let payment = Send(b.clone(), vec![Sleep(1000), Add(5), Refuse]);
+    cluster.perform(&a, &[payment, Undo(b.clone(), vec![Add(-5)]), Sleep(1), Refuse]);
+    cluster.pass_time(1000);
+    assert_eq!(cluster.count(&b), 0, "an effect is left");
 }

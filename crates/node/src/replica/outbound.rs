@@ -38,7 +38,7 @@ impl Replica {
     /// Takes over what was open at the start of a term. Later calls went out with their batches.
     pub(super) fn inherit_calls(&mut self, cx: &mut Context, open: Vec<Fetch>) {
         let Some(first) = self.lead.as_ref().map(|lead| lead.first) else { return };
-        self.call_out(cx, open.into_iter().filter(|fetch| fetch.delivery.batch < first));
+        self.call_out(cx, open.into_iter().filter(|fetch| fetch.opened < first));
     }
 
     /// Logs an answer. One that comes after its term is dropped: the next leader asks again, under the same key.

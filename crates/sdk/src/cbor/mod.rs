@@ -106,4 +106,13 @@ impl serde::de::Error for Error {
     fn custom<T: fmt::Display>(message: T) -> Self {
         Self::new(message)
     }
+
+    #[cold]
+    #[inline(never)]
+    fn invalid_type(found: serde::de::Unexpected<'_>, expected: &dyn serde::de::Expected) -> Self {
+        if let serde::de::Unexpected::Float(_) = found {
+            crate::schema::overhear(expected);
+        }
+        Self::new(format_args!("invalid type: {found}, expected {expected}"))
+    }
 }

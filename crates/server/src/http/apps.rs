@@ -112,11 +112,12 @@ async fn install(door: &Door, by: &Author, module: Bytes, deadline: Instant) -> 
         Ok::<_, ApiError>(())
     };
     let rest: Vec<_> = (1..door.settings.kernel.kernels).map(KernelId).map(install_on).collect();
+    // A module that is only installed has no effect, so a refusal up to the release is a true one.
     let released = async {
         stream::iter(rest).buffer_unordered(at_once).try_collect::<()>().await?;
         release(door, (by, ""), hash).await
     };
-    released.await.map_err(|error| error.midway("the module is installed, but not released"))
+    released.await.map_err(|error| error.if_overtaken("the module is installed, but not released"))
 }
 
 /// Whether a kernel has a module, and will keep it for as long as a deploy takes.

@@ -115,10 +115,9 @@ impl ApiError {
         }
     }
 
-    /// The same problem, met by a command that has had some of its effect. One that a repeat may get past
-    /// is then no refusal.
-    pub fn midway(self, done: &str) -> Self {
-        if !self.will_pass() && self.0.code != describe(Code::Overtaken).1 {
+    /// The same problem, unless a later command has overtaken one that was under way. A repeat gets past that.
+    pub fn if_overtaken(self, done: &str) -> Self {
+        if self.0.code != describe(Code::Overtaken).1 {
             return self;
         }
         let detail = format!("{done} ({})", self.0.detail);

@@ -1,5 +1,7 @@
 //! What has gone wrong inside a kernel and waits for an operator, and what an operator can do about it.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -11,17 +13,19 @@ use crank_kernel::{
     Remedy, Repair, Vat,
 };
 use crank_trust::Need;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
-use super::directives::{
-    Answered, InKernel, as_json, at_batch, describe_invocation, describe_outcome, noted,
-};
+use super::directives::{Answered, InKernel, as_json, at_batch, describe_outcome, noted};
 use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
 use super::{Author, Door, Shared};
-use crank_json::Argument;
+use crank_json::{Argument, write_json};
 
+/// An object whose members are kept as text. As trees of values, arguments would take thirty times their size.
+type Members = BTreeMap<&'static str, Box<RawValue>>;
+type Listed = Result<Json<Members>, ApiError>;
 type Paging = Result<extract::Query<Page>, QueryRejection>;
 
 #[derive(Deserialize)]
@@ -59,7 +63,7 @@ enum Wanted {
 }
 
 pub fn routes() -> Vec<Route> {
-    let page = "Up to 100 whose number is above `after`, oldest first.";
+    let page = "Up to 100, or 2 MiB, of those whose number is above `after`, oldest first.";
     let listing = |name: &str| at_batch(json!({name: {"type": "array"}}));
     let call = object(json!({"type": text(), "id": text(), "method": text()}));
     let remedies = json!([
@@ -93,19 +97,19 @@ pub fn routes() -> Vec<Route> {
     ]
 }
 
-async fn dead_letters(State(door): Shared, kernel: InKernel, page: Paging) -> Answered {
+async fn dead_letters(State(door): Shared, kernel: InKernel, page: Paging) -> Listed {
     list(&door, kernel?.0, Query::DeadLetters { after: page?.after }).await
 }
 
-async fn stalled(State(door): Shared, kernel: InKernel, page: Paging) -> Answered {
+async fn stalled(State(door): Shared, kernel: InKernel, page: Paging) -> Listed {
     list(&door, kernel?.0, Query::Stalled { after: page?.after }).await
 }
 
-async fn parked(State(door): Shared, kernel: InKernel) -> Answered {
+async fn parked(State(door): Shared, kernel: InKernel) -> Listed {
     list(&door, kernel?.0, Query::Parked).await
 }
 
-async fn recoveries(State(door): Shared, kernel: InKernel) -> Answered {
+async fn recoveries(State(door): Shared, kernel: InKernel) -> Listed {
     list(&door, kernel?.0, Query::Recoveries).await
 }
 
@@ -127,17 +131,17 @@ async fn resolve(
     door.carry_out(door.kernel_numbered(kernel)?, (&by, &note), command).await
 }
 
-async fn list(door: &Door, kernel: u32, query: Query) -> Answered {
-    let incidents = |all: Vec<Incident>| all.iter().map(describe_incident).collect();
+async fn list(door: &Door, kernel: u32, query: Query) -> Listed {
+    let incidents = |all: Vec<Incident>| raw(Vec::from_iter(all.iter().map(describe_incident)));
     let (answer, batch) = door.ask(door.kernel_numbered(kernel)?, query).await?;
-    let (name, members): (_, Value) = match answer {
+    let members = match answer {
         Answer::DeadLetters(all) => ("dead_letters", incidents(all)),
         Answer::Stalled(all) => ("stalled", incidents(all)),
-        Answer::Parked(all) => ("parked", all.iter().map(describe_vat).collect()),
-        Answer::Recoveries(all) => ("recoveries", json!(all)),
+        Answer::Parked(all) => ("parked", raw(Value::from_iter(all.iter().map(describe_vat)))),
+        Answer::Recoveries(all) => ("recoveries", raw(all)),
         other => unreachable!("the answer to another question: {other:?}"),
     };
-    Ok(Json(json!({"kernel": kernel, "batch": batch, name: members})))
+    Ok(Json(Members::from([("kernel", raw(kernel)), ("batch", raw(batch)), members])))
 }
 
 impl TryFrom<Wanted> for Remedy {
@@ -162,28 +166,44 @@ impl TryFrom<Wanted> for Remedy {
     }
 }
 
-fn describe_incident(incident: &Incident) -> Value {
-    let all = |calls: &[Invocation]| calls.iter().map(describe_invocation).collect::<Value>();
+fn describe_incident(incident: &Incident) -> Members {
+    let all = |calls: &[Invocation]| raw(Vec::from_iter(calls.iter().map(describe_call)));
     let repair = |Repair { principal, invocation, outcome }: &Repair| {
-        let (call, ended) =
-            (describe_invocation(invocation), outcome.as_ref().map(describe_outcome));
-        json!({"principal": principal, "invocation": call, "ended": ended})
+        Members::from([
+            ("principal", raw(principal)),
+            ("invocation", raw(describe_call(invocation))),
+            ("ended", raw(outcome.as_ref().map(describe_outcome))),
+        ])
     };
     let changes = |hold: &OpenHold| as_json(&hold.row).and_then(|row| row.get("changes").cloned());
-    json!({
-        "number": incident.number,
-        "delivery": incident.delivery,
-        "time_ms": incident.time,
-        "code": failure_code(incident.failure.kind),
-        "detail": incident.failure.message,
-        "invocation": incident.invocation.as_ref().map(describe_invocation),
-        "sender": incident.sender.as_ref().map(ToString::to_string),
-        "request": incident.request.map(|request| request.to_string()),
-        "undos": all(&incident.undos),
-        "failed_undos": all(&incident.failed_undos),
-        "holds": incident.holds.iter().map(changes).collect::<Value>(),
-        "repairs": incident.repairs.iter().map(repair).collect::<Value>(),
-    })
+    Members::from([
+        ("number", raw(incident.number)),
+        ("delivery", raw(incident.delivery)),
+        ("time_ms", raw(incident.time)),
+        ("code", raw(failure_code(incident.failure.kind))),
+        ("detail", raw(&incident.failure.message)),
+        ("invocation", raw(incident.invocation.as_ref().map(describe_call))),
+        ("sender", raw(incident.sender.as_ref().map(ToString::to_string))),
+        ("request", raw(incident.request.map(|request| request.to_string()))),
+        ("undos", all(&incident.undos)),
+        ("failed_undos", all(&incident.failed_undos)),
+        ("holds", raw(Vec::from_iter(incident.holds.iter().map(changes)))),
+        ("repairs", raw(Vec::from_iter(incident.repairs.iter().map(repair)))),
+        ("dropped", raw(incident.dropped)),
+    ])
+}
+
+/// It has no `args` if JSON cannot hold them, or if they were not kept.
+fn describe_call(Invocation { actor, method, argument }: &Invocation) -> Members {
+    let mut text = Vec::new();
+    let args = write_json(&mut text, argument).ok().and_then(|()| String::from_utf8(text).ok());
+    let args = args.and_then(|args| RawValue::from_string(args).ok()).map(|args| ("args", args));
+    let names = [("type", &actor.actor_type), ("id", &actor.id), ("method", method)];
+    names.into_iter().map(|(member, name)| (member, raw(name))).chain(args).collect()
+}
+
+fn raw(value: impl Serialize) -> Box<RawValue> {
+    to_raw_value(&value).expect("JSON can hold it")
 }
 
 fn describe_vat(ParkedVat { vat, sent, waiting }: &ParkedVat) -> Value {

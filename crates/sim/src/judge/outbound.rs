@@ -21,6 +21,6 @@ impl Judge {
         assert!(heirs.all(|&is_inherited| is_inherited), "{fetch:?} was made before: {terms:?}");
         self.last_news = at;
         let statement = Statement::CalledOut(fetch.clone());
-        self.docket(*kernel).claim(fetch.delivery.batch, Claim { at, by, statement });
+        self.docket(*kernel).claim(fetch.opened, Claim { at, by, statement });
     }
 }

@@ -77,6 +77,10 @@ pub enum Step {
     Sleep(u64),
     /// Follow a script after so many milliseconds.
     After(u64, Script),
+    /// Set so many timers for next year, each of about so many bytes.
+    LargeTimers(usize, usize),
+    /// Send ourselves a message of about so many bytes, which fails.
+    LargeLetter(usize),
     /// Cancel the last timer, and tell whether it was still to come.
     Cancel,
 
@@ -218,6 +222,14 @@ impl Puppet {
             Step::After(ms, script) => {
                 let timer = ctx.after(Duration::from_millis(ms), |me| me.perform(script));
                 ctx.with(|me| me.timer = Some(timer))?;
+            }
+            Step::LargeTimers(count, bytes) => {
+                let (year, script) =
+                    (Duration::from_hours(8760), || vec![Step::Emit("x".repeat(bytes))]);
+                (0..count).for_each(|_| _ = ctx.after(year, |me| me.perform(script())));
+            }
+            Step::LargeLetter(bytes) => {
+                ctx.me().perform(vec![Step::Refuse, Step::Emit("x".repeat(bytes))]).send();
             }
             Step::Emit(topic) => {
                 ctx.emit(&topic, &ctx.now_ms());

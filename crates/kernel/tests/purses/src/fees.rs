@@ -105,6 +105,14 @@ version!(
     |it| it.coins + it.fee,
     String = "ta".into()
 );
+version!(
+    pooled,
+    take,
+    (vats = 4),
+    Plain = Plain { coins: 10 },
+    |it| it.coins,
+    String = "ta".into()
+);
 version!(polite, take, (), Plain = Plain { coins: 10 }, |it| it.coins, Thanks = Thanks::Thanks);
 version!(renamed, take, (), Renamed = Renamed { amount: 10 }, |it| it.amount, String = "ta".into());
 version!(
@@ -170,7 +178,20 @@ macro_rules! holding {
     )*};
 }
 
+#[crankworks::data]
+#[serde(try_from = "String")]
+pub struct Word(String);
+
+impl TryFrom<String> for Word {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text.contains(' ') { Err("a word has no spaces") } else { Ok(Self(text)) }
+    }
+}
+
 holding! {
+    word: super::Word,
     wide_keys: std::collections::BTreeMap<u64, u64>,
     narrow_keys: std::collections::BTreeMap<u16, u64>,
     text: String,

@@ -31,15 +31,15 @@ crate::purse! {
         (1..=order.0).for_each(|pocket| self.pockets.insert(&pocket, &order.1));
     }
 
-    /// Waits, takes out the first pocket, perhaps waits again, and puts it back with one more coin.
+    /// Waits, takes out the first pocket, perhaps waits again, and puts it in some place with one more coin.
     #[public]
-    async fn repack(ctx: Context<Self>, (ms, waits): (u64, bool)) -> Result<()> {
+    async fn repack(ctx: Context<Self>, (ms, waits, to): (u64, bool, u64)) -> Result<()> {
         ctx.sleep(Duration::from_millis(ms)).await;
         let coins = ctx.with(|purse| purse.pockets.take(&0))?.unwrap_or(0);
         if waits {
             ctx.yield_now().await;
         }
-        ctx.with(|purse| purse.pockets.insert(&0, &(coins + 1)))
+        ctx.with(|purse| purse.pockets.insert(&to, &(coins + 1)))
     }
 
     /// Has a timer fill one pocket.

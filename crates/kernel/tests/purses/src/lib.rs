@@ -5,6 +5,7 @@
 mod fees;
 mod first;
 mod others;
+mod pages;
 mod second;
 mod third;
 
@@ -50,6 +51,10 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'i' => ("text", Registered::of::<fees::text::Purse>()),
         b'j' => ("host", Registered::of::<fees::host::Purse>()),
         b'k' => ("socket", Registered::of::<fees::socket::Purse>()),
+        b'v' => ("word", Registered::of::<fees::word::Purse>()),
+        b'w' => ("pooled", Registered::of::<fees::pooled::Purse>()),
+        b'x' => ("short", Registered::of::<pages::short::Purse>()),
+        b'y' => ("long", Registered::of::<pages::long::Purse>()),
         _ => ("misfit", Registered::of::<Misfit>()),
     };
     run("purses", version, &[purse], entry_length)

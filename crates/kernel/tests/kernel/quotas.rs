@@ -1,0 +1,139 @@
+//! What a kernel keeps for unfinished and failed work is bounded, and whoever fills it harms nobody else.
+
+use crank_kernel::{Answer, Code, Incident, Query, Remedy, Request};
+use probe_actors::Step::{self, *};
+
+use crate::cluster::{Cluster, encode};
+use crate::fate::Fate;
+use crate::network::Weather::Calm;
+use crate::puppets::stage;
+
+const MB: usize = 1_000_000;
+const DAY_MS: u64 = 86_400_000;
+
+fn perform_as(cluster: &mut Cluster, principal: &str, id: &str, script: &[Step]) -> Fate {
+    let request = cluster.request(&format!("puppet/{id}"), "perform", encode(&script));
+    cluster.send(Request { principal: principal.into(), ..request })
+}
+
+/// A step that makes a script about so large.
+fn padding(bytes: usize) -> Step {
+    Put(0, "x".repeat(bytes))
+}
+
+/// Every page of a kernel's dead letters or stalled tasks.
+fn pages(cluster: &Cluster, query: fn(u64) -> Query) -> Vec<Vec<Incident>> {
+    let mut pages = Vec::<Vec<Incident>>::new();
+    loop {
+        let after = pages.last().and_then(|page| page.last()).map_or(0, |last| last.number);
+        match cluster.query(0, &query(after)) {
+            Answer::DeadLetters(page) | Answer::Stalled(page) if page.is_empty() => return pages,
+            Answer::DeadLetters(page) | Answer::Stalled(page) => pages.push(page),
+            other => panic!("not incidents: {other:?}"),
+        }
+    }
+}
+
+fn dead_letters(cluster: &Cluster) -> Vec<Incident> {
+    pages(cluster, |after| Query::DeadLetters { after }).concat()
+}
+
+#[test]
+fn a_request_whose_tasks_take_too_much_fails_cleanly_and_its_neighbour_goes_on() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let neighbour =
+        cluster.begin(&a, &[Sleep(1000), Call(b, vec![Add(1)]), Hoard(MB / 2), Sleep(1)]);
+    // Each of these chains would hold 5 MB for a day.
+    let chain =
+        (0..10).fold(vec![Sleep(DAY_MS)], |rest, _| vec![Hoard(MB / 2), Call(a.clone(), rest)]);
+    let ticket = cluster.begin(&a, &[Join(vec![(a.clone(), chain); 30])]);
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    let told: Vec<String> = cluster.wait(ticket).result();
+    let failed = told.iter().filter(|it| it.contains("bytes of waiting tasks and timers"));
+    assert!(failed.count() > 10, "{told:?}");
+    cluster.wait(neighbour).bytes();
+    cluster.assert_no_incidents();
+}
+
+#[test]
+fn a_request_that_sets_timers_without_end_is_stopped() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let setter = Send(a.clone(), vec![LargeTimers(10, MB)]);
+    cluster.tell(&a, &vec![setter; 12]);
+    cluster.drain();
+    let letters = dead_letters(&cluster);
+    assert!(letters.len() >= 4, "{}", letters.len());
+    assert!(letters[0].failure.message.contains("bytes of waiting tasks and timers"));
+}
+
+#[test]
+fn a_principal_that_holds_too_much_is_refused_until_some_has_ended_and_no_other_is() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..6000).for_each(|_| cluster.step());
+    let under_way = cluster.begin("a", &[Sleep(DAY_MS), After(1, vec![]), Hoard(MB), Sleep(1)]);
+    let mut fates = (0..30).map(|_| cluster.perform("hog", &[LargeTimers(10, MB)]));
+    let refusal = fates.find(|fate| matches!(fate, Fate::Refused(_))).expect("one is refused");
+    assert_eq!(refusal.refusal().code, Code::Overloaded);
+    assert_eq!(cluster.perform("b", &[Sleep(1)]).refusal().code, Code::Overloaded);
+    perform_as(&mut cluster, "another", "b", &[LargeTimers(1, MB), Sleep(1)]).bytes();
+
+    cluster.pass_time(DAY_MS);
+    cluster.wait(under_way).bytes();
+    cluster.tell("hog", &[Destroy]);
+    cluster.tell("b", &[Sleep(1)]);
+}
+
+#[test]
+fn a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them() {
+    let fails = |bytes| Send("payee".into(), vec![Refuse, padding(bytes)]);
+    // The flood comes from one sender, from one request by way of many senders, or from one principal.
+    for flood in ["sender", "request", "principal"] {
+        let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+        let pay = |cluster: &mut Cluster| {
+            let fragile = vec![Add(i64::MAX), Add(-i64::MAX), padding(20_000), Emit("paid".into())];
+            cluster.tell("payer", &[Send("payee".into(), fragile)]);
+        };
+        cluster.tell("payee", &[Add(1)]);
+        pay(&mut cluster);
+        match flood {
+            "sender" => {
+                cluster.tell("noisy", &vec![fails(0); 1000]);
+                (0..20).for_each(|_| drop(cluster.tell("noisy", &vec![fails(100_000); 10])));
+            }
+            "request" => {
+                let senders = (0..1400).map(|it| Send(format!("s{it}"), vec![LargeLetter(15_000)]));
+                cluster.tell("noisy", &senders.collect::<Vec<_>>());
+            }
+            _ => (0..1400).for_each(|it| {
+                perform_as(&mut cluster, "stranger", &format!("s{it}"), &[fails(15_000)]).bytes();
+            }),
+        }
+        cluster.drain();
+        pay(&mut cluster);
+        (0..3).for_each(|_| _ = perform_as(&mut cluster, "stranger", "s", &[fails(MB)]));
+        cluster.drain();
+
+        let letters = dead_letters(&cluster);
+        let argument = |letter: &Incident| letter.invocation.as_ref().unwrap().argument.len();
+        assert!(letters.iter().map(argument).sum::<usize>() < 17 * MB);
+        let sent = if flood == "sender" { 1205 } else { 1405 };
+        assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), sent);
+
+        cluster.tell("payee", &[Add(-1)]);
+        for letter in letters.iter().filter(|it| it.sender.as_ref().unwrap().id == "payer") {
+            assert_eq!(cluster.resolve(letter, Remedy::Retry), Fate::Done);
+        }
+        cluster.drain();
+        assert_eq!(cluster.topics(), ["paid", "paid"], "{flood}");
+    }
+}
+
+#[test]
+fn a_page_of_incidents_is_bounded_in_bytes() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    (0..8).for_each(|_| _ = cluster.perform(&a, &[Add(1), Sleep(1), Refuse, padding(MB)]).stall());
+    let pages = pages(&cluster, |after| Query::Stalled { after });
+    assert_eq!(pages.iter().map(Vec::len).collect::<Vec<_>>(), [3, 3, 2]);
+}

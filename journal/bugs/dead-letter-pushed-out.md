@@ -1,0 +1,27 @@
+# Others' failures pushed a dead letter out
+
+Reproduction: `dead-letter-pushed-out`
+
+## How it showed
+
+One request that caused 1,000 failures made a confirmed payment's dead letter vanish, so it could never be retried. A letter of over 16 KiB could never be retried either.
+
+## Cause
+
+A kernel kept its last 1,000 letters, whoever had caused them, and bounded their memory by dropping large arguments.
+
+## Fix
+
+The bound is 16 MiB, and every letter keeps its argument. Beyond the bound, the principal that has the most loses letters, and within it the sender or the request that has the most
+(`kernel/src/dead_letters.rs`). The newest go first. For each principal one of them stays in the list, with the number that were `dropped`, until an operator discards it.
+
+To refuse a principal's requests until its letters are closed was rejected. One flood of notices would stop all its trading, and messages that are already sent cannot be refused.
+
+## Test
+
+`quotas::a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them` floods from one sender, one request and one principal. It failed with the fix taken out.
+
+## Cost
+
+An incident's record has changed, and a listing has the new member `dropped`. Making room looks at every letter, once for each 2 MiB of new ones. A principal that fills the room
+with many requests from many senders loses its own newest letters, since nothing tells them from the flood.

@@ -1,0 +1,32 @@
+# Waiting tasks and timers had no quota
+
+Reproduction: `one-relay-exhausts-memory`
+
+## How it showed
+
+One request of 400 KB asked for 100,000 nested tasks, of which the first 1,500 took 2 GB on every replica. It went on after a restart.
+
+## Cause
+
+Only queued messages were counted. Nothing bounded waiting tasks, timers or stalled tasks, and nothing said whose they were.
+
+## Fix
+
+Every message names its *origin*: the principal and the request that set it off, through any number of calls, timers and kernels. Each kernel counts bytes against those (`kernel/src/usage.rs`).
+
+- A principal that holds more than is left free is refused new requests that would leave work behind. Those are refused at the door, with their keys unspent.
+- A crank fails if it would add to a request that already holds too much. That ends the relay as `failed`. Undos have more room, and the escrow's own messages never fail for this.
+
+A limit for each principal alone was rejected, since a cluster without tokens has only one, and the relay would fail others' trades midway. Fixed limits alone were rejected too,
+since many requests can be admitted while they are small and then grow. So the limits shrink as the kernel fills.
+
+## Test
+
+In `quotas`: `a_request_whose_tasks_take_too_much_fails_cleanly_and_its_neighbour_goes_on`, `a_request_that_sets_timers_without_end_is_stopped` and
+`a_principal_that_holds_too_much_is_refused_until_some_has_ended_and_no_other_is`. All three failed with the limits taken out. `usage::tests` checks the bound on the sum.
+
+## Cost
+
+Each message that starts a method, each task and each incident is 9 bytes longer. A task that waits or resumes updates two hash tables, which was not measured. One request can no longer keep more than
+its share waiting, so a job that fans out very widely must go in steps. The limits are for each kernel, and cannot be set: a node that runs many kernels can hold about 1 GiB for each.
+A request that is admitted on one kernel can fail on another, if its own principal has filled that one.
