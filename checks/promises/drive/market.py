@@ -33,6 +33,8 @@ class Market:
     def __init__(self, client):
         self.client = client
         self.trades, self.actors, self.kernel_of = collections.deque(), [], {}
+        # By firm: the symbol of each trade that is lined up for it, whether it buys, and the trade.
+        self.legs = collections.defaultdict(list)
         self._numbers = itertools.count()
 
     def locate(self, actor):
@@ -65,7 +67,10 @@ class Market:
                     quantity = 4**number
                     # One trade in ten is beyond the buyer, so the seller's hold has to be released.
                     price = 4 * CASH // quantity if random.random() < 0.1 else random.randint(1, 9)
-                    self.trades.append((contract, {"qty": quantity, "price": price}, contracts[contract]))
+                    trade = {"qty": quantity, "price": price}
+                    for firm, is_buyer in zip(contracts[contract], (True, False)):
+                        self.legs[firm].append((id_of(contract), is_buyer, trade))
+                    self.trades.append((contract, trade, contracts[contract]))
 
 
 def id_of(actor):

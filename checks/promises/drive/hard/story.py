@@ -84,7 +84,9 @@ def tell(story, programs, folder, seed):
             record.wait("commands", f"{module.name} is deployed", lambda: cluster.crank("deploy", module)["exit"] == 0)
         cluster.move_behind_proxies()
         if story.beforehand:
-            play(vouches.trade_with_old_firms, act(story.beforehand, Record(folder / "beforehand.jsonl")))
+            stage = act(story.beforehand, Record(folder / "beforehand.jsonl"))
+            for scene in (vouches.close_incidents, vouches.trade_with_old_firms):
+                play(scene, stage)
         stage = act(chance.sample(story.faults, len(story.faults)), record)
         for scene in (close_books, audit.export_and_replay):
             play(scene, stage)

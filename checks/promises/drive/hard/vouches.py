@@ -3,7 +3,7 @@
 import shutil
 
 from ..client import read
-from ..market import id_of
+from ..market import CASH, SHARES, id_of
 
 
 def _reopen(stage, promise):
@@ -75,3 +75,24 @@ def trade_with_old_firms(stage):
             cost = shares * trade["args"]["price"]
             moved = [[now["cash"] - was["cash"], now["holdings"].get(id_of(contract), 0) - was["holdings"].get(id_of(contract), 0)] for was, now in zip(before, map(balance, firms))]
             stage.record.observe("vouches", f"{contract} between old firms", {"moved": [[-cost, shares], [cost, -shares]]}, {"moved": moved, "answer": answer})
+
+
+def close_incidents(stage):
+    """Whatever stalled is discarded, which must free every hold. Each old firm's cash must then be what its shares imply."""
+    legs, client = stage.traffic.market.legs, stage.client
+    balances = lambda: {firm: seen for firm in legs if (seen := client.finish(read(firm))["body"].get("result"))}
+
+    def is_free():
+        for kernel in stage.groups:
+            for each in client.ask("GET", f"/v1/kernels/{kernel}/stalled")["body"]["stalled"]:
+                client.ask("POST", f"/v1/kernels/{kernel}/incidents/{each['number']}/resolve", '{"remedy": "discard"}')
+        return not any(each["open_holds"] for each in balances().values())
+
+    stage.record.wait("vouches", "no hold is left once the incidents are closed", is_free, balances)
+    for firm, balance in balances().items():
+        cash = CASH
+        for symbol, is_buyer, trade in legs[firm]:
+            held = balance["holdings"].get(symbol, 0)
+            times = (held if is_buyer else SHARES - held) // trade["qty"] % 4
+            cash += times * trade["qty"] * trade["price"] * (-1 if is_buyer else 1)
+        stage.record.observe("vouches", f"{firm} has made only whole legs", {"cash": cash}, balance)
