@@ -13,7 +13,7 @@ none. A deposit never waits, so it cannot recall any.
 
 ## Fix
 
-The home never has more than 2^61 of an asset's room out at its branches (`Status::room_to_give`), which is what the documented limit assumed. One grant is also no larger than
+The home never has more than 2^60 of an asset's room out at its branches (`Status::room_to_give`), which is what the documented limit assumed. One grant is also no larger than
 1,024 such changes or 2^40, so a burst at one branch leaves room for the others.
 
 ## Test

@@ -34,10 +34,10 @@ Tasks, incidents and the frame `Loss` have new fields, so checkpoints, packets a
 
 ## Still open
 
-These requests all had a part in a lost batch. The vouch counts their messages, but no incident names them.
+These requests all had a part in a lost batch. The vouch counts their messages, but no incident names them. Each has a test in `lost_books` that is expected to fail.
 
-- A request whose work had ended in the lost batches. Its leg on another kernel stands, and nothing that survives says that the other is gone.
-- A call that lost batches had carried out, but whose ack never arrived, is delivered again. What it had passed on to a third kernel happens twice. It cannot be told from a call that was
+- `lost-trade-has-no-incident`: a request whose work had ended in the lost batches. Its leg on another kernel stands, and no kernel's state says that the other is gone. Only a replay of the surviving histories could find it.
+- `unacknowledged-call-runs-again`: a call that lost batches had carried out, but whose ack never arrived, is delivered again. What it had passed on to a third kernel happens twice. It cannot be told from a call that was
   sent during the outage, and to stall all of those would harm requests that lost nothing.
 
 And a task that waits on the reopened kernel is written off even if the lost batches never woke it. It is listed, with its hold.

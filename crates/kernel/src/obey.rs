@@ -132,6 +132,7 @@ impl State {
                     principal,
                     note,
                     branches: 0,
+                    is_inherited: false,
                 })?;
             }
             Command::Resume(vat) => self.resume(self.own(vat)?)?,

@@ -24,6 +24,8 @@ pub(crate) enum Frame {
     Pause(Box<Pause>),
     /// An operator has resumed it.
     Resume(VatId),
+    /// It is not paused, whatever lost batches have said.
+    NotPaused(VatId),
     /// A step of the roll call that follows a loss.
     Roll(Box<Roll>),
 }

@@ -21,7 +21,7 @@ impl State {
         for (actor, status) in self.homes_in(&pause.vat)? {
             for kernel in (0..status.branches).map(KernelId) {
                 let vat = self.branch_vat(&actor, kernel);
-                let pause = Pause { vat, branches: 0, ..pause.clone() };
+                let pause = Pause { vat, branches: 0, is_inherited: true, ..pause.clone() };
                 match kernel == self.id {
                     true => self.mail.pause(pause),
                     false => self.mail.streams.send(kernel, Frame::Pause(Box::new(pause))),
@@ -48,8 +48,26 @@ impl State {
         Ok(())
     }
 
-    /// Tells the branches of paused vats again, since they may have heard of it in batches that were lost.
+    /// Tells all branches again whether their homes are paused, since a pause or a resume may have been lost at either end.
     pub fn repeat_pauses(&mut self) -> Result<(), Fault> {
+        let mut parts = self.actors.with_row(RowName::new(STATUS.0, STATUS.1));
+        parts.sort();
+        for name in parts {
+            if let Some(home) = name.address()
+                && let Some(vat) = self.apps.vat_of(home).filter(|it| self.is_home_in(home, *it))
+                && !self.mail.is_paused(vat)
+                && let Some(row) = self.actors.row(&name, STATUS.0, STATUS.1)?
+                && Status::read(unmark(row).1, self.mail.slots.kernels).has_split
+            {
+                for kernel in (0..self.mail.slots.kernels).map(KernelId) {
+                    let vat = self.branch_vat(&ActorId::new(home.actor_type, home.id), kernel).id;
+                    match kernel == self.id {
+                        true => self.mail.end_inherited_pause(vat),
+                        false => self.mail.streams.send(kernel, Frame::NotPaused(vat)),
+                    }
+                }
+            }
+        }
         let paused = self.mail.standing(self.head.version()).paused;
         paused.into_iter().filter(|(it, _)| it.branches > 0).try_for_each(|(it, _)| self.pause(it))
     }

@@ -345,7 +345,7 @@ impl Streams {
             Frame::Load(vat, _) => return self.slots.owner(*vat) != self.id,
             Frame::Loss(_) | Frame::Roll(_) => return true,
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
-            Frame::Resume(vat) => return self.slots.owner(*vat) == self.id,
+            Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
             Frame::Message(message) => message,
         };

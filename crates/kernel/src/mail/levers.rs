@@ -37,6 +37,8 @@ pub struct Pause {
     pub note: String,
     /// The branches of its actors are on the kernels below this number, which have been told to pause them.
     pub branches: u32,
+    /// Whether this is a branch, which is paused only because its home is.
+    pub is_inherited: bool,
 }
 
 /// Invariant: a paused vat is suspended in the run queue.
@@ -81,6 +83,17 @@ impl Mail {
     pub fn resume(&mut self, vat: VatId) {
         self.levers.pauses.remove(&vat);
         self.run_queue.resume(vat);
+    }
+
+    /// Ends a branch's pause, unless it was given to that branch itself.
+    pub fn end_inherited_pause(&mut self, vat: VatId) {
+        if self.levers.pauses.get(&vat).is_some_and(|pause| pause.is_inherited) {
+            self.resume(vat);
+        }
+    }
+
+    pub fn is_paused(&self, vat: VatId) -> bool {
+        self.levers.is_paused(vat)
     }
 
     pub fn resume_held_back(&mut self) {

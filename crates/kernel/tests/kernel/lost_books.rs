@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, actor, encode};
 use crate::exchange::verdict;
 use crate::fate::Fate;
-use crate::network::Weather::Calm;
+use crate::network::Weather::{Calm, Stormy};
 use crate::shops::{SHOP, order, run, seats, shops};
 
 impl Cluster {
@@ -290,4 +290,71 @@ fn the_second_leg_of_a_lost_trade_is_listed_and_is_not_made_after_the_loss() {
         assert_eq!(cluster.books(&seller), if is_made_before { (120, 3, 0) } else { (100, 5, 0) });
         assert_eq!(cluster.all_incidents().len(), 1);
     }
+}
+
+#[test]
+fn a_roll_call_misses_no_call_that_is_on_its_way_and_outlasts_a_further_loss() {
+    use probe_actors::Step::{Call, Count, Forward, Send, Sleep};
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(4, &["probe"], Stormy, seed);
+        let ids = [0, 1, 2, 3].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+        let survives = cluster.batch(0);
+        let lost = cluster.begin(&ids[1], &[Call(ids[0].clone(), vec![Sleep(3_600_000), Count])]);
+        cluster.drain();
+        // These go round the unharmed kernels for as long as the roll calls take.
+        let round = |first: usize| {
+            (first..first + 14)
+                .fold(vec![Count], |rest, hop| vec![Forward(ids[1 + hop % 3].clone(), rest)])
+        };
+        let mut unharmed = Vec::new();
+        for turn in 0..30 {
+            if turn == 3 {
+                cluster.lose(0, survives);
+            } else if turn == 6 + seed as usize && !cluster.members[0].kernel.pressure().reconciling
+            {
+                let survives = cluster.batch(0);
+                cluster.begin(&ids[0], &[Send(ids[2].clone(), vec![Count])]);
+                (0..12).for_each(|_| cluster.step());
+                cluster.lose(0, survives);
+            }
+            unharmed.push(cluster.begin(&ids[1 + turn % 3], &round(turn)));
+            unharmed.push(cluster.begin(&ids[1 + turn % 3], &[Call(ids[1].clone(), round(turn))]));
+            (0..6).for_each(|_| cluster.step());
+            cluster.time.0 += 100;
+        }
+        unharmed.into_iter().for_each(|ticket| _ = cluster.wait(ticket).bytes());
+        cluster.wait(lost).stall();
+    }
+}
+
+/// A trade with its contract on kernel 0, its buyer on kernel 1 and its seller on kernel 2, once kernel 1 has lost it.
+fn lose_the_buyers_part(is_acknowledged: bool) -> (Cluster, i64) {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let firms = [1, 2].map(|kernel| cluster.open_firm(kernel, (100, 5), false));
+    let contract = cluster.open_contract(0, &firms[0], &firms[1]);
+    let survives = cluster.batch(1);
+    cluster.network.cut_off = (!is_acknowledged).then_some(KernelId(0));
+    cluster.offer(&contract, 2, 10);
+    (0..30).for_each(|_| cluster.step());
+    cluster.lose(1, survives);
+    cluster.network.cut_off = None;
+    cluster.drain();
+    let cash = firms.iter().map(|firm| cluster.books(firm).0).sum();
+    (cluster, cash)
+}
+
+/// This is the known issue `lost-trade-has-no-incident`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "220 in cash, and no incident")]
+fn a_trade_that_had_ended_in_the_lost_batches_is_right_or_listed() {
+    let (cluster, cash) = lose_the_buyers_part(true);
+    assert!(cash == 200 || !cluster.all_incidents().is_empty(), "{cash} in cash, and no incident");
+}
+
+/// This is the known issue `unacknowledged-call-runs-again`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "220 in cash, and no incident")]
+fn a_call_that_lost_batches_had_passed_on_is_right_or_listed() {
+    let (cluster, cash) = lose_the_buyers_part(false);
+    assert!(cash == 200 || !cluster.all_incidents().is_empty(), "{cash} in cash, and no incident");
 }

@@ -99,6 +99,19 @@ fn a_burst_of_credits_at_a_branch_leaves_the_home_room_for_deposits() {
 }
 
 #[test]
+fn what_the_branches_have_spent_leaves_the_home_room_for_deposits() {
+    const LIMIT: i64 = 3 << 61;
+    for (mut cluster, _, till) in shops(&[("seats".into(), LIMIT - 1)]) {
+        run(&mut cluster, "split");
+        for _ in 0..4 {
+            cluster.call(&till, "change", &order("seats", -1 << 58, 0)).bytes();
+        }
+        cluster.call(SHOP, "deposit", &[("seats", 1_i64 << 60)]).bytes();
+        assert_eq!(seats(&cluster), LIMIT - 1);
+    }
+}
+
+#[test]
 fn an_actor_that_is_paused_at_any_moment_of_a_merge_can_be_read() {
     // The branches own nothing until they make changes. This many take several pages in TypeScript.
     let stock: Vec<_> = (0..1000).map(|item| (format!("item{item}"), 1000)).collect();

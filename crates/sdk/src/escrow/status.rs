@@ -7,8 +7,9 @@ use super::account::is_default;
 
 /// What all branches together may own or owe of one asset. It is also the room that they begin with.
 ///
-/// It keeps the sum of a combined read far enough from wrapping round that a wrong one is always negative.
-const BRANCHES_NET_MAX: i64 = 1 << 61;
+/// It keeps the sum of a combined read far enough from wrapping round that a wrong one is always negative. The home's room
+/// lacks it twice at worst, for what it has lent and for what the branches have spent, which leaves deposits 3 x 2^61.
+const BRANCHES_NET_MAX: i64 = 1 << 60;
 
 /// The status of the home or of a branch. A branch has one for as long as it is open.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]

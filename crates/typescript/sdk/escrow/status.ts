@@ -32,13 +32,13 @@ export function newStatus(): Status {
   return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, uncleared: 0 };
 }
 
-/** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^61. */
+/** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^60. */
 export function branchNetMax(kernels: number): bigint {
-  return 1n << BigInt(61 - (32 - Math.clz32(kernels - 1)));
+  return 1n << BigInt(60 - (32 - Math.clz32(kernels - 1)));
 }
 
 /** How much more room the home may give its branches, for an asset of which it has set so much aside. It keeps the rest for deposits. */
 export function roomToGive({ branches, branch_room }: Status, incoming: bigint): bigint {
-  const spare = (1n << 61n) - BigInt.asIntN(64, BigInt(branches) * branch_room + incoming);
+  const spare = (1n << 60n) - BigInt.asIntN(64, BigInt(branches) * branch_room + incoming);
   return spare > 0n ? spare : 0n;
 }
