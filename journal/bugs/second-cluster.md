@@ -26,3 +26,12 @@ If no member can reach any seed in that time, the seeds cannot tell the case fro
 
 A new cluster, also that of `crank dev`, takes three seconds longer to start. A seed that is down is dialled twice a second or so by each member of a
 small cluster. The knock's format changed.
+
+## Independent check
+
+A member waited up to 30 seconds for a seed's answer before it called that seed again. So seeds that had hung, and whose connections died in
+silence, could come back wiped and hear no call in their three seconds. Calls now overlap, and each is given up after five seconds.
+`a_seed_is_called_again_while_an_earlier_call_hangs` was seen to fail without that.
+
+Seeds that no member can reach for three seconds still found a cluster, and so may seeds that the members' own `--seeds` do not name, while the
+control kernel is down. No fix was found that lets a new cluster start unaided: those seeds see exactly what a first start sees.

@@ -33,7 +33,7 @@ No bar can stop replaced disks that are a majority by themselves and hear nobody
 
 In `cluster`'s `members`: `a_disk_that_was_replaced_is_turned_away_even_by_peers_that_have_restarted` and
 `of_two_copies_of_one_disk_the_one_that_ran_first_stops`, both seen to fail without the fix. `a_replaced_disk_that_is_put_back_in_its_successor_s_place_catches_up`
-and `a_lost_disk_that_is_found_again_opens_a_shut_kernel_with_no_loss` guard what the bar must not break.
+and `a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing` guard what the bar must not break.
 
 Each rule has a test of its own: `a_new_disk_is_not_heard_until_there_is_a_record_of_it`, `news_of_an_incarnation_travels_ahead_of_the_next_frame`,
 `a_process_that_was_replaced_loses_its_connection_and_is_told_why` and `a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped`.

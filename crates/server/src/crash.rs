@@ -31,6 +31,16 @@ pub(crate) fn abort_on_panic() {
     }));
 }
 
+/// From now on a panic only stops its own thread, for good. The process is about to start its program again,
+/// and while it does so the system refuses new threads to those that are still at work.
+pub(crate) fn stand_still_on_panic() {
+    std::panic::set_hook(Box::new(|_| {
+        loop {
+            std::thread::park();
+        }
+    }));
+}
+
 /// Does one kernel's work, and returns the message if it panics. The caller must then discard whatever
 /// the work could change, and have that replica halt.
 pub(crate) fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
@@ -42,4 +52,22 @@ pub(crate) fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
         let message = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
         message.chars().take(MESSAGE_CHARACTERS_MAX).collect()
     })
+}
+
+/// The hook is the whole process's, so this runs itself in a process of its own.
+#[test]
+fn a_panic_does_not_end_a_process_that_is_about_to_start_again() {
+    const INSIDE: &str = "CRANK_TEST_INSIDE";
+    if std::env::var_os(INSIDE).is_some() {
+        abort_on_panic();
+        stand_still_on_panic();
+        let (started, has_started) = std::sync::mpsc::channel();
+        std::thread::spawn(move || panic!("{:?}", started.send(())));
+        has_started.recv().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::process::exit(0);
+    }
+    let mut itself = std::process::Command::new(std::env::current_exe().unwrap());
+    let ran = itself.arg("about_to_start_again").env(INSIDE, "").output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
 }

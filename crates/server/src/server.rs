@@ -18,7 +18,7 @@ use crate::archives::Archives;
 use crate::catalog::Catalog;
 use crate::compiler::Compiler;
 use crate::control::{self, Control, Incarnation, Incarnations, Rounds};
-use crate::crash::abort_on_panic;
+use crate::crash::{abort_on_panic, stand_still_on_panic};
 use crate::custody::{Custody, carry_history};
 use crate::desk::Desk;
 use crate::driver::{Driver, Hands};
@@ -90,6 +90,9 @@ pub fn serve(settings: Settings) -> Result<(), StartError> {
     let runtimes = Runtimes::start(settings.threads.io)?;
     let served = runtimes.peers.block_on(live(settings, &runtimes));
     runtimes.stop();
+    if matches!(served, Err(StartError::Again)) {
+        stand_still_on_panic();
+    }
     served
 }
 
@@ -172,17 +175,20 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
 /// Reads the log, and starts the node and all that works for it.
 fn start(
     settings: Settings,
-    Membership { me, profile, map, own, latest, memo, .. }: Membership,
+    membership: Membership,
     folder: &Folder,
     (peer_listener, greetings): (TcpListener, Handle),
     trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<Door>, LogWriter, Rounds), StartError> {
-    let (boot, placement) = (own.boot, control::placement(&map));
-    let hosted: Vec<KernelId> = map.held_by(me).collect();
+    let placement = control::placement(&membership.map);
+    let hosted: Vec<KernelId> = membership.map.held_by(membership.me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.
-    let is_lone = hosted.iter().any(|&kernel| placement.group(kernel) == [me]);
+    let is_lone = hosted.iter().any(|&kernel| placement.group(kernel) == [membership.me]);
     let on_damage = if is_lone { OnDamage::Refuse } else { OnDamage::SetAside };
-    let (log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
+    let (mut log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
+    membership.complete_comeback(&mut log, &mut saved)?;
+    let Membership { me, profile, map, own, latest, memo, .. } = membership;
+    let boot = own.boot;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
     let sandbox =

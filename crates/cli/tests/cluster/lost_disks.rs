@@ -15,7 +15,7 @@ use crate::stage::{
 };
 
 /// Runs `crank vouch`, and returns what it found for each kernel.
-fn vouch(cluster: &mut Cluster, kernels: &str) -> Vec<Value> {
+pub fn vouch(cluster: &mut Cluster, kernels: &str) -> Vec<Value> {
     let is_up = |cluster: &Cluster| {
         let nodes = cluster.describe().ok()?.nodes;
         (nodes.iter().filter(|node| node.up).count() == cluster.running().len()).then_some(())

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use crank_client::Method;
-use crank_client::api::Outcome;
+use crank_client::api::{Outcome, Replica, ReplicaState};
 use crank_harness::{Cluster, PATIENCE};
 use serde_json::Value;
 
-use crate::stage::{crank, hosts, is_open, open_firm_on, problem, start};
+use crate::stage::{crank, hosts, is_open, open_firm_on, problem, replica, start};
 
 /// Replaces node 3's machine by an empty one, and returns where its old disk is.
 fn replace_node_three(cluster: &mut Cluster) -> PathBuf {
@@ -71,8 +71,27 @@ fn a_replaced_disk_that_is_put_back_in_its_successor_s_place_catches_up() {
     assert!(is_open(&cluster, &firm));
 }
 
+/// Node 2 is away while the successor helps to commit. Then it is the only one that still has its disk.
 #[test]
-fn a_lost_disk_that_is_found_again_opens_a_shut_kernel_with_no_loss() {
+fn a_replaced_disk_that_is_put_back_cannot_say_that_nothing_was_lost() {
+    let mut cluster = start(3, 1);
+    let old = replace_node_three(&mut cluster);
+    cluster.kill(&[2]).unwrap();
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&[1, 3]).and_then(|()| cluster.wipe(1)).and_then(|()| cluster.wipe(3)).unwrap();
+    fs::rename(old, &cluster.node(3).data_dir).unwrap();
+    cluster.restart(&[1, 2, 3]).unwrap();
+    let is_shut = |cluster: &Cluster| {
+        let Replica { state, reason, .. } = replica(cluster, 0, 3)?;
+        let is_shut = reason.is_some_and(|it| it.starts_with("shut"));
+        (is_shut || state == ReplicaState::Serving).then_some(is_shut)
+    };
+    let is_shut = cluster.wait_for("the kernel to shut or serve", is_shut).unwrap();
+    assert!(is_shut, "it serves; whether it has the firm: {}", is_open(&cluster, &firm));
+}
+
+#[test]
+fn a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing() {
     let mut cluster = start(3, 1);
     cluster.wait_until_serving().unwrap();
     cluster.kill(&[1]).unwrap();
@@ -80,14 +99,19 @@ fn a_lost_disk_that_is_found_again_opens_a_shut_kernel_with_no_loss() {
     cluster.kill(&[2, 3]).and_then(|()| cluster.wipe(2)).unwrap();
     fs::rename(&cluster.node(3).data_dir, &found).unwrap();
     cluster.restart(&[1, 2, 3]).unwrap();
-    let is_shut = |cluster: &Cluster| {
-        crate::stage::replica(cluster, 0, 1)?.reason?.starts_with("shut").then_some(())
-    };
+    let is_shut =
+        |cluster: &Cluster| replica(cluster, 0, 1)?.reason?.starts_with("shut").then_some(());
     cluster.wait_for("the kernel to say that it is shut", is_shut).unwrap();
 
     cluster.kill(&[3]).and_then(|()| cluster.wipe(3)).unwrap();
     fs::rename(found, &cluster.node(3).data_dir).unwrap();
     cluster.restart(&[3]).unwrap();
+    let is_back = |cluster: &Cluster| {
+        let Replica { reason, committed, .. } = replica(cluster, 0, 3)?;
+        (reason?.starts_with("shut") && committed? > 0).then_some(())
+    };
+    cluster.wait_for("the disk to be back", is_back).unwrap();
+    crate::lost_disks::vouch(&mut cluster, "0,1");
     cluster.wait_until_serving().unwrap();
     assert!(is_open(&cluster, &firm));
 }

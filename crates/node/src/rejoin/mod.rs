@@ -123,7 +123,7 @@ pub enum Standing {
     },
     /// Its disk is blank, and so far so is every other. Either the members have yet to find it, or all is lost.
     Unclaimed,
-    /// Too much is lost. Only [`Rejoin::vouch`], or the return of a lost disk, helps.
+    /// Too much is lost. Only [`Rejoin::vouch`] helps.
     Shut(Loss),
     /// It takes part, but its log may lack entries that it once acknowledged.
     Behind {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era, FORMAT};
+use crank_kernel::{BatchIndex, Era, FORMAT, KernelId};
 use serde::{Deserialize, Serialize};
 
 use super::upkeep::Halt;
 use crate::consensus::Memory;
 use crate::id::first_term_of;
 use crate::rejoin::Disk;
-use crate::{Members, NodeId, Position, SavedLog};
+use crate::{Members, NodeId, Position, SavedLog, Write, WriteId};
 
 /// Goes with every write, so it is never out of step with the entries.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -37,6 +37,14 @@ impl SavedLog {
             ..Label::default()
         };
         Self { label: Some(label.encode()), ..Self::default() }
+    }
+
+    /// Notes that the log may lack what its node has promised. Returns the write that saves that, if one is needed.
+    pub fn mark_damaged(&mut self, kernel: KernelId) -> Option<Write> {
+        let whole = Label::decode(self.label.as_ref()?).filter(|it| it.disk == Disk::Whole)?;
+        let label = Label { disk: Disk::Damaged, ..whole }.encode();
+        self.label = Some(label.clone());
+        Some(Write { id: WriteId(0), kernel, clear: false, cut: None, entries: Vec::new(), label })
     }
 }
 

@@ -3,10 +3,15 @@
 //! It never speaks as that disk again. But an operator may have put it back on purpose, as an older copy
 //! or as the last one that holds some batch. So it may take the place anew, on the same terms as an empty
 //! disk: the node's address must lead to it. A peer that dials the node and reaches this process proves that.
+//! What it holds is still of use, but it can no more speak for the node's past than an empty disk can.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crank_kernel::KernelId;
+use crank_node::SavedLog;
+use crank_storage::Log;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
@@ -30,7 +35,7 @@ impl Membership {
         &mut self,
         (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
     ) -> Result<(), StartError> {
-        let Some(mut successor) = self.successor.take() else { return Ok(()) };
+        let Some(mut successor) = self.successor.clone() else { return Ok(()) };
         let (me, address) = (self.me, self.profile.peer.clone());
         tracing::warn!("{}; this one waits for a peer to dial it", describe(me, &successor));
         let (mut calls, mut patience) =
@@ -54,9 +59,24 @@ impl Membership {
                 }
             }
         }
-        tracing::warn!("node {me} is dialled here, so this disk takes its place as an old copy");
+        tracing::warn!("node {me} is dialled here, so this disk takes its place as a damaged one");
         self.own = successor.replaced(&address);
         self.latest.insert(me, self.own.clone());
+        Ok(())
+    }
+
+    /// If the disk has come back, marks its logs as lacking what its successor has promised. Only then is
+    /// its return saved, so that no crash can leave it in its place without the marks.
+    pub fn complete_comeback(
+        &self,
+        log: &mut Log,
+        saved: &mut BTreeMap<KernelId, SavedLog>,
+    ) -> Result<(), StartError> {
+        if self.successor.is_none() {
+            return Ok(());
+        }
+        let marks: Vec<_> = saved.iter_mut().filter_map(|(&id, it)| it.mark_damaged(id)).collect();
+        log.write(&marks).map_err(StartError::storage)?;
         Ok(self.save()?)
     }
 }

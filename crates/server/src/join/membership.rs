@@ -24,7 +24,7 @@ pub struct Membership {
     pub own: Incarnation,
     /// The latest start of each node that the disk knows of.
     pub latest: Latest,
-    /// What has taken this disk's place, if that keeps it from starting.
+    /// What has taken this disk's place, as far as it knew when it started.
     pub(super) successor: Option<Incarnation>,
     /// Holds all that.
     pub memo: Memo,

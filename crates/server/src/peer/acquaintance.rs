@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use crank_control::Profile;
 use crank_node::NodeId;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::handshake::Hello;
-use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed};
+use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed, within};
 use crate::control::Latest;
 use crate::join::knock::{self, Knock, Member, Reception};
 use crate::survey::SQUAD;
@@ -18,6 +19,8 @@ use crate::survey::SQUAD;
 const CALL_PAUSE: Duration = Duration::from_millis(500);
 /// Between rounds of questions about a peer whose rumours are unsettled.
 const RUMOUR_PAUSE: Duration = Duration::from_secs(2);
+/// This bounds how many calls on one seed are open at once.
+const CALL_LIMIT: Duration = Duration::from_secs(5);
 
 impl Peers {
     /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster
@@ -33,22 +36,27 @@ impl Peers {
             member: Some(member),
             clock_ms: 0,
         };
-        let call_on = async |seed: &str| {
+        let call = async |seed: &str| {
+            let knocked =
+                knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| false);
+            if let Ok(Reception::Noted(latest)) = within(CALL_LIMIT, knocked).await {
+                control.incarnations.learn(latest);
+            }
+        };
+        let call_on = async |seed| {
+            // A seed that has hung never answers, and its successor must be called all the same.
+            let mut calls = FuturesUnordered::new();
             loop {
                 let map = control.map();
                 let has_moved = map.node(me).is_some_and(|it| it.profile.peer != profile.peer);
                 // A seed is called about as often in a large cluster as in a small one.
                 let squads = if has_moved { 1 } else { map.nodes().count().div_ceil(SQUAD) };
-                sleep(CALL_PAUSE.mul_f64(squads as f64 * rand::random_range(0.5..1.0))).await;
+                let pause = CALL_PAUSE.mul_f64(squads as f64 * rand::random_range(0.5..1.0));
+                let answers = async { while calls.next().await.is_some() {} };
+                let _ = tokio::join!(sleep(pause), timeout(pause, answers));
                 let is_linked = |node| self.link(node, Channel::Urgent).is_open();
                 if has_moved || !control.incarnations.node_at(&map, seed).is_some_and(is_linked) {
-                    let knocked =
-                        knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| {
-                            false
-                        });
-                    if let Ok(Reception::Noted(latest)) = knocked.await {
-                        control.incarnations.learn(latest);
-                    }
+                    calls.push(call(seed));
                 }
             }
         };

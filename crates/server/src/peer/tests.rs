@@ -93,7 +93,8 @@ impl Member {
         listener: std::net::TcpListener,
         trust: Option<Arc<Trust>>,
     ) -> Self {
-        let settings = settings();
+        let seeds = map.nodes().take(1).map(|(_, first)| first.profile.peer.clone()).collect();
+        let settings = Settings { seeds, ..settings() };
         let (boot, placement) = (rand::random(), crate::control::placement(&map));
         let shard = crank_node::Shard::whole();
         let config = Config {
@@ -192,6 +193,31 @@ fn a_peer_that_dies_is_reported() {
     two.runtime.block_on(two.asks(3));
     drop(three);
     assert_eq!(two.lost.recv_timeout(PATIENCE), Ok(NodeId(3)));
+}
+
+#[test]
+fn a_seed_is_called_again_while_an_earlier_call_hangs() {
+    let listeners = [1, 2].map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let profiles = listeners.each_ref().map(|it| Profile {
+        peer: it.local_addr().unwrap().to_string(),
+        rules: 1,
+        ..Profile::default()
+    });
+    let (map, [seed, own]) = (Map::found(charter("test"), profiles.to_vec(), 1), listeners);
+    let member = Member::start(NodeId(2), map, own, None);
+    let peers = Arc::clone(&member.peers);
+    member.runtime.spawn(async move { peers.call_on_seeds(&profiles[1]).await });
+
+    // On a busy machine the earlier call may have been given up by the time that it is looked at.
+    let mut calls = seed.incoming().map(Result::unwrap);
+    let mut earlier = calls.next().unwrap();
+    let overlaps = calls.take(3).any(|later| {
+        earlier.set_nonblocking(true).unwrap();
+        let ended = std::io::Read::read_to_end(&mut earlier, &mut Vec::new());
+        earlier = later;
+        ended.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    });
+    assert!(overlaps);
 }
 
 /// Another machine, with an empty disk, as the same node.

@@ -1,0 +1,24 @@
+# A node that was starting itself again could abort instead
+
+Reproduction: the test below. It showed once while [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md) was being reproduced.
+
+## How it showed
+
+A disk that had been put back learned of its successor, and replaced its process. At that moment another thread panicked with
+"the compiler's threads cannot start".
+
+## Cause
+
+Linux refuses new threads to a process that is in the middle of `exec`, and any panic aborts a node. So the two raced.
+
+## Fix
+
+Once a node has decided to start again, a panic stops only its own thread.
+
+## Test
+
+`crash::a_panic_does_not_end_a_process_that_is_about_to_start_again`, which was seen to fail without the new hook. It does not force the race itself.
+
+## Cost
+
+None.
