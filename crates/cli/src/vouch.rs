@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Replica, ReplicaState};
 use crank_kernel::{Gap, Recovery};
+use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -19,6 +20,10 @@ const RISK: &str = "Any later batch that only lost or unreachable disks hold is 
     Requests in it were confirmed to clients and will be gone, and so will messages that it took in; \
     messages that it sent will stand. If a node or disk can still be brought back, do that instead. \
     A node that is left out now will halt when it returns, until its data folder is moved away.";
+
+const NO_MAJORITY: &str = "A vouch lapses within seconds unless it reaches most of the kernel's voters, \
+    and the nodes that it does not reach are too few to serve by themselves. See `crank status`. Bring \
+    those nodes back or, if they are gone for good, start empty ones at their addresses, and vouch again.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,21 +57,22 @@ impl Options {
         if !self.accept_loss {
             bail!("{risk}\n\nNothing was done. To go ahead, add --accept-loss.");
         }
-        for kernel in &kernels {
-            for replica in kernel.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable)
-            {
-                intervene(&self.remote, replica.node, kernel.id, "vouch").await?;
-            }
-        }
+        // A vouch lapses unless it reaches the others soon, so none may wait for a node that is slow.
+        let replicas = kernels.iter().flat_map(|kernel| {
+            let reached = kernel.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable);
+            reached.map(|replica| intervene(&self.remote, replica.node, kernel.id, "vouch"))
+        });
+        join_all(replicas).await.into_iter().try_for_each(|told| told.map(drop))?;
 
         self.wait_until_settled().await?;
-        let obstacles: String = self.describe().await?.iter().map(what_it_waits_for).collect();
+        let reopened = self.describe().await?;
+        let obstacles: String = reopened.iter().map(what_it_waits_for).collect();
         ensure!(obstacles.is_empty(), "{obstacles}");
         let (mut found, mut words) = (Vec::new(), format!("{risk}\n"));
         let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
-        for &Kernel { id, .. } in &kernels {
-            if let Some(control) = cluster.control.as_ref().filter(|control| control.id == id) {
-                ensure!(control.leader.is_some(), "kernel {id} has not reopened yet");
+        for &Kernel { id, leader, .. } in &reopened {
+            ensure!(leader.is_some(), "kernel {id} has not reopened yet. {NO_MAJORITY}");
+            if cluster.control.as_ref().is_some_and(|control| control.id == id) {
                 words += "\nThe control plane goes on from the newest map that any node has.\n";
                 continue;
             }

@@ -9,7 +9,9 @@ use crate::roll_call::RollCall;
 use crate::{ActorId, BatchIndex, Code, KernelId, Problem, Time};
 
 /// The stretch of a kernel's life between two reopenings. The first is 0.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Era(pub u32);
 
 /// What one reopening found.

@@ -11,13 +11,26 @@ use serde::{Deserialize, Serialize};
 use crate::{Members, NodeId};
 
 /// Where one kernel's replicas are wanted.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wanted {
     /// Rises with every change. At 0, and only then, the members found the group if their disks are all
     /// blank. So it must stay at 0 until the group has run, and should leave 0 as soon as it has.
     pub epoch: u64,
     /// In order of preference as leader, each once. None if the kernel's place is not known.
     pub members: Vec<NodeId>,
+    /// Those of them that may not vote yet.
+    pub joining: Vec<NodeId>,
+    /// Others, which may still vote.
+    pub leaving: Vec<NodeId>,
+}
+
+impl Wanted {
+    /// Whether the other nodes could be a majority of the voters, which are those that stay and any that join or leave.
+    pub(crate) fn may_serve_without(&self, is_here: impl Fn(NodeId) -> bool) -> bool {
+        let staying = self.members.iter().filter(|node| !self.joining.contains(node));
+        let others = self.members.iter().chain(&self.leaving).filter(|&&node| !is_here(node));
+        others.count() > staying.filter(|&&node| is_here(node)).count()
+    }
 }
 
 /// What is wanted for every kernel.
@@ -47,7 +60,7 @@ impl Placement {
             let idlest = (0..replicas).min_by_key(|&seat| leads.get(&members[seat]));
             members.rotate_left(idlest.unwrap_or(0));
             *leads.entry(members[0]).or_default() += 1;
-            Wanted { epoch: 0, members }
+            Wanted { members, ..Wanted::default() }
         });
         Self { groups: groups.collect() }
     }

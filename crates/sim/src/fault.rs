@@ -88,6 +88,8 @@ pub enum Fault {
     Oversized,
     /// A bit flips in a replica's memory of a batch or of its hash, before or after the batch has run.
     Flip,
+    /// An operator vouches for a kernel that needs no vouch, and reaches only one of its replicas.
+    StrayVouch,
 }
 
 /// A set of kinds of fault.
@@ -114,12 +116,6 @@ impl Fault {
             Self::PausedVat => 0.75,
             _ => share,
         };
-        let mut faults: Faults =
-            Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect();
-        // No majority is wiped once a kernel has moved.
-        if faults.contains(&Self::MajorityWipe) {
-            faults.remove(&Self::Move);
-        }
-        faults
+        Self::all().into_iter().filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crank_kernel::Hash;
-use crank_node::{Intervention, Reply};
+use crank_node::Reply;
 
 use crate::clients::Clients;
 use crate::failure::catch;
@@ -177,10 +177,12 @@ impl Run {
         self.clients.deploy(&self.world, 0);
         self.pass(Duration::from_secs(6), |_| false);
         for (&kernel, &since) in &self.nemesis.shut {
+            let Some(since) = since else { continue };
             let cut = self.world.judge.last_cut(kernel);
             assert!(cut <= since, "kernel {kernel} lost most of its disks, yet went on at {cut:?}");
-            let statuses = self.world.statuses(kernel);
-            let mut reasons = statuses.iter().filter_map(|(_, status)| status.reason.as_ref());
+            let nodes = self.world.shape.node_ids();
+            let statuses: Vec<_> = nodes.filter_map(|id| self.world.status(id, kernel)).collect();
+            let mut reasons = statuses.iter().filter_map(|status| status.reason.as_ref());
             assert!(reasons.any(|reason| reason.contains("shut")), "no reason in {statuses:?}");
             self.world.probes.reach(Probe::KernelStayedShut);
         }
@@ -191,10 +193,12 @@ impl Run {
     fn reopen(&mut self, span: Duration) {
         self.world.judge.adjourned = true;
         self.clients.abandon();
-        for &kernel in self.nemesis.shut.keys() {
-            for node in self.world.shape.placement.group(kernel).to_vec() {
-                self.world.intervene(node, kernel, Intervention::Vouch);
-            }
+        self.world.judge.replicas.may_be_left_out = self.world.has_moved();
+        self.nemesis.vouch(&mut self.world);
+        // A vouch does not outlast a restart, so the operator may have to give it again.
+        if self.rage_again(span / 2) {
+            self.pass(Duration::from_secs(5), |_| false);
+            self.nemesis.vouch(&mut self.world);
         }
         self.clients.deploy(&self.world, 0);
         let has_reopened = |run: &Self| run.clients.are_done() && run.world.agrees();
@@ -212,7 +216,9 @@ impl Run {
         self.clients.set_up(&self.world);
         self.clients.plan(&self.world, self.chance.scale(24..=200), span);
         self.clients.operator.plan(&self.world, span);
-        self.pass(span, |_| false);
+        if !self.rage_again(span) {
+            self.pass(span, |_| false);
+        }
         self.clients.operator.restore(&self.world);
         self.demand("work after it was reopened", |run| run.clients.are_done());
         self.demand("come to rest after it was reopened", |run| {
@@ -237,10 +243,24 @@ impl Run {
         self.clients.checked.take()
     }
 
+    /// In half of all cases lets another storm run its course, after a vouch. True if it has.
+    fn rage_again(&mut self, span: Duration) -> bool {
+        let rages = self.chance.one_in(2);
+        if rages {
+            self.world.judge.replicas.may_be_left_out = true;
+            self.world.probes.reach(Probe::StormAfterVouch);
+            self.nemesis.rage(&mut self.world);
+            self.pass(span, |_| false);
+            self.nemesis.relent(&mut self.world);
+        }
+        rages
+    }
+
     /// The checks that need a cluster at rest.
     fn conclude(&self, replays: &[Replay]) {
         if self.nemesis.shut.is_empty() {
             self.world.assert_histories(replays);
+            self.world.assert_none_reopened();
             replays.iter().for_each(Replay::assert_finished);
             assert_one_version(replays);
             self.clients.check(&self.world, replays);

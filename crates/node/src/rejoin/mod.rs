@@ -11,7 +11,8 @@
 //! 3. Until its log reaches the floor it stores entries as usual, but helps elect no log that is
 //!    behind the floor, its own included. After that it is an ordinary Raft replica, and silent.
 //!
-//! `verdict.rs` says which answers are enough. `roster.rs` makes sure that a promise of an earlier
+//! `verdict.rs` says which answers are enough, and `vouch.rs` which are once an operator has accepted a loss.
+//! `roster.rs` makes sure that a promise of an earlier
 //! boot, still in flight or in a leader's tally, is not counted after the witnesses have spoken.
 //! `docs/recovery.md` has the argument, the cost and the limits, and `model/` checks
 //! this very code.
@@ -29,21 +30,25 @@
 #[cfg(test)]
 mod model;
 mod roster;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod verdict;
+mod vouch;
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::sync::Arc;
 
+use crank_kernel::Era;
 use serde::{Deserialize, Serialize};
 
-use crate::{Members, NodeId, Position};
+use crate::{Members, NodeId, Position, Wanted};
 use roster::Roster;
 pub use roster::{Boot, Greeting, Stamp};
+pub use standing::Standing;
 use verdict::Verdict;
 pub use verdict::{Disk, Log, Loss, Testimony, Tip};
+use vouch::{Trust, Vouch};
 
 /// How many ticks peers get to answer before a replica settles for fewer than all of them. One
 /// that is merely the slowest would otherwise be suspected, and have to be introduced again.
@@ -55,7 +60,7 @@ const VOUCHED_PATIENCE_TICKS: u8 = 20;
 
 /// One replica's side of the protocol, from one start to the next.
 ///
-/// Invariant: `floor` is set once, and afterwards only falls.
+/// Invariant: `floor` is set once, and afterwards only falls, unless an operator vouches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Rejoin {
     roster: Roster,
@@ -76,7 +81,9 @@ pub struct Rejoin {
     /// Why the last full round of answers left it shut, if it did.
     loss: Option<Loss>,
     patience_ticks: u8,
-    vouched: bool,
+    /// What it tells its peers of an operator's word, and that word until it has acted on it.
+    vouched: Option<Era>,
+    vouch: Option<Vouch>,
     /// Bounded by the caller, who empties it after every call.
     directives: VecDeque<Directive>,
 }
@@ -105,35 +112,14 @@ pub enum Directive {
         /// No lower than the replica's own term.
         term: u64,
     },
+    /// Only after [`Rejoin::vouch`]: no log is left, and these begin the group again.
+    Found(Arc<Members>),
     /// Only after [`Rejoin::vouch`]: drop the log and go on from this position, as a follower in its
     /// term that has already voted. Some member holds a checkpoint of that batch.
     Resume(Tip),
     /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
     /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
     MarkWhole,
-}
-
-/// Where a replica stands. It prints as a sentence for the operator.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// It abstains until it has heard from enough peers.
-    Waiting {
-        /// Those that have not answered.
-        unheard: Vec<NodeId>,
-    },
-    /// Its disk is blank, and so far so is every other. Either the members have yet to find it, or all is lost.
-    Unclaimed,
-    /// Too much is lost. Only [`Rejoin::vouch`] helps.
-    Shut(Loss),
-    /// It takes part, but its log may lack entries that it once acknowledged.
-    Behind {
-        /// Where its log must get to.
-        floor: Position,
-    },
-    /// Its log has reached the floor, but may not all be synced.
-    Saving,
-    /// It is an ordinary Raft replica.
-    CaughtUp,
 }
 
 impl Rejoin {
@@ -150,7 +136,8 @@ impl Rejoin {
             sought: Position::default(),
             loss: None,
             patience_ticks: PATIENCE_TICKS,
-            vouched: false,
+            vouched: None,
+            vouch: None,
             directives: VecDeque::new(),
         }
     }
@@ -197,6 +184,7 @@ impl Rejoin {
     pub fn tick(&mut self, log: &Log) {
         self.turn_to_members(log);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
+        self.vouch.iter_mut().for_each(Vouch::tick);
         self.judge(log);
         if !self.has_reached_floor() {
             self.roster.ask_all();
@@ -206,13 +194,19 @@ impl Rejoin {
     /// The operator's word that the replicas that can be reached hold all that is worth keeping.
     /// After a last round of questions this one joins, with the furthest of their logs as its floor,
     /// or resumes from the furthest of their checkpoints if that is further.
-    /// It must be given to each replica that has not caught up, and it does not outlast a restart.
-    pub fn vouch(&mut self) {
+    /// It does so in a term of `era` or later, and only if a majority of the voters are vouched for.
+    pub fn vouch(&mut self, era: Era, wanted: &Wanted) {
+        self.vouched = Some(era);
         if !self.has_reached_floor() {
-            self.vouched = true;
+            self.vouch = Some(Vouch::new(wanted.clone()));
             // Answers from peers that have gone since would set a floor that nobody can reach.
             self.ask_afresh();
         }
+    }
+
+    /// The group has a leader, so whatever an operator has said of it is over.
+    pub fn led(&mut self) {
+        (self.vouched, self.vouch) = (None, None);
     }
 
     /// The mark that [`Directive::MarkWhole`] asked for is synced. Only now do peers hear of it.
@@ -234,7 +228,9 @@ impl Rejoin {
     pub fn poll_hello(&mut self, log: &Log) -> Option<(NodeId, Hello)> {
         assert!(self.directives.is_empty(), "directives come first, as they change the testimony");
         let (to, greeting) = self.roster.poll_greeting()?;
-        let summons = log.members.contains(to) || self.latest.contains(to);
+        let summons = log.members.contains(to)
+            || self.latest.contains(to)
+            || self.vouch.iter().flat_map(Vouch::holders).any(|holder| holder == to);
         Some((to, Hello { greeting, testimony: self.testimony(log), summons }))
     }
 
@@ -299,7 +295,8 @@ impl Rejoin {
 
     fn turn_to_members(&mut self, log: &Log) {
         let hints = if self.has_reached_floor() { &[] } else { &self.hints[..] };
-        self.roster.turn_to(log.members.all().chain(self.latest.all()).chain(hints.to_vec()));
+        let hints = hints.iter().copied().chain(self.vouch.iter().flat_map(Vouch::holders));
+        self.roster.turn_to(log.members.all().chain(self.latest.all()).chain(hints));
     }
 
     fn testimony(&self, log: &Log) -> Testimony {
@@ -308,12 +305,14 @@ impl Rejoin {
             log: Log { committed, ..log.clone() },
             disk: self.disk,
             floor: self.floor.clone(),
+            vouched: self.vouched,
         }
     }
 
     /// Voids every answer so far, and any that is on its way.
     fn ask_afresh(&mut self) {
-        self.patience_ticks = if self.vouched { VOUCHED_PATIENCE_TICKS } else { PATIENCE_TICKS };
+        self.patience_ticks =
+            if self.vouch.is_some() { VOUCHED_PATIENCE_TICKS } else { PATIENCE_TICKS };
         let renewed = self.roster.renew_all();
         self.forget(renewed);
     }
@@ -337,22 +336,20 @@ impl Rejoin {
         self.turn_to_members(log);
 
         // A learner that is no longer wanted may still hold the last copy of something.
-        let learners = self.latest.learners().filter(|_| self.vouched);
-        let awaited: Vec<_> = learners.chain(self.hints.iter().copied()).collect();
-        let has_heard_all = self.unheard(&awaited).is_empty();
-        let verdict = if !has_heard_all && self.patience_ticks > 0 {
-            Verdict::Wait
-        } else if self.vouched {
-            verdict::on_trust(&heard)
-        } else if self.latest.is_known() {
-            verdict::on_evidence(&heard)
-        } else {
-            verdict::on_silence(&heard, &self.hints)
+        let sources = self.vouch.iter().flat_map(|it| it.holders().chain(self.latest.learners()));
+        let awaited: Vec<_> = sources.chain(self.hints.iter().copied()).collect();
+        let is_patient = !self.unheard(&awaited).is_empty() && self.patience_ticks > 0;
+        let verdict = match self.vouch.as_mut().map(|vouch| vouch.weigh(&heard)) {
+            _ if is_patient => Verdict::Wait,
+            Some(Trust::Given(verdict)) => self.reopen(verdict),
+            trust => {
+                self.vouch.take_if(|it| it.is_overdue() && !matches!(trust, Some(Trust::Loading)));
+                match self.latest.is_known() {
+                    true => verdict::on_evidence(&heard),
+                    false => verdict::on_silence(&heard, &self.hints),
+                }
+            }
         };
-        if self.vouched && matches!(verdict, Verdict::Join { .. } | Verdict::Resume { .. }) {
-            // The operator's word holds for those who can be reached now, not after some later cut.
-            (self.vouched, self.committed) = (false, Position::default());
-        }
         self.loss = None;
         match verdict {
             Verdict::Wait => {}
@@ -377,6 +374,18 @@ impl Rejoin {
         }
     }
 
+    /// The operator's word holds for those who can be reached now, not after some later cut.
+    fn reopen(&mut self, verdict: Verdict) -> Verdict {
+        // It joins anew, so that it too moves to the new era.
+        (self.vouch, self.floor, self.committed) = Default::default();
+        if let Verdict::Join { floor, .. } = &verdict
+            && floor.last == Position::default()
+        {
+            self.directives.push_back(Directive::Found(Arc::clone(&floor.members)));
+        }
+        verdict
+    }
+
     fn join(&mut self, term: u64, floor: Tip) {
         if !self.has_joined() {
             self.directives.push_back(Directive::Join { term });
@@ -390,7 +399,7 @@ impl Rejoin {
     fn finish(&mut self) {
         self.floor = Some(Tip::default());
         (self.committed, self.sought, self.latest) = Default::default();
-        self.loss = None;
+        (self.loss, self.vouch) = (None, None);
         self.roster.drop_testimonies();
         // Even a disk that bears the mark is marked again, to learn when its entries are synced.
         self.mark_whole();
@@ -399,34 +408,5 @@ impl Rejoin {
     fn mark_whole(&mut self) {
         self.marking = true;
         self.directives.push_back(Directive::MarkWhole);
-    }
-}
-
-impl fmt::Display for Standing {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Waiting { unheard } if unheard.is_empty() => {
-                write!(formatter, "abstains until every member of the new group is ready")
-            }
-            Self::Waiting { unheard } => write!(
-                formatter,
-                "abstains, as its disk may be old: has not heard from {}",
-                verdict::name_nodes(unheard)
-            ),
-            Self::Unclaimed => {
-                write!(
-                    formatter,
-                    "is blank, and has not heard from any replica that knows the group"
-                )
-            }
-            Self::Shut(loss) => write!(formatter, "shut: {loss}"),
-            Self::Behind { floor } => {
-                write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)
-            }
-            Self::Saving => {
-                write!(formatter, "waiting for its disk to save what it has caught up on")
-            }
-            Self::CaughtUp => write!(formatter, "caught up"),
-        }
     }
 }

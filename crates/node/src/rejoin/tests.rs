@@ -70,6 +70,13 @@ impl Group {
         count
     }
 
+    fn vouch(&mut self, places: std::ops::Range<usize>) {
+        for member in &mut self.members[places] {
+            let members = member.log.members.voters.clone();
+            member.rejoin.vouch(Era(1), &Wanted { members, ..Wanted::default() });
+        }
+    }
+
     fn standing(&self, place: usize) -> String {
         self.members[place].rejoin.standing().to_string()
     }
@@ -149,7 +156,7 @@ fn an_operator_vouches_when_a_witness_is_gone_for_good() {
     group.tick(100);
     assert!(!group.members[2].rejoin.has_joined());
 
-    group.members[2].rejoin.vouch();
+    group.vouch(1..3);
     group.tick(VOUCHED_PATIENCE_TICKS);
     assert_eq!(group.standing(2), "catching up to batch 7 of term 1");
 }
@@ -162,7 +169,7 @@ fn a_lost_majority_stays_shut_until_vouched_for_and_then_defers_to_the_survivor(
                   may be lost";
     assert!((0..3).all(|place| group.standing(place) == reason));
 
-    group.members.iter_mut().for_each(|member| member.rejoin.vouch());
+    group.vouch(0..3);
     group.tick(1);
     assert_eq!(group.standing(0), "caught up");
     assert_eq!(group.standing(1), "catching up to batch 7 of term 1");
@@ -179,17 +186,17 @@ fn a_group_whose_logs_are_lost_resumes_from_its_furthest_checkpoint() {
     let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Damaged, 0), (Disk::Damaged, 0)]);
     group.members[1].log.checkpoint = Some(BatchIndex(10));
     group.members[2].log.checkpoint = None;
-    group.members.iter_mut().for_each(|member| member.rejoin.vouch());
+    group.vouch(0..3);
     group.tick(100);
     assert!(group.standing(0).starts_with("shut"), "a checkpoint is still being loaded");
 
     group.members[2].log.checkpoint = Some(BatchIndex(20));
     group.tick(2);
-    let start = at(20);
+    let (start, term) = (at(20), crate::id::first_term_of(Era(1)) + 1);
     assert!(group.members.iter().any(|member| member.log.last == start));
     for Member { rejoin, log, directives, .. } in &group.members {
         // The position keeps the old logs' term, but whoever takes it up must leave that term.
-        assert_eq!(directives.contains(&Directive::Join { term: 2 }), log.last == start);
+        assert_eq!(directives.contains(&Directive::Join { term }), log.last == start);
         assert!(rejoin.may_vote_for(start));
         assert!(log.last == start || !rejoin.may_vote_for(at(19)));
     }
@@ -230,8 +237,8 @@ fn after_a_vouch_what_only_a_learner_holds_is_kept() {
     for member in &mut group.members {
         member.log.members = Arc::new(members.clone());
         member.rejoin.hint(&voters);
-        member.rejoin.vouch();
     }
+    group.vouch(0..4);
     group.members[3].is_up = false;
     group.tick(VOUCHED_PATIENCE_TICKS / 2);
     group.members[3].is_up = true;
@@ -310,4 +317,28 @@ fn a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped() {
     (group.members[1].is_up, group.members[2].is_up) = (true, false);
     group.tick(5);
     assert!(group.standing(0).ends_with("has not heard from node 3"), "{}", group.standing(0));
+}
+
+#[test]
+fn a_vouch_that_reaches_only_a_minority_lapses() {
+    let mut group = Group::running(&[7, 7, 7]);
+    group.members[0].is_up = false;
+    group.restart(2, Disk::Whole, 5);
+    group.vouch(2..3);
+    group.tick(vouch::LAPSE_TICKS + 1);
+    group.vouch(1..2);
+    group.tick(100);
+    assert!(!group.members[2].rejoin.has_joined());
+}
+
+#[test]
+fn a_vouch_that_waits_for_a_checkpoint_does_not_go_on_without_its_replica() {
+    let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Blank, 0), (Disk::Blank, 0)]);
+    group.members[0].log.checkpoint = None;
+    group.vouch(0..3);
+    group.tick(100);
+    group.members[0].is_up = false;
+    (1..3).for_each(|place| group.members[place].rejoin.doubt(node(0)));
+    group.tick(100);
+    assert!(group.members[1..].iter().all(|member| !member.rejoin.has_joined()));
 }

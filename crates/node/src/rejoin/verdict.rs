@@ -15,7 +15,7 @@
 
 use std::sync::Arc;
 
-use crank_kernel::BatchIndex;
+use crank_kernel::{BatchIndex, Era};
 use serde::{Deserialize, Serialize};
 
 use crate::{Members, NodeId, Position};
@@ -66,6 +66,8 @@ pub struct Testimony {
     pub disk: Disk,
     /// Its floor, if it has joined.
     pub floor: Option<Tip>,
+    /// The era that it would begin, if an operator has vouched for it and it has had no leader since.
+    pub vouched: Option<Era>,
 }
 
 /// Evidence that more than a minority of a group's disks have gone bad.
@@ -165,27 +167,6 @@ pub(super) fn on_silence(heard: &Heard, wanted: &[NodeId]) -> Verdict {
     Verdict::Shut(Loss::Disks { nodes: lost(heard, wanted), survives: Position::default() })
 }
 
-/// The verdict once an operator has written off whatever these witnesses do not hold. Learners count
-/// here, since one may have the last copy of what the voters committed.
-pub(super) fn on_trust(heard: &Heard) -> Verdict {
-    let members = furthest_tip(heard, Testimony::tip).members;
-    let sources = || heard.iter().filter(|&&(node, _)| members.contains(node));
-    let checkpoints = sources().map(|(_, witness)| witness.log.checkpoint);
-    let Some(index) = checkpoints.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())
-    else {
-        return on_evidence(heard);
-    };
-    let floor = furthest_tip(sources(), Testimony::tip);
-    let last = floor.last;
-    if index > last.index {
-        // The batch's own term went with the logs. No log reaches it, so the last that is left will do:
-        // every member picks the same, and it is of the era that is ending.
-        let start = Tip { last: Position { term: last.term.max(1), index }, members };
-        return Verdict::Resume { term: highest_term(heard) + 1, start };
-    }
-    Verdict::Join { term: highest_term(heard), floor }
-}
-
 /// Only voters set a floor. What a learner alone holds was not committed, and it may never be back.
 fn by_logs(heard: &Heard, members: &Members) -> Verdict {
     let floor = furthest_tip(voters(heard, members), Testimony::tip);
@@ -240,7 +221,7 @@ pub(super) fn furthest_tip<'a>(
     tips.max_by_key(|tip| (tip.last, tip.members.is_known(), tip.members.epoch)).unwrap_or_default()
 }
 
-fn highest_term(heard: &Heard) -> u64 {
+pub(super) fn highest_term(heard: &Heard) -> u64 {
     let terms = heard.iter().map(|(_, witness)| witness.log.term.max(witness.log.last.term));
     terms.max().unwrap_or_default()
 }

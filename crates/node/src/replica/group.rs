@@ -1,5 +1,7 @@
 //! A replica among its peers: what it lets Raft hear, when it campaigns, and what it saves and sends.
 
+use crank_kernel::BatchIndex;
+
 use super::Replica;
 use super::clock::Comparison;
 use crate::consensus::{Ballot, RaftMessage, Verb};
@@ -36,7 +38,7 @@ impl Replica {
 
     pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
         self.heed_summons(cx, hello);
-        if self.is_retired() {
+        if self.is_retired() || self.is_left_out() {
             self.rejoin.answer(from, hello);
         } else {
             self.rejoin.handle(from, hello, &self.log_summary());
@@ -113,6 +115,9 @@ impl Replica {
             return cx.remark(self.id, Remark::Implausible(from));
         }
         if message.is_from_leader() {
+            if self.drop_hollow_log_before(cx, message.term) {
+                return;
+            }
             self.note_checked_era(message.term);
         }
         if self.consensus.is_disowned_by(&message, self.label.checked_era) {
@@ -148,6 +153,7 @@ impl Replica {
             self.take_office(cx);
         } else if from_leader && self.consensus.leader() == Some(from) {
             self.office.heard(cx, from);
+            self.rejoin.led();
             self.owes_testimony |= leader != Some(from) || before.term != after.term;
         } else if after.vote.is_some() && (after.term, after.vote) != (before.term, before.vote) {
             // A vote was cast, for a peer or for ourselves: give that election time to end.
@@ -199,6 +205,10 @@ impl Replica {
 
     pub(super) fn log_summary(&self) -> rejoin::Log {
         let consensus = &self.consensus;
+        if self.is_left_out() {
+            let (term, checkpoint) = (consensus.term(), Some(BatchIndex(0)));
+            return rejoin::Log { term, checkpoint, ..rejoin::Log::default() };
+        }
         rejoin::Log {
             term: consensus.term(),
             last: consensus.last(),
@@ -226,6 +236,10 @@ impl Replica {
                     let is_alone = self.members.is_quorum(|node| node == cx.config.me);
                     self.consensus.abstain_through(term + u64::from(is_alone));
                     self.office.vacant(cx);
+                }
+                Directive::Found(members) => {
+                    self.consensus.found(members);
+                    self.follow_members(cx);
                 }
                 Directive::Resume(start) => {
                     self.consensus.abstain_through(start.last.term);

@@ -31,7 +31,7 @@ impl Replica {
     }
 
     /// Takes the wanted members for the group's first, if it knows of none.
-    pub(super) fn presume_founders(&mut self, cx: &mut Context) {
+    fn presume_founders(&mut self, cx: &mut Context) {
         let wanted = cx.config.placement.group(self.id);
         if !self.members.is_known() && wanted.contains(&cx.config.me) {
             self.consensus.found(Arc::new(Members::founders(wanted)));

@@ -209,7 +209,7 @@ impl Replica {
 
     /// Called once a heartbeat.
     pub fn tick(&mut self, cx: &mut Context) {
-        if self.is_retired() {
+        if self.is_retired() || self.is_left_out() {
             return;
         }
         self.ask_if_needed(cx);

@@ -18,7 +18,6 @@ use super::group::Mark;
 use crate::archive::Order;
 use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
-use crate::id::era_of;
 use crate::message::{Body, Dismissal};
 use crate::rejoin::{Boot, Disk, Hello, Rejoin};
 use crate::{NodeId, Position, Remark};
@@ -64,8 +63,7 @@ impl Replica {
         }
         let Dismissal { as_of, start, members, .. } = dismissal;
         // The group was reopened since, so this disk may hold the only copy of what it gave up.
-        let era = era_of(last.term).max(self.label.checked_era);
-        if last.index > BatchIndex(0) && era < era_of(as_of.term) {
+        if self.is_of_era_before(as_of.term) && !self.is_hollow(cx) {
             return self.leave_out(cx);
         }
         cx.remark(self.id, Remark::Retired);

@@ -1,7 +1,7 @@
 //! What an operator's vouching does to a replica, and what it does to one that was left out.
 //!
 //! Vouching may give up committed batches, so afterwards there may be two pasts. To tell them apart it
-//! moves the group into a new *era*, which is the high part of the Raft term. Whoever leads in an era
+//! moves each replica that joins on its strength into a new *era*, the high part of the Raft term. Whoever leads in an era
 //! that its kernel has not heard of logs a `Reopen` before anything else, so no crash can lose that duty.
 
 use std::sync::Arc;
@@ -14,23 +14,19 @@ use super::group::Mark;
 use crate::Remark;
 use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
-use crate::id::{era_of, first_term_of};
+use crate::id::era_of;
 use crate::rejoin::{Boot, Disk, Rejoin};
 
 impl Replica {
     pub(super) fn vouch(&mut self, cx: &mut Context) {
-        if self.is_left_out() {
-            return;
-        }
+        let wanted = cx.config.placement.wanted(self.id).filter(|_| !self.is_left_out());
+        let Some(wanted) = wanted else { return };
         // The clock makes it later than an era that only lost disks knew of.
         let known = era_of(self.consensus.term()).max(self.kernel_era());
         let seconds = u32::try_from(cx.now.wall.0 / 1000).unwrap_or(0);
         let era = Era(seconds.max(known.0.saturating_add(1)));
+        self.rejoin.vouch(era, wanted);
         self.resign(cx);
-        self.presume_founders(cx);
-        self.consensus.abstain_through(first_term_of(era));
-        self.office.vacant(cx);
-        self.rejoin.vouch();
         self.vouched_at = Some(self.consensus.last());
         cx.remark(self.id, Remark::Vouched);
     }
@@ -41,10 +37,37 @@ impl Replica {
     /// holds no batch, and only keeps the group from using the checkpoints that are left. So the replica
     /// goes on as one that has lost its log.
     pub(super) fn drop_empty_log_if_vouched(&mut self, cx: &mut Context) {
-        let (me, last) = (cx.config.me, self.consensus.last());
-        if !self.loading || self.vouched_at != Some(last) || last.index > self.consensus.base() {
-            return;
+        let last = self.consensus.last();
+        if self.loading && self.vouched_at == Some(last) && last.index == self.consensus.base() {
+            self.drop_log(cx);
+            self.vouch(cx);
         }
+    }
+
+    /// Drops a log that only records where the replica left its group, if the group has been reopened since.
+    /// That record may be of a past that was given up, but it holds no batch, so nothing need be kept.
+    pub(super) fn drop_hollow_log_before(&mut self, cx: &mut Context, term: u64) -> bool {
+        let is_outdated = self.is_hollow(cx) && self.is_of_era_before(term);
+        if is_outdated {
+            self.drop_log(cx);
+        }
+        is_outdated
+    }
+
+    pub(super) fn is_hollow(&self, cx: &Context) -> bool {
+        self.consensus.last().index == self.consensus.base()
+            && self.members.is_known()
+            && !self.members.contains(cx.config.me)
+    }
+
+    /// Whether it has a log that may hold what was given up before this term.
+    pub(super) fn is_of_era_before(&self, term: u64) -> bool {
+        let last = self.consensus.last();
+        last.index > BatchIndex(0) && era_of(last.term).max(self.label.checked_era) < era_of(term)
+    }
+
+    fn drop_log(&mut self, cx: &mut Context) {
+        let me = cx.config.me;
         self.drop_kernel(cx);
         let memory = Memory { term: self.consensus.term(), vote: Some(me), ..Memory::default() };
         self.consensus = Consensus::new(me, Arc::clone(&self.members), memory, Vec::new());
@@ -54,7 +77,6 @@ impl Replica {
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Damaged);
         (self.archived, self.leader_released, self.loading) = (BatchIndex(0), None, false);
         self.placed(cx);
-        self.rejoin.vouch();
     }
 
     /// Whether its kernel takes no packets yet, since its streams may not be what its peers remember.
@@ -110,6 +132,9 @@ impl Replica {
                       given up; stop the node, move its data folder away and start it again";
         self.halt(cx, reason.to_owned(), None);
         self.label.halt.iter_mut().for_each(|halt| halt.left_out = true);
+        // From now on it is a witness with nothing to say, like a disk that is lost.
+        (self.label.disk, self.mark) = (Disk::Damaged, Mark::Settled);
+        self.rejoin = Rejoin::new(cx.config.me, Boot(cx.random.next_u64()), Disk::Damaged);
     }
 
     fn kernel_era(&self) -> Era {

@@ -14,7 +14,7 @@ mod rounds;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::{Delta, Fact, Map, Version};
+use crank_control::{Delta, Fact, Group, Map, Version};
 use crank_kernel::{Answer, Code, Command, KernelId, Problem, Query, Revision};
 use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
 use crank_storage::Memo;
@@ -300,8 +300,8 @@ pub fn placement(map: &Map) -> Placement {
 }
 
 fn wanted(map: &Map, kernel: KernelId) -> Wanted {
-    let members = map.group(kernel).map(|group| group.wanted.clone()).unwrap_or_default();
-    Wanted { epoch: map.epoch(kernel), members }
+    let Group { wanted, joining, leaving, .. } = map.group(kernel).cloned().unwrap_or_default();
+    Wanted { epoch: map.epoch(kernel), members: wanted, joining, leaving }
 }
 
 fn unavailable(why: impl std::fmt::Display) -> Problem {

@@ -126,6 +126,12 @@ impl Ledger {
         &self.named
     }
 
+    /// The last group that the cluster is held to, and those that were named after it.
+    pub fn possible(&self) -> impl Iterator<Item = &Members> {
+        let pinned = self.pinned.last().map_or(&self.named[0], |last| &last.members);
+        self.named.iter().skip_while(move |&it| it != pinned).map(Arc::as_ref)
+    }
+
     /// The last to have been named.
     pub fn latest(&self) -> &Arc<Members> {
         self.named.last().expect("there are founders")

@@ -149,10 +149,18 @@ impl Judge {
         self.dockets[&kernel].ledger.latest()
     }
 
+    /// Those, and all others that may be its members now.
+    pub fn possible_members(&self, kernel: KernelId) -> impl Iterator<Item = &Members> {
+        self.dockets[&kernel].ledger.possible()
+    }
+
     /// A replica is about to delete its data. A group without it must hold all that it ever has, and all
     /// that came before that group.
     pub fn retired(&mut self, node: NodeId, kernel: KernelId) {
         self.replicas.may_unhalt(node, kernel);
+        if self.adjourned {
+            return;
+        }
         let docket = self.docket(kernel);
         let held = docket.histories.get(&node).copied().unwrap_or_default();
         let has_taken_over =

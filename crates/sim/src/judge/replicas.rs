@@ -19,6 +19,8 @@ pub(crate) struct Replicas {
     /// Those that have said that they are halted, with the boot in which they did.
     halted: BTreeMap<Replica, u64>,
     reached: BTreeMap<Replica, (BatchIndex, Hash)>,
+    /// A kernel has been reopened, and moves or further faults may keep a replica from taking part in that.
+    pub may_be_left_out: bool,
 }
 
 impl Replicas {
@@ -41,7 +43,7 @@ impl Replicas {
         if status.state == ReplicaState::Halted {
             let reason = status.reason.as_ref().expect("a halted replica says why");
             assert!(
-                self.drilled.contains(&replica),
+                self.drilled.contains(&replica) || (status.left_out && self.may_be_left_out),
                 "promise 2: kernel {kernel} halts on n{node}, which nobody made diverge: {reason}"
             );
             // An order to repair may be waiting in its inbox, or its archive may be about to find that

@@ -5,6 +5,7 @@
 
 mod disks;
 mod moves;
+mod reopening;
 mod siege;
 mod wounds;
 
@@ -54,8 +55,9 @@ pub(crate) struct Nemesis {
     gone: BTreeMap<NodeId, bool>,
     /// The one node whose wall clock may jump.
     bad_clock: NodeId,
-    /// The kernels that have lost more than a minority of their disks, and when.
-    pub shut: BTreeMap<KernelId, Duration>,
+    /// The kernels that have lost more than a minority of their disks, and when. There is no time if a
+    /// change of members was under way, whose outcome decides whether they have.
+    pub shut: BTreeMap<KernelId, Option<Duration>>,
     /// What has struck, and when.
     pub strikes: Vec<(Duration, Fault)>,
 }
@@ -211,7 +213,10 @@ impl Nemesis {
             for status in world.machines[&node].statuses() {
                 let delay = if self.raging { 30 } else { 3 };
                 if status.state == ReplicaState::Halted && self.chance.one_in(delay) {
-                    world.intervene(node, status.kernel, Intervention::Repair);
+                    match status.left_out {
+                        true => self.clear_away(world, status.kernel, node),
+                        false => world.intervene(node, status.kernel, Intervention::Repair),
+                    }
                 }
             }
         }
@@ -316,7 +321,7 @@ impl Nemesis {
                 self.spoil_disk(world, fault, node)
             }
             Fault::Rot => self.rot(world, kernel, group[0]),
-            Fault::MajorityWipe => self.wipe_majority(world, kernel, &group),
+            Fault::MajorityWipe => self.wipe_majority(world, kernel),
             Fault::SlowDisk | Fault::SlowRuns | Fault::SlowArchive => {
                 let slow = self.chance.time(ms(20), world.shape.timing.election * 2);
                 world.tell(format_args!("n{node} suffers {fault}: {slow:?}"));
@@ -360,7 +365,11 @@ impl Nemesis {
                 let flip = Flip { back, in_hash, bit: self.chance.scale(1..=100_000) as u32 };
                 world.intervene(node, kernel, Intervention::Flip(flip));
             }
-            Fault::ClockJump | Fault::Diverge => {}
+            // It is always the same node, which is never a majority.
+            Fault::StrayVouch if world.least_replicas() >= 3 && self.shut.is_empty() => {
+                world.intervene(self.bad_clock, kernel, Intervention::Vouch);
+            }
+            Fault::ClockJump | Fault::Diverge | Fault::StrayVouch => {}
         }
     }
 

@@ -30,7 +30,6 @@ impl Nemesis {
             self.faults.contains(&Fault::ClockJump) || self.faults.contains(&Fault::Hibernation);
         let has_run = world.judge.frontier(kernel).0 > 0;
         if !has_run
-            || !self.shut.is_empty()
             || !self.wounds.can_bear(kernel, &group, None)
             || (group.len() == 1 && spoils_clocks)
         {

@@ -16,9 +16,9 @@ const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 impl Stage {
     /// A group of three whose logs have been cut.
-    fn with_checkpoints() -> Self {
+    fn with_checkpoints(nodes: u64) -> Self {
         let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
-        let mut shape = Shape::new(3, 1, 3);
+        let mut shape = Shape::new(nodes, 1, 3);
         shape.limits.checkpoint_bytes = 2_000;
         let world = world(&app, Shape::new(1, 1, 1));
         let mut stage = Self { app, world, backups: BTreeMap::new(), keys: 0 };
@@ -44,6 +44,12 @@ impl Stage {
         }
         NODES.into_iter().for_each(|node| self.world.start(node));
         self.wait(ms(3_000));
+    }
+
+    fn place(&mut self, nodes: [u64; 3]) {
+        self.world.place(KERNEL, nodes.map(NodeId).to_vec());
+        self.world.shape.node_ids().for_each(|node| self.world.inform(node));
+        self.wait(ms(10_000));
     }
 
     fn vouch(&mut self) {
@@ -72,7 +78,7 @@ impl Stage {
 /// Node 1 is wiped and vouched for, and is cut off as soon as it has come so far. Its kernel is too slow
 /// to run the reopening. By the time that it is back, the others have cut their logs in the new era.
 fn skips_into_the_new_era(has_come_far: fn(&ReplicaStatus) -> bool, restarts: bool) {
-    let (mut stage, late) = (Stage::with_checkpoints(), NodeId(1));
+    let (mut stage, late) = (Stage::with_checkpoints(3), NodeId(1));
     stage.wipe_majority();
     let usual = std::mem::replace(&mut stage.world.machine(late).pace.run, ms(30_000));
     stage.vouch();
@@ -109,7 +115,7 @@ fn a_wiped_replica_may_skip_into_the_new_era_after_a_restart() {
 #[test]
 fn a_survivor_that_had_just_skipped_goes_on_from_its_own_checkpoint() {
     for restarts in [false, true] {
-        let (mut stage, survivor) = (Stage::with_checkpoints(), NodeId(3));
+        let (mut stage, survivor) = (Stage::with_checkpoints(3), NodeId(3));
         let links = links(&stage.world, survivor);
         stage.world.cut(&links);
         stage.wait(ms(3_000));
@@ -127,4 +133,20 @@ fn a_survivor_that_had_just_skipped_goes_on_from_its_own_checkpoint() {
         stage.vouch();
         stage.assert_all_recover();
     }
+}
+
+/// Node 3 gives its replica up in good order, and is wanted again once the logs of the new era have been cut.
+#[test]
+fn a_former_member_can_be_taken_on_again_after_a_vouch() {
+    let (mut stage, newcomer) = (Stage::with_checkpoints(4), NodeId(4));
+    stage.place([1, 2, 4]);
+    assert!(stage.world.is_cleared(KERNEL));
+    [NODES[1], newcomer].into_iter().for_each(|node| stage.world.stop(node, Death::Killed));
+    stage.world.start(NODES[1]);
+    stage.wait(ms(3_000));
+    stage.vouch();
+    stage.wait(ms(5_000));
+    stage.work();
+    stage.place([1, 2, 3]);
+    stage.assert_all_recover();
 }

@@ -12,10 +12,18 @@ impl World {
     pub fn place(&mut self, kernel: KernelId, members: Vec<NodeId>) {
         let numbers: Vec<u64> = members.iter().map(|node| node.0).collect();
         self.tell(format_args!("k{kernel} is wanted on {numbers:?}"));
+        let mut before = self.shape.placement.wanted(kernel).expect("it is listed").clone();
+        if self.is_placed(kernel) {
+            (before.joining, before.leaving) = Default::default();
+        }
+        let stays = |node: &&_| before.members.contains(node) && !before.joining.contains(node);
+        let joining = members.iter().filter(|node| !stays(node)).copied().collect();
+        let holders = before.members.iter().chain(&before.leaving);
+        let leaving = holders.filter(|node| !members.contains(node)).copied().collect();
         let groups = self.groups.get_mut(&kernel).expect("there is such a kernel");
         let epoch = groups.len() as u64;
         groups.push(members.clone());
-        assert!(self.shape.placement.place(kernel, Wanted { epoch, members }));
+        assert!(self.shape.placement.place(kernel, Wanted { epoch, members, joining, leaving }));
     }
 
     /// Tells a node, up or not, where every kernel is wanted.

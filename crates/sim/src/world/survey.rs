@@ -2,7 +2,7 @@
 
 use crank_kernel::KernelId;
 use crank_node::archive::Recorded;
-use crank_node::{NodeId, ReplicaState, ReplicaStatus};
+use crank_node::{NodeId, ReplicaStatus};
 use crank_storage::Store;
 use crank_storage::segment::{self, Segment};
 
@@ -41,9 +41,15 @@ impl World {
         self.shape.placement.kernels().all(|kernel| {
             let statuses = self.statuses(kernel);
             let view = |(_, status): &(_, ReplicaStatus)| (status.state, status.batch, status.hash);
-            let (_, batch, hash) = view(&statuses[0]);
-            statuses.iter().all(|status| view(status) == (ReplicaState::Serving, batch, hash))
+            self.is_placed(kernel) && statuses.iter().all(|it| view(it) == view(&statuses[0]))
         })
+    }
+
+    /// Panics if a kernel has left its first era, which has the terms below 2^24.
+    pub(crate) fn assert_none_reopened(&self) {
+        for (node, status) in self.shape.placement.kernels().flat_map(|id| self.statuses(id)) {
+            assert!(status.term < 1 << 24, "a stray vouch has taken effect on n{node}: {status:?}");
+        }
     }
 
     /// Whether the true log may be short of work that a kernel has done, since it was reopened.

@@ -245,7 +245,10 @@ impl Scenario {
         }
         let is_shut = |replica: &Replica| matches!(replica.rejoin.standing(), Standing::Shut(_));
         self.exceeds_minority && group.replicas().any(is_shut) && {
-            group.seats().for_each(|seat| group.act(seat, |replica| replica.rejoin.vouch()));
+            // The model's terms are too short for eras, so the one that it vouches for has the same.
+            let wanted = crate::Wanted::default();
+            let vouch = |replica: &mut Replica| replica.rejoin.vouch(crank_kernel::Era(0), &wanted);
+            group.seats().for_each(|seat| group.act(seat, vouch));
             healing.succeeds(&mut group)
         }
     }

@@ -275,6 +275,8 @@ impl Replica {
                     self.saved.vote = Some(self.seat).filter(|_| !self.breaks(Rule::CountAsVoted));
                 }
                 Directive::Resume(_) => unreachable!("there are no checkpoints"),
+                // Every seat knows the founders.
+                Directive::Found(_) => {}
                 Directive::Forget(peer) => {
                     let met = peer == node(partner);
                     if !self.breaks(if met { Rule::ForgetOnMeeting } else { Rule::ForgetOnHearsay })

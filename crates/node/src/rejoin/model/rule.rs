@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use crate::rejoin::{Disk, Hello, Log, Rejoin, Tip};
+use crate::rejoin::verdict::{furthest_tip, highest_term};
+use crate::rejoin::{Disk, Hello, Log, Rejoin, Testimony, Tip};
 use crate::{Members, NodeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -85,7 +86,10 @@ pub fn handle(broken: Option<Rule>, rejoin: &mut Rejoin, from: NodeId, mut hello
         _ => {}
     }
     rejoin.handle(from, &hello, &log);
-    if broken == Some(Rule::HearEnough) && !rejoin.has_joined() {
-        rejoin.vouched = rejoin.roster.testimonies().len() >= log.members.voters.len() / 2;
+    let mut heard = rejoin.roster.testimonies();
+    let is_bare_majority = heard.len() >= log.members.voters.len() / 2;
+    if broken == Some(Rule::HearEnough) && !rejoin.has_joined() && is_bare_majority {
+        heard.push((rejoin.roster.me(), rejoin.testimony(&log)));
+        rejoin.join(highest_term(&heard), furthest_tip(&heard, Testimony::tip));
     }
 }

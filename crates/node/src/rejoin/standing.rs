@@ -1,0 +1,60 @@
+//! How far a replica has got with rejoining its group, as reports show it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::verdict::{self, Loss};
+use crate::{NodeId, Position};
+
+/// Where a replica stands. It prints as a sentence for the operator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It abstains until it has heard from enough peers.
+    Waiting {
+        /// Those that have not answered.
+        unheard: Vec<NodeId>,
+    },
+    /// Its disk is blank, and so far so is every other. Either the members have yet to find it, or all is lost.
+    Unclaimed,
+    /// Too much is lost. Only [a vouch](super::Rejoin::vouch) helps.
+    Shut(Loss),
+    /// It takes part, but its log may lack entries that it once acknowledged.
+    Behind {
+        /// Where its log must get to.
+        floor: Position,
+    },
+    /// Its log has reached the floor, but may not all be synced.
+    Saving,
+    /// It is an ordinary Raft replica.
+    CaughtUp,
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Waiting { unheard } if unheard.is_empty() => {
+                write!(formatter, "abstains until every member of the new group is ready")
+            }
+            Self::Waiting { unheard } => write!(
+                formatter,
+                "abstains, as its disk may be old: has not heard from {}",
+                verdict::name_nodes(unheard)
+            ),
+            Self::Unclaimed => {
+                write!(
+                    formatter,
+                    "is blank, and has not heard from any replica that knows the group"
+                )
+            }
+            Self::Shut(loss) => write!(formatter, "shut: {loss}"),
+            Self::Behind { floor } => {
+                write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)
+            }
+            Self::Saving => {
+                write!(formatter, "waiting for its disk to save what it has caught up on")
+            }
+            Self::CaughtUp => write!(formatter, "caught up"),
+        }
+    }
+}

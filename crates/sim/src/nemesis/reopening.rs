@@ -1,0 +1,108 @@
+//! The loss of most of a group's disks, and what an operator does about it.
+
+use crank_kernel::KernelId;
+use crank_node::{Intervention, Members, NodeId};
+
+use super::Nemesis;
+use crate::probe::Probe;
+use crate::{Death, Disk, World};
+
+impl Nemesis {
+    /// Wipes a majority of a group, and leaves witnesses. A group in which nobody remembers anything
+    /// cannot be told from a new one, so no group is left in that state.
+    pub(super) fn wipe_majority(&mut self, world: &mut World, kernel: KernelId) {
+        // It mostly waits until there is something to lose.
+        if world.judge.frontier(kernel).0 < self.chance.between(0..=160) {
+            return;
+        }
+        let halves: Vec<_> = world.judge.members(kernel).halves().collect();
+        let group = self.chance.pick(&halves).to_vec();
+        let group = self.chance.shuffled(group);
+        let (victims, others) = group.split_at(group.len() / 2 + 1);
+        let remembers = |kernel, node: &NodeId| {
+            let log = world.machines[node].log.synced.get(&kernel);
+            log.is_some_and(|log| !log.entries.is_empty()) && !self.wounds.has(kernel, *node)
+        };
+        let witnessed = world.shape.placement.kernels().all(|kernel| {
+            world.judge.possible_members(kernel).flat_map(Members::halves).all(|half| {
+                let mut survivors = half.iter().filter(|node| !victims.contains(node));
+                survivors.clone().next().is_some() && survivors.all(|node| remembers(kernel, node))
+            })
+        });
+        if !witnessed || !self.shut.is_empty() {
+            return;
+        }
+        for kernel in world.shape.placement.kernels() {
+            let is_lost = |members: &Members| !members.is_quorum(|node| !victims.contains(&node));
+            if world.judge.possible_members(kernel).any(is_lost) {
+                let is_sure = world.judge.possible_members(kernel).all(is_lost);
+                self.shut.insert(kernel, is_sure.then_some(world.now()));
+            }
+        }
+        world.judge.expects_loss = true;
+        world.probes.reach_if(world.has_moved(), Probe::MajorityWipedAfterMove);
+        for &node in victims {
+            self.take_down(world, node, Death::PowerLoss);
+            world.tell(format_args!("n{node} is wiped, with a majority"));
+            world.swap_disk(node, Disk::default());
+            // A node with an empty disk is given the map.
+            world.inform(node);
+            world.kernels_of(node).into_iter().for_each(|id| self.wounds.wound(world, id, node));
+        }
+        // One old copy of a group of one would take itself for the group.
+        if !self.chance.one_in(4) && world.least_replicas() > 1 {
+            others.iter().for_each(|&node| self.restore_backup(world, kernel, node));
+        }
+    }
+
+    /// Gives one replica an earlier copy of its data, which its peer kernels have seen it go beyond.
+    fn restore_backup(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
+        let remembers = |copy: &&Disk| {
+            let is_whole = copy.files.get(&kernel).is_some_and(|files| files.rotten().is_empty());
+            is_whole && copy.logs.get(&kernel).is_some_and(|log| !log.entries.is_empty())
+        };
+        let copies: Vec<_> =
+            self.copies.get(&node).into_iter().flatten().filter(remembers).collect();
+        if copies.is_empty() {
+            return;
+        }
+        // Later copies hold more unfinished work.
+        let age = self.chance.scale(1..=copies.len() as u64) as usize;
+        let copy = copies[copies.len() - age].clone();
+        world.tell(format_args!("n{node} k{kernel} is restored from a backup"));
+        self.swap_replica(world, (kernel, node), copy);
+    }
+
+    fn swap_replica(&mut self, world: &mut World, (kernel, node): (KernelId, NodeId), from: Disk) {
+        self.take_down(world, node, Death::PowerLoss);
+        let (mut disk, Disk { logs, files, .. }) = (world.copy_disk(node), from);
+        disk.logs.remove(&kernel);
+        disk.files.remove(&kernel);
+        disk.logs.extend(logs.into_iter().filter(|(id, _)| *id == kernel));
+        disk.files.extend(files.into_iter().filter(|(id, _)| *id == kernel));
+        world.swap_disk(node, disk);
+        self.wounds.wound(world, kernel, node);
+    }
+
+    /// Does what `crank vouch` does, for each kernel that was hurt and has no leader.
+    pub fn vouch(&mut self, world: &mut World) {
+        for &kernel in self.shut.keys() {
+            let wanted = world.shape.placement.wanted(kernel).expect("it is listed").clone();
+            let holders = [wanted.members, wanted.leaving].concat();
+            if world.leader(kernel).is_none() {
+                holders.iter().for_each(|&it| world.intervene(it, kernel, Intervention::Vouch));
+            }
+            // Until a replica has served in the new era, it may be found to have been left out.
+            for node in world.groups[&kernel].concat() {
+                self.wounds.wound(world, kernel, node);
+            }
+        }
+    }
+
+    /// Moves the data of a replica that was left out away, as it asks.
+    pub(super) fn clear_away(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
+        world.tell(format_args!("n{node} k{kernel} was left out, and is cleared away"));
+        world.probes.reach(Probe::LeftOutClearedAway);
+        self.swap_replica(world, (kernel, node), Disk::default());
+    }
+}

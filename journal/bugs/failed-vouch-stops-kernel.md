@@ -1,0 +1,29 @@
+# A vouch that had failed took effect later, on a healthy kernel
+
+Reproduction: `failed-vouch-stops-kernel`
+
+## How it showed
+
+An operator vouched at a node that was cut off, and the command failed. When that node was back, its kernel was reopened, and refused all input
+for as long as another kernel was down.
+
+## Cause
+
+A replica moved to a new era as soon as it was vouched for, and Raft spread that term to its peers. One that had not joined would also join on
+no evidence at all, and one that had to wait kept the operator's word for ever.
+
+## Fix
+
+A vouch changes nothing until it has reached [a majority of the voters](vouch-splits-brain.md). Only a replica that then joins on its strength moves to the new
+era, since a majority without such a replica has lost nothing. A vouch ends when a leader is heard, and lapses after 60 heartbeats.
+
+A wait for a checkpoint to load may last longer. So a replica remembers who has answered with something to keep, and does not go on without them.
+
+## Test
+
+The simulator's story `stray_vouch`, which was seen to fail without the fix, and its new fault `stray-vouch`. In `rejoin`,
+`a_vouch_that_reaches_only_a_minority_lapses` and `a_vouch_that_waits_for_a_checkpoint_does_not_go_on_without_its_replica`.
+
+## Cost
+
+`POST /v1/nodes/N/kernels/K/vouch` must be sent to most of the voters, also to those that have caught up. `crank vouch` always did so.
