@@ -124,7 +124,12 @@ async fn intervene(
             ));
         }
     };
-    if !door.holders(kernel).contains(&node) {
+    // The log that a kernel goes on from may name voters that the map has forgotten.
+    let may_be_former = intervention == Intervention::Vouch && {
+        let map = door.control.map();
+        map.group(kernel).is_some() && map.nodes().any(|(id, _)| id == node)
+    };
+    if !door.holders(kernel).contains(&node) && !may_be_former {
         return Err(no_replica(node, kernel));
     }
     // The order may wait in that node's socket, and must not be carried out once we have given up.
@@ -181,10 +186,14 @@ fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
         leaving.contains(&node) && survey.is_up(node) && survey.replica(node, kernel).is_none()
     };
     let mut holders: Vec<_> = group.holders().filter(|&node| !has_left(node)).collect();
+    let leader = survey.leader(kernel, &holders);
+    // Without a leader no former member is dismissed, and one may hold the furthest log that is left.
+    let nodes = survey.nodes().map(|(node, _)| node).filter(|_| leader.is_none());
+    holders.extend(nodes.filter(|&it| !group.holds(it) && survey.replica(it, kernel).is_some()));
     holders.sort();
     let replicas = holders.iter().map(|&node| describe_replica(survey, node, kernel));
     json!({
-        "id": kernel, "leader": survey.leader(kernel, &holders), "replicas": replicas.collect::<Value>(),
+        "id": kernel, "leader": leader, "replicas": replicas.collect::<Value>(),
         "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "pinned": pinned,
     })
 }

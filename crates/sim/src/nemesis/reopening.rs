@@ -87,10 +87,11 @@ impl Nemesis {
     /// Does what `crank vouch` does, for each kernel that was hurt and has no leader.
     pub fn vouch(&mut self, world: &mut World) {
         for &kernel in self.shut.keys() {
-            let wanted = world.shape.placement.wanted(kernel).expect("it is listed").clone();
-            let holders = [wanted.members, wanted.leaving].concat();
             if world.leader(kernel).is_none() {
-                holders.iter().for_each(|&it| world.intervene(it, kernel, Intervention::Vouch));
+                world
+                    .shape
+                    .node_ids()
+                    .for_each(|it| world.intervene(it, kernel, Intervention::Vouch));
             }
             // Until a replica has served in the new era, it may be found to have been left out.
             for node in world.groups[&kernel].concat() {
