@@ -21,4 +21,10 @@ An empty disk takes the place of the node that was last to start at its address.
 
 ## Cost
 
-A data folder that is started with another node's command is no longer refused. It runs as its own node, at that address.
+A data folder that is started with the command of a node that is down is no longer refused. It runs as its own node, at that address.
+
+## Independent check
+
+The fix also let a folder start under the address of a node that still ran, where no peer could dial it, and
+`a_data_folder_that_is_held_or_foreign_is_left_alone` hung. A node that has moved now first calls on its new address, and refuses to start
+if another process answers. That test passes again unchanged, and so does the reproduction.

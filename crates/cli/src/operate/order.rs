@@ -103,7 +103,10 @@ impl Orders {
 
 /// Whether it has no leader, and at least half of its voters are down or shut.
 fn has_lost_majority(kernel: &Kernel) -> bool {
-    let voters = || kernel.replicas.iter().filter(|it| !kernel.joining.contains(&it.node));
+    let holds = |node| kernel.wanted.contains(node) || kernel.leaving.contains(node);
+    let voters = || {
+        kernel.replicas.iter().filter(|it| holds(&it.node) && !kernel.joining.contains(&it.node))
+    };
     let is_lost = |replica: &&Replica| {
         replica.state == ReplicaState::Unreachable
             || replica.reason.as_ref().is_some_and(|it| it.starts_with("shut"))

@@ -328,7 +328,7 @@ fn batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_stor
     [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&[1, 2, 3]).unwrap();
     wait_until_shut(&mut cluster, 2);
-    vouch(&mut cluster, "0");
+    let reopened_at = vouch(&mut cluster, "0")[0]["batch"].as_u64();
     open_firms(&cluster, 40, 20);
     // The first batch of the segment that a warning names.
     let named = |cluster: &Cluster| {
@@ -336,7 +336,8 @@ fn batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_stor
         logs.split_once("keep trying: its history/")?.1.get(..16)?.parse::<u64>().ok()
     };
     let is_settled = |cluster: &Cluster| {
-        let is_stored = replica(cluster, 0, 2).is_some_and(|it| it.stored == it.checkpoint);
+        let is_stored = replica(cluster, 0, 2)
+            .is_some_and(|it| it.stored == it.checkpoint && it.checkpoint > reopened_at);
         (is_stored || named(cluster).is_some()).then_some(())
     };
     cluster.wait_for("the store, or a warning", is_settled).unwrap();

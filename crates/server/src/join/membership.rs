@@ -10,8 +10,10 @@ use crank_storage::{Claim, Folder, FolderError, Identity, Memo};
 use tokio::net::TcpListener;
 
 use super::address::own_address;
-use super::knock::Knock;
+use super::knock::{self, Knock, Member};
 use crate::control::{Incarnation, Latest};
+use crate::listen::accept;
+use crate::peer::{HANDSHAKE_LIMIT, within};
 use crate::trust::Trust;
 use crate::{Settings, StartError};
 
@@ -55,6 +57,24 @@ pub async fn profile(
     Ok(Profile { peer, url, zone, release, rules: crank_kernel::RULES })
 }
 
+/// Whether the address that a node is moving to leads to another process.
+async fn is_taken(
+    settings: &Settings,
+    ours: &Knock,
+    (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
+) -> bool {
+    let knocked = knock::at(settings.dial(&ours.profile.peer), trust.map(Arc::as_ref), ours);
+    let hang_up = async {
+        loop {
+            drop(accept(listener).await);
+        }
+    };
+    tokio::select! {
+        answer = within(HANDSHAKE_LIMIT * 3, knocked) => answer.is_ok(),
+        never = hang_up => never,
+    }
+}
+
 impl Membership {
     /// Needs nobody's help if the folder has a map, however old.
     pub async fn establish(
@@ -78,6 +98,20 @@ impl Membership {
         let foreign = |why| FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));
         map.renew(me, &profile).map_err(|why| StartError::storage(foreign(why)))?;
         let charter = map.charter().clone();
+        if last.address != profile.peer {
+            let member = Some(Member { cluster: charter.id, node: me, incarnation: last.clone() });
+            let knock = Knock {
+                shape: settings.shape(),
+                profile: profile.clone(),
+                is_blank: false,
+                member,
+            };
+            if is_taken(settings, &knock, port).await {
+                let why = format!("it is node {me}'s, and another node runs at {}", profile.peer);
+                let error = FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));
+                return Err(StartError::storage(error));
+            }
+        }
         let membership = Self::after(last, me, profile, (map, latest), memo);
         // A founder must never have an identity without the map, which nobody else could give it.
         if is_blank {
