@@ -194,9 +194,12 @@ impl Run {
         self.world.judge.adjourned = true;
         self.clients.abandon();
         self.world.judge.replicas.may_be_left_out = self.world.has_moved();
+        let mut held = self.world.committed_within_reach();
         self.nemesis.vouch(&mut self.world);
         // A vouch does not outlast a restart, so the operator may have to give it again.
         if self.rage_again(span / 2) {
+            // The storm may have put any replica out of reach.
+            held.clear();
             self.pass(Duration::from_secs(5), |_| false);
             self.nemesis.vouch(&mut self.world);
         }
@@ -224,6 +227,7 @@ impl Run {
         self.demand("come to rest after it was reopened", |run| {
             run.world.now() >= run.world.last_write + QUIET && run.world.agrees()
         });
+        held.into_iter().for_each(|(kernel, batch)| self.world.assert_kept(kernel, batch));
         let workloads = self.clients.take_workloads();
         if let Some(survivors) = self.world.survivors() {
             let mut read = |view| self.perform(Action::Read(view));

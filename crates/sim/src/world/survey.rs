@@ -1,6 +1,6 @@
 //! How the cluster stands as a whole, once the faults are over.
 
-use crank_kernel::KernelId;
+use crank_kernel::{BatchIndex, KernelId};
 use crank_node::archive::Recorded;
 use crank_node::{NodeId, ReplicaStatus};
 use crank_storage::Store;
@@ -43,6 +43,31 @@ impl World {
             let view = |(_, status): &(_, ReplicaStatus)| (status.state, status.batch, status.hash);
             self.is_placed(kernel) && statuses.iter().all(|it| view(it) == view(&statuses[0]))
         })
+    }
+
+    /// The last batch of each kernel that some replica holds, knows to be committed, and has the state for.
+    pub(crate) fn committed_within_reach(&self) -> Vec<(KernelId, BatchIndex)> {
+        let held = |kernel| {
+            let statuses = self.shape.node_ids().filter_map(|node| {
+                let status = self.status(node, kernel)?;
+                let is_loading = status.reason.as_ref().is_some_and(|it| it.contains("loading"));
+                (status.members.contains(node) && !is_loading).then_some(status.committed)
+            });
+            (kernel, statuses.max().unwrap_or_default())
+        };
+        self.shape.placement.kernels().map(held).collect()
+    }
+
+    /// Panics if a vouch has given up any of the true log up to this batch.
+    pub(crate) fn assert_kept(&self, kernel: KernelId, through: BatchIndex) {
+        let history = self.whole_history(kernel).unwrap_or_default();
+        let pairs = history.iter().zip(self.judge.true_log(kernel)).take(through.0 as usize);
+        for (Recorded { index, batch, .. }, (_, true_batch)) in pairs {
+            assert!(
+                batch == true_batch,
+                "kernel {kernel} gave up batch {index}, of {through} in reach"
+            );
+        }
     }
 
     /// Panics if a kernel has left its first era, which has the terms below 2^24.
