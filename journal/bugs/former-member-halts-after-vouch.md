@@ -13,8 +13,11 @@ checked, and it was treated like a log that may hold batches which were given up
 
 ## Fix
 
-A log that holds no batch and does not name its own replica is dropped when a leader of a later era speaks. The replica then joins as a learner that has
-lost its log. Such a replica can also be dismissed again in a later era.
+The label says that the log is only that record, until a leader adds to it. Such a log is dropped when a leader of a later era speaks, and the replica
+joins as a learner that has lost its log. It can also be dismissed again in a later era.
+
+The first try knew such a log by its looks: it holds no batch, and does not name its own replica. The simulator showed that a learner's log looks the same
+after a skip, and that it then dropped its log for ever.
 
 ## Test
 
@@ -22,4 +25,4 @@ lost its log. Such a replica can also be dismissed again in a later era.
 
 ## Cost
 
-None.
+The format of a replica's label.

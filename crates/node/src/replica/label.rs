@@ -20,6 +20,8 @@ pub struct Label {
     pub members: Arc<Members>,
     /// It has left its group, and its log is only the record of that.
     pub retired: bool,
+    /// It has been retired, and no leader has added to that record since.
+    pub is_hollow: bool,
     pub disk: Disk,
     pub halt: Option<Halt>,
     /// The latest era whose history is known to include all that was committed or kept on this disk.

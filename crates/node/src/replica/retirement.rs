@@ -63,7 +63,7 @@ impl Replica {
         }
         let Dismissal { as_of, start, members, .. } = dismissal;
         // The group was reopened since, so this disk may hold the only copy of what it gave up.
-        if self.is_of_era_before(as_of.term) && !self.is_hollow(cx) {
+        if self.is_of_era_before(as_of.term) && !self.label.is_hollow {
             return self.leave_out(cx);
         }
         cx.remark(self.id, Remark::Retired);
@@ -73,7 +73,7 @@ impl Replica {
         self.consensus = Consensus::new(me, members, memory, Vec::new());
         self.consensus.clear_disk();
         (self.label.retired, self.label.halt, self.label.disk) = (true, None, Disk::Whole);
-        (self.mark, self.halt_mark) = (Mark::Settled, Mark::Settled);
+        (self.label.is_hollow, self.mark, self.halt_mark) = (true, Mark::Settled, Mark::Settled);
         // As after a restart, so that nobody goes on counting the entries that it has dropped.
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Whole);
         self.gate = Gate::new(BatchIndex(0), Default::default());

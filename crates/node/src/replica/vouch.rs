@@ -47,17 +47,13 @@ impl Replica {
     /// Drops a log that only records where the replica left its group, if the group has been reopened since.
     /// That record may be of a past that was given up, but it holds no batch, so nothing need be kept.
     pub(super) fn drop_hollow_log_before(&mut self, cx: &mut Context, term: u64) -> bool {
-        let is_outdated = self.is_hollow(cx) && self.is_of_era_before(term);
+        let is_outdated = self.label.is_hollow && self.is_of_era_before(term);
+        // Whatever this leader adds is saved together with that.
+        self.label.is_hollow &= term < self.consensus.term() && !is_outdated;
         if is_outdated {
             self.drop_log(cx);
         }
         is_outdated
-    }
-
-    pub(super) fn is_hollow(&self, cx: &Context) -> bool {
-        self.consensus.last().index == self.consensus.base()
-            && self.members.is_known()
-            && !self.members.contains(cx.config.me)
     }
 
     /// Whether it has a log that may hold what was given up before this term.

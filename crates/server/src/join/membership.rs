@@ -63,7 +63,8 @@ async fn is_taken(
     ours: &Knock,
     (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
 ) -> bool {
-    let knocked = knock::at(settings.dial(&ours.profile.peer), trust.map(Arc::as_ref), ours);
+    let knocked =
+        knock::at(settings.dial(&ours.profile.peer), trust.map(Arc::as_ref), ours, |_| false);
     let hang_up = async {
         loop {
             drop(accept(listener).await);
@@ -105,6 +106,7 @@ impl Membership {
                 profile: profile.clone(),
                 is_blank: false,
                 member,
+                clock_ms: 0,
             };
             if is_taken(settings, &knock, port).await {
                 let why = format!("it is node {me}'s, and another node runs at {}", profile.peer);
