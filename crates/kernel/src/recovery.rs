@@ -26,6 +26,10 @@ use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, Time};
 /// How long a peer has to answer before it is asked again.
 const ASK_AGAIN_MS: u64 = 500;
 
+/// How many task numbers a reopening skips for each era that it moves on. Eras count seconds, and no
+/// kernel uses this many in a second, so the skip passes all that the lost batches gave out.
+const NUMBERS_PER_ERA: u64 = 1 << 30;
+
 impl State {
     /// Begins a new era, unless it has begun already.
     pub fn reopen(&mut self, era: Era, at: Attempt, work: &mut Work) -> Result<(), Fault> {
@@ -39,12 +43,12 @@ impl State {
             let (awaited, gaps) = Default::default();
             self.eras.recoveries.push(Recovery { batch, time, awaited, gaps, written_off: 0 });
         }
-        (self.eras.own, self.eras.ask_at) = (era, Some(time));
-        self.eras.recovery().awaited = self.peers().collect();
         // A reply to a task that is lost must not find a new task of the same number.
         let first_lost = self.head.number + 1;
-        self.head.skip_numbers_to(u64::from(era.0) << 30);
+        self.head.number += u64::from(era.0 - self.eras.own.0) * NUMBERS_PER_ERA;
         self.eras.lost_numbers.push((first_lost, self.head.number));
+        (self.eras.own, self.eras.ask_at) = (era, Some(time));
+        self.eras.recovery().awaited = self.peers().collect();
         self.resume_if_reconciled(at, work)
     }
 
