@@ -2,8 +2,11 @@
 
 use wasmparser::{FuncType, FunctionBody, Operator, ValType};
 
+use crate::joins::values_at_joins;
 use crate::refusal::{Refusal, at_most};
-use crate::rules::{MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, MAX_LOOP_NESTING, complexity};
+use crate::rules::{
+    MAX_FUNCTION_BYTES, MAX_FUNCTION_COMPLEXITY, MAX_LOOP_NESTING, complexity, frame_weight,
+};
 
 /// One function that the module defines.
 pub struct Function<'a> {
@@ -11,7 +14,9 @@ pub struct Function<'a> {
     pub result: Option<ValType>,
     /// Parameters included.
     pub locals: u32,
-    pub instructions: u64,
+    pub weight: u64,
+    /// How many values meet at each `loop` and each `end`.
+    pub joins: Vec<u32>,
     /// Whether it calls anything. One that does not cannot recurse.
     pub calls: bool,
     pub complexity: u64,
@@ -49,7 +54,10 @@ impl<'a> Function<'a> {
             MAX_FUNCTION_COMPLEXITY,
         )?;
         let result = signature.results().first().copied();
-        Ok(Self { body, result, locals, instructions, calls, complexity })
+        let joins = values_at_joins(&body, locals)?;
+        let joined = joins.iter().copied().map(u64::from).sum();
+        let weight = frame_weight(locals.into(), instructions, joined);
+        Ok(Self { body, result, locals, weight, joins, calls, complexity })
     }
 }
 

@@ -43,8 +43,17 @@ pub const MAX_DEPTH_WEIGHT: i64 = 64 << 20;
 ///
 /// Counting locals is not enough. An optimiser may keep any value that the function has computed,
 /// to use it again after a call. Each takes an instruction to make, one to use, and 16 bytes.
-pub const fn frame_weight(locals: u64, instructions: u64) -> u64 {
-    1024 + 16 * locals + 8 * instructions
+///
+/// A value that is made where branches meet takes no instruction, and 16 bytes too. If those are the
+/// more, they are counted instead. So a frame has at most three times its weight, and the stack allows four.
+pub const fn frame_weight(locals: u64, instructions: u64, joined_values: u64) -> u64 {
+    1024 + 16 * locals + 8 * if joined_values > instructions { joined_values } else { instructions }
+}
+
+/// The least price of the straight run of instructions after a place where branches meet. The values that
+/// meet there may all be copied, and the run may have no instruction to pay for that.
+pub const fn join_fuel(values: u32) -> u64 {
+    values.div_ceil(8) as u64
 }
 
 /// The price of entering a function: clearing its locals and probing its frame.

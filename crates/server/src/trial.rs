@@ -86,8 +86,8 @@ impl Trial {
         command
             .arg(Self::SUBCOMMAND)
             .args([self.memory_bytes, self.cpu_seconds].map(|n| n.to_string()));
-        // So that a module fares alike on any machine, and the allocator takes no more than it uses.
-        command.env("RAYON_NUM_THREADS", "2").env("MIMALLOC_ARENA_RESERVE", "32MiB");
+        // So that the allocator takes no more than it uses.
+        command.env("MIMALLOC_ARENA_RESERVE", "32MiB");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.kill_on_drop(true).spawn()?;
         // If it has died already, its status says more than the broken pipe.

@@ -1,5 +1,7 @@
 //! Every bad end comes at the same point, for the same fuel, in the same words.
 
+use std::ops::Range;
+
 use crank_abi::FailureKind::{OutOfFuel, Trap, Violation};
 use crank_sandbox::End;
 use crank_sandbox::rules::{CROSSING_FUEL, TRAP_FUEL};
@@ -90,21 +92,19 @@ fn the_host_can_stop_a_run_or_make_it_too_dear() {
 
 #[test]
 fn endless_recursion_meets_our_limit_before_the_native_one() {
-    let each =
-        |count: usize, text: &dyn Fn(usize) -> String| (0..count).map(text).collect::<String>();
     let many_locals = format!(
         "(local {}) {} (call $f (local.get 0)) {}",
         "f64 ".repeat(1000),
-        each(1000, &|n| format!("(local.set {} (f64.load offset={n} (local.get 0)))", n + 1)),
-        each(1000, &|n| format!("(f64.store (local.get 0) (local.get {}))", n + 1)),
+        each(0..1000, |n| format!("(local.set {} (f64.load offset={n} (local.get 0)))", n + 1)),
+        each(0..1000, |n| format!("(f64.store (local.get 0) (local.get {}))", n + 1)),
     );
     let tall_operand_stack = format!(
         "(local.get 0) {} (call $f (local.get 0)) {} (f64.store)",
-        each(1000, &|n| format!("(f64.load offset={n} (local.get 0))")),
+        each(0..1000, |n| format!("(f64.load offset={n} (local.get 0))")),
         "(f64.copysign)".repeat(999),
     );
     // One local and a flat operand stack, but an optimiser keeps all these products across the call.
-    let products = each(1000, &|n| {
+    let products = each(0..1000, |n| {
         format!(
             "(i32.store offset={n} (i32.const 0) (i32.mul (local.get 0) (i32.const {})))",
             n + 77
@@ -122,6 +122,66 @@ fn endless_recursion_meets_our_limit_before_the_native_one() {
         let seen = small_stack.spawn(move || guest.run(0)).unwrap().join().unwrap();
         seen.assert_failed(Trap, "recursed too deeply");
     }
+}
+
+/// Two tables of branches, with other values in the locals, lead to the same 400 arms. The compiler gives
+/// each local a place in the frame for each arm.
+#[test]
+fn recursion_meets_our_limit_first_where_branches_meet_with_many_values() {
+    const ARMS: usize = 400;
+    let load = |locals: Range<usize>, at: usize| {
+        each(locals, |n| format!("(local.set {n} (f64.load offset={} (i32.const 0)))", at + 8 * n))
+    };
+    let jump = |beyond: usize| {
+        let arms = each(0..ARMS, |arm| format!("{} ", ARMS - 1 - arm + beyond));
+        format!("(br_table {arms} (i32.load (i32.const 1024)))")
+    };
+    let deep = [
+        format!("(func $f (local {}) {}", "f64 ".repeat(140), load(0..140, 8192)),
+        format!("(if (i32.load (i32.const 1032)) (then {}))", load(0..40, 4096)),
+        "block ".repeat(ARMS + 1),
+        format!("(if (i32.load (i32.const 1028)) (then {}))", jump(1)),
+        load(40..140, 16384),
+        jump(0),
+        each(0..ARMS, |arm| format!("end (call $f) (br {})", ARMS - 1 - arm)),
+        format!("end {})", each(0..140, store_f64)),
+    ];
+    Guest::new(&deep.concat(), "(call $f)").run(0).assert_failed(Trap, "recursed too deeply");
+}
+
+/// Where branches meet, compiled code may copy every local that one of them sets, though none was taken.
+#[test]
+fn copies_where_branches_meet_are_charged() {
+    const LOCALS: usize = 800;
+    let rotate = each(1..=LOCALS, |n| format!("(local.get {n})"))
+        + &each(1..=LOCALS, |n| format!("(local.set {})", n % LOCALS + 1));
+    let never = "(i32.load (i32.const 60000))";
+    let is_done = "(i32.eqz (local.tee 0 (i32.sub (local.get 0) (i32.const 1))))";
+    let again = format!("(br_if 0 (i32.eqz {is_done}))");
+    for (joins, turns) in [
+        (2, format!("(loop (if {never} (then {rotate})) {again})")),
+        (1, format!("(block (loop (br_if 1 {is_done}) (br_if 0 (i32.const 1)) {rotate} (br 0)))")),
+        // No instruction lies between the ends of these blocks.
+        (
+            4,
+            format!(
+                "(loop (block (block (if {never} (then {rotate} (br_table 0 1 2 {never}))))) {again})"
+            ),
+        ),
+    ] {
+        let items = format!("(func $f (param i32) (local {}) {turns})", "i64 ".repeat(LOCALS));
+        let guest = Guest::new(&items, "(call $f (local.get $length))");
+        let [short, long] = [1, 101].map(|turns| guest.run(turns).run.fuel_used);
+        assert!(long - short >= 100 * joins * LOCALS as u64 / 8, "{joins}: {}", long - short);
+    }
+}
+
+fn each(numbers: impl Iterator<Item = usize>, text: impl Fn(usize) -> String) -> String {
+    numbers.map(text).collect()
+}
+
+fn store_f64(local: usize) -> String {
+    format!("(f64.store offset={} (i32.const 0) (local.get {local}))", 32768 + 8 * local)
 }
 
 #[test]

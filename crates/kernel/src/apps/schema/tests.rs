@@ -116,6 +116,51 @@ fn a_schema_that_would_take_for_ever_is_refused() {
     }
 }
 
+/// Each of these lists few alternatives, but has millions of pairs of them, or much to do for each pair.
+#[test]
+fn the_work_on_pairs_of_alternatives_is_bounded() {
+    let names = || (0..2000).map(|number| format!("p{number}"));
+    let many = |last: &str| {
+        let all = names().chain([last.into()]);
+        json!({"type": "object", "properties": all.map(|it| (it, json!({}))).collect::<Value>()})
+    };
+    let required = |last: &str| json!({"required": names().chain([last.into()]).collect::<Value>(), "type": "object"});
+    let unknown = |last: &str| json!({"type": "string", "x": names().chain([last.into()]).collect::<Value>()});
+    let constant = |last: &str| json!({"const": "c".repeat(100_000) + last});
+    let leaves: [&dyn Fn(&str) -> Value; 4] = [&many, &required, &unknown, &constant];
+    for leaf in leaves {
+        let bomb = |last| {
+            let level = |depth: u32| {
+                let next = json!({"$ref": format!("#/$defs/{}", depth + 1)});
+                (depth.to_string(), json!({"anyOf": [next, next]}))
+            };
+            let levels = (0..13).map(level).chain([("13".into(), leaf(last))]);
+            json!({"$ref": "#/$defs/0", "$defs": levels.collect::<Value>()})
+        };
+        let found = found(&bomb("old"), &bomb("new"), Same);
+        assert_eq!(found, [": the schemas are too intricate to compare"]);
+    }
+}
+
+#[test]
+fn an_enum_of_many_variants_may_gain_one() {
+    let variants = |count: u32| {
+        let variant = |number| {
+            let fields =
+                record(json!({"amount": {"type": "integer", "format": "uint64"}}), &["amount"]);
+            let name = format!("Variant{number}");
+            json!({"type": "object", "properties": {&name: fields}, "required": [name], "additionalProperties": false})
+        };
+        let plain = json!({"type": "string", "enum": (0..count).map(|it| it.to_string()).collect::<Value>()});
+        let all = json!({"oneOf": (0..count).map(variant).chain([plain]).collect::<Value>()});
+        let it = json!({"$ref": "#/$defs/all"});
+        let mut schema = record(json!({"one": it, "other": it}), &[]);
+        schema["$defs"] = json!({"all": all});
+        schema
+    };
+    assert!(found(&variants(300), &variants(301), NoNarrower).is_empty());
+}
+
 /// The Rust SDK describes a `BTreeMap<u32, _>` by a pattern, and a `BTreeMap<String, _>` without one.
 #[test]
 fn values_under_a_pattern_are_compared_too() {

@@ -1,0 +1,25 @@
+# An idle node kept the compiler's threads and their memory
+
+Reproduction: `dev-memory`
+
+## How it showed
+
+After one deploy, each idle node held 480 MiB, so `crank dev --nodes 320` exhausted 128 GiB.
+
+## Cause
+
+The compiler had a pool with a thread for each core, for the life of the process. Each thread kept the memory that it had used.
+
+It followed that a replica with many cores compiled far more functions at once than the two threads of the module's trial, and could take much more memory than the trial allowed. That was found by reading, and not measured.
+
+## Fix
+
+Each compilation has four threads, which end with it. The trial has the same four. The reproduction now finds 177 MiB and 14 threads in a node.
+
+## Test
+
+`sandbox`, `cache::tests::few_threads_compile_a_module_and_they_end_with_it`. It fails with a pool as large as the machine.
+
+## Cost
+
+On a machine with many cores, a module takes longer to compile, at a deploy and at each start.
