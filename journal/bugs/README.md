@@ -1,0 +1,114 @@
+# One file for each bug
+
+Each says how the bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. [bugs.md](../bugs.md) has earlier ones, and
+[the README](../../README.md#known-issues) lists those that are open.
+
+## Fixed, or shown to be no bug
+
+- [archive-open-to-all](archive-open-to-all.md): A secure node's archive folder was readable by all.
+- [archive-waits-for-control-plane](archive-waits-for-control-plane.md): Nothing was archived until the control plane had named the store.
+- [balance-never-had](balance-never-had.md): A read of a busy firm showed cash that it never had.
+- [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
+- [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
+- [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
+- [courier-stops-silently](courier-stops-silently.md): Nodes stopped archiving in silence when the store had lost a segment.
+- [crank-call-says-refused-but-settled](crank-call-says-refused-but-settled.md): `crank call --key` called a settled trade refused.
+- [cursor-after-restore](cursor-after-restore.md): A cursor from before a restore skipped new events.
+- [damaged-tail-ignored](damaged-tail-ignored.md): An export took a damaged tail for none.
+- [data-folder-stays-open](data-folder-stays-open.md): A node that was made secure later kept an open data folder.
+- [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
+- [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
+- [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
+- [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
+- [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
+- [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
+- [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
+- [false-summary-restored](false-summary-restored.md): A checkpoint with a false summary passed replay and was restored.
+- [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
+- [flipped-bit-poisons-history](flipped-bit-poisons-history.md): A bit that flipped in one replica's memory became history.
+- [force-remove-kills-kernel](force-remove-kills-kernel.md): A forced removal took a kernel's majority for good.
+- [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
+- [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
+- [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
+- [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
+- [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
+- [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
+- [idle-write-taken-for-torn](idle-write-taken-for-torn.md): Damage to an idle node's last write was taken for a torn tail.
+- [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
+- [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
+- [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
+- [leaderless-export-passes](leaderless-export-passes.md): An export of a kernel without a leader passed, though it might lack answers.
+- [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
+- [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
+- [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
+- [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
+- [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
+- [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
+- [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
+- [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
+- [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
+- [paused-node-applies-twice](paused-node-applies-twice.md): A trade that waited at a paused node settled twice.
+- [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
+- [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
+- [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
+- [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
+- [removed-node-renews](removed-node-renews.md): A seed that had missed a removal renewed the removed node's certificate.
+- [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
+- [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md): A replaced disk that was put back opened a kernel without its confirmed batches.
+- [restart-aborts](restart-aborts.md): A node that was starting itself again could abort instead.
+- [restore-half-deployed](restore-half-deployed.md): A restored cluster had half of a deploy.
+- [restore-hangs](restore-hangs.md): A restore of one kernel never ended.
+- [restore-ignores-sigterm](restore-ignores-sigterm.md): A node did not stop while it was restoring.
+- [restore-needs-all-history-on-disk](restore-needs-all-history-on-disk.md): A restore needed room for all history on each disk.
+- [restore-repeats-outside-call](restore-repeats-outside-call.md): After a restore, one call to the outside was made under a second key.
+- [restore-revives-removed-nodes](restore-revives-removed-nodes.md): A restore made the old cluster's certificates good again.
+- [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md): A restore brought revoked tokens back.
+- [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
+- [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
+- [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
+- [rules-refused-with-an-effect](rules-refused-with-an-effect.md): New rules were called refused after the map had taken them.
+- [rust-client-drops-result](rust-client-drops-result.md): The Rust client passed a real result off as null.
+- [rust-client-keeps-dead-stream](rust-client-keeps-dead-stream.md): The Rust client kept sending into a dead stream.
+- [rust-error-keeps-writes](rust-error-keeps-writes.md): A Rust method that returned `Err` through an alias kept its writes.
+- [rust-state-never-readable](rust-state-never-readable.md): A Rust actor could store a state that it could never read.
+- [schema-hangs-kernel](schema-hangs-kernel.md): One deploy hung a kernel for good.
+- [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
+- [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
+- [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
+- [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
+- [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
+- [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.
+- [stored-values-change](stored-values-change.md): Some stored values came back as other values.
+- [stranger-fills-memory](stranger-fills-memory.md): Connections with no token filled a node's memory.
+- [strangers-fill-the-lobby](strangers-fill-the-lobby.md): Silent connections kept newcomers from a node that had no cluster yet.
+- [suspended-node-honours-revoked-token](suspended-node-honours-revoked-token.md): A node that had been suspended honoured a revoked token.
+- [swapped-addresses](swapped-addresses.md): Nodes that came back at each other's addresses never started.
+- [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
+- [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
+- [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
+- [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
+- [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
+- [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
+- [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
+- [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
+- [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
+- [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
+- [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
+- [upgrade-drops-argument-field](upgrade-drops-argument-field.md): An upgrade could drop a field of an argument.
+- [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md): An upgrade could narrow a map's keys.
+- [upgrade-narrows-string](upgrade-narrows-string.md): An upgrade could narrow a string.
+- [vouch-half-applies-unharmed-trade](vouch-half-applies-unharmed-trade.md): A vouch broke a slow trade between two other kernels in half.
+- [vouch-ignores-learner](vouch-ignores-learner.md): A vouch gave up batches that a learner held.
+- [vouch-repeats-a-merge](vouch-repeats-a-merge.md): A vouch that lost only a merge doubled one firm's cash, and emptied another's.
+- [vouch-reuses-node-number](vouch-reuses-node-number.md): After a vouch for the control kernel, a node's number was given out again.
+- [vouch-settles-unpaid](vouch-settles-unpaid.md): After a vouch, a trade on a kernel that had lost nothing was settled and never paid.
+- [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
+- [wrong-clock-locks-out-a-principal](wrong-clock-locks-out-a-principal.md): One wrong clock locked a principal out for hours.
+
+## Still open, wholly or in part
+
+- [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
+- [former-member-halts-after-vouch](former-member-halts-after-vouch.md): A node that had given a kernel up could not take it again after a vouch.
+- [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
+- [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.
+- [vouch-splits-brain](vouch-splits-brain.md): A vouch gave a kernel two leaders, and the empty one won.
