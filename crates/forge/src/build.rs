@@ -4,10 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use serde_json::Value;
+
 use crate::cargo::cargo;
 use crate::error::{At, Error};
 use crate::process::{lock_folder, run};
-use crate::{TARGET, Toolchain, lay};
+use crate::{TARGET, Toolchain, lay, sources};
 
 /// The profile is ours, not the crate's, so that every app is built alike.
 const PROFILE: [&str; 8] = [
@@ -60,17 +62,32 @@ impl Build<'_> {
         cargo.args(["rustc", "--lib", "--crate-type", "cdylib", "--package", self.package]);
         cargo.args(["--target", TARGET, "--profile", "actor", "--target-dir"]).arg(&scratch);
         cargo.args(PROFILE.map(|setting| format!("--config=profile.actor.{setting}")));
+        cargo.arg("--message-format=json-render-diagnostics");
         if self.show_progress {
             cargo.stderr(Stdio::inherit());
         }
-        run(cargo.current_dir(self.workspace))?;
+        sources::discard_stale(&scratch, self.workspace)?;
+        let messages = run(cargo.current_dir(self.workspace));
+        // A build that fails has still built some of the crates.
+        sources::note_built(&scratch, self.workspace)?;
 
-        let file = format!("{}.wasm", self.package.replace('-', "_"));
-        let built = scratch.join(TARGET).join("actor").join(file);
+        let built = module_in(&messages?).ok_or_else(|| Error::Command {
+            command: "cargo rustc".into(),
+            reason: "it named no module".into(),
+        })?;
         let module = self.target.join("apps").join(format!("{}.wasm", self.app));
         lay::file(&module, &fs::read(&built).at(&built)?)?;
         Ok(module)
     }
+}
+
+/// The module that Cargo says it built last. Its name is the library's, which need not be the package's.
+fn module_in(messages: &str) -> Option<PathBuf> {
+    let mut messages =
+        messages.lines().rev().filter_map(|it| serde_json::from_str::<Value>(it).ok());
+    let artifact = messages.find(|message| message["reason"] == "compiler-artifact")?;
+    let mut files = artifact["filenames"].as_array()?.iter().filter_map(Value::as_str);
+    files.find(|file| file.ends_with(".wasm")).map(PathBuf::from)
 }
 
 /// The root of the workspace that the crate in this folder belongs to.

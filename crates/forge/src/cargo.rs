@@ -10,7 +10,7 @@ use crate::process::home;
 ///
 /// `remaps` are folders, with the names that stand for them in panic messages.
 pub(crate) fn cargo(rustc: &Path, flags: &[&str], remaps: &[(&Path, &str)]) -> Command {
-    let cargo_home = env::var_os("CARGO_HOME").map_or_else(|| home().join(".cargo"), PathBuf::from);
+    let cargo_home = cargo_home();
     // A registry's folder is named after its address, which differs from mirror to mirror.
     let registries = cargo_home.join("registry/src").read_dir().into_iter().flatten().flatten();
     let mut registries: Vec<_> = registries.map(|entry| entry.path()).collect();
@@ -27,4 +27,9 @@ pub(crate) fn cargo(rustc: &Path, flags: &[&str], remaps: &[(&Path, &str)]) -> C
     cargo.env("RUSTC", rustc).env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
     cargo.env("CARGO_INCREMENTAL", "0").env_remove("RUSTC_WORKSPACE_WRAPPER");
     cargo
+}
+
+/// Where Cargo keeps the packages that it has fetched.
+pub(crate) fn cargo_home() -> PathBuf {
+    env::var_os("CARGO_HOME").map_or_else(|| home().join(".cargo"), PathBuf::from)
 }

@@ -19,6 +19,7 @@ pub mod lay;
 mod process;
 mod pypi;
 mod repository;
+mod sources;
 mod toolchain;
 
 pub use apt::debian_programs;

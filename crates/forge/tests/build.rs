@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use crank_forge::{Build, Error, Toolchain};
 
@@ -19,6 +20,10 @@ fn build(workspace: &Path, source: &str) -> Result<Vec<u8>, Error> {
     fs::create_dir_all(workspace.join("src")).unwrap();
     fs::write(workspace.join("Cargo.toml"), manifest).unwrap();
     fs::write(workspace.join("src/lib.rs"), source).unwrap();
+    build_as_it_is(workspace)
+}
+
+fn build_as_it_is(workspace: &Path) -> Result<Vec<u8>, Error> {
     let target = &workspace.join("target");
     let build =
         Build { workspace, package: "small-app", app: "small", target, show_progress: false };
@@ -44,4 +49,49 @@ fn the_compilers_words_reach_the_caller() {
     let folder = tempfile::tempdir().unwrap();
     let error = build(folder.path(), "const X: u8 = y;").unwrap_err().to_string();
     assert!(error.contains("cannot find value `y`"), "{error}");
+}
+
+#[test]
+fn a_module_is_that_of_its_sources_whatever_their_times_and_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let workspace = &folder.path().join("an app");
+    let put = |name: &str, text: &str| {
+        let path = workspace.join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, text).unwrap();
+        fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    };
+    let exports = |name: &str| {
+        let source =
+            format!("#[unsafe(no_mangle)] fn {name}() -> *const u8 {{ part::WORD.as_ptr() }}");
+        put("src/lib.rs", &source);
+    };
+    let has =
+        |word: &str| String::from_utf8_lossy(&build_as_it_is(workspace).unwrap()).contains(word);
+    let manifest = "package = { name = 'small-app', edition = '2024' }\n\
+                    dependencies.part.path = 'part'\n[workspace]\n";
+    put("Cargo.toml", manifest);
+    put("part/Cargo.toml", "package = { name = 'part', edition = '2024' }");
+    put("part/src/lib.rs", "pub const WORD: &str = include_str!(\"a word\");");
+    put("part/src/a word", "apple");
+    put("src/lib.rs", "a mistake");
+    build_as_it_is(workspace).unwrap_err();
+
+    exports("first_name");
+    put("part/src/a word", "lemon");
+    assert!(has("lemon"));
+    exports("second_name");
+    assert!(has("second_name"));
+    put("part/src/a word", "mango");
+    assert!(has("mango"));
+    put("Cargo.toml", &format!("{manifest}[lib]\nname = 'other'"));
+    exports("third_name");
+    assert!(has("third_name"));
+
+    let built_at = || {
+        let module = workspace.join("target/wasm/wasm32-unknown-unknown/actor/other.wasm");
+        fs::metadata(module).unwrap().modified().unwrap()
+    };
+    let before = built_at();
+    assert!(has("third_name") && built_at() == before, "what is unchanged is not built again");
 }
