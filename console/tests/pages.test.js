@@ -142,6 +142,49 @@ test("a call whose answer is lost is applied once when it is sent again", async 
   });
 });
 
+test("a call stays unknown, and keeps its key, whatever is done before it is sent again", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/doubt`, async (page) => {
+    const call = async (answer) => {
+      if (answer) await page.route("**/perform", answer, { times: 1 });
+      await page.getByLabel("Method").selectOption("peek");
+      await page.getByLabel("Method").selectOption("perform");
+      await page.getByLabel("argument").fill(`[{"Add": 7}, "Count"]`);
+      await page.getByRole("button", { name: "Call perform" }).click();
+    };
+    const told = async () => {
+      const said = panel(page, "Call").locator("output, .trouble + p");
+      return said.first().innerText();
+    };
+    const tell = (status, json) => (route) => route.fulfill({ status, json });
+    const refuse = (code) => tell(409, { code, outcome: "refused", detail: "no" });
+
+    await call(refuse("paused"));
+    assert.match(await told(), /^Refused/);
+    await call(async (route) => (await route.fetch({ timeout: 0 }), route.abort()));
+    assert.match(await told(), /^Unknown/);
+    await call();
+    assert.match(await told(), /"7"/);
+
+    // A proxy's answer says nothing of the outcome.
+    await call(async (route) => (await route.fetch({ timeout: 0 }), tell(502, {})(route)));
+    assert.match(await told(), /^Unknown/);
+    await page.reload();
+    await call(refuse("paused"));
+    assert.match(await told(), /^Unknown/);
+    await call();
+    assert.match(await told(), /"14"/);
+
+    // A key that does not carry its age would be applied again once it is forgotten.
+    const sent = page.waitForRequest("**/perform");
+    await call(tell(200, { result: null, result_cbor: "a1800a", batch: 1 }));
+    assert.match(await told(), /cbor a1800a/);
+    assert.match(
+      (await sent).headers()["idempotency-key"],
+      /^\w{8}-\w{4}-7\w{3}-[89ab]\w{3}-\w{12}$/,
+    );
+  });
+});
+
 test("a dead letter is discarded, and a stalled task is mended and closed", async () => {
   await cluster.call("puppet/a", "perform", [{ Send: ["b", ["Panic"]] }]);
   const half = [{ Call: ["b", [{ Add: -5 }]] }, "Panic"];

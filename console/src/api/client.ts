@@ -41,8 +41,11 @@ export function post<T>(to: string, body: string, key?: string): Promise<T> {
   return exchange(to, { method: "POST", body }, key ? { "Idempotency-Key": key } : {});
 }
 
+/** A UUIDv7. It carries its age, so once it is forgotten it is refused, never applied again. */
 export function freshKey(): string {
-  return `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  const time = Date.now().toString(16).padStart(12, "0");
+  const digit = () => (crypto.getRandomValues(new Uint8Array(1))[0]! % 16).toString(16);
+  return `${time.slice(0, 8)}-${time.slice(8)}-` + "7xxx-8xxx-xxxxxxxxxxxx".replace(/x/g, digit);
 }
 
 async function exchange<T>(to: string, init: RequestInit, headers: Record<string, string>) {
@@ -59,7 +62,8 @@ async function exchange<T>(to: string, init: RequestInit, headers: Record<string
     throw new Problem(0, "no_answer", "the node did not answer", "unknown");
   }
   if (response.ok) return answer as T;
-  const { code, detail, outcome, request } = answer;
+  // Only a node says what the outcome is. A proxy may answer after the request has gone through.
+  const { code = "no_answer", detail, outcome = "unknown", request } = answer ?? {};
   const problem = new Problem(response.status, code, detail, outcome, request);
   if (response.status === 401) lapses.dispatchEvent(new CustomEvent("lapse", { detail: problem }));
   throw problem;

@@ -1,8 +1,9 @@
 // Calling an actor's public methods, and reading its views.
 
-import { useRef, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import type { Apps, Json, Method } from "../api/answers";
-import { freshKey, get, path, post, Problem } from "../api/client";
+import { call } from "../api/call";
+import { get, path, Problem } from "../api/client";
 import { useGet } from "../api/query";
 import { fieldsOf } from "../parts/Order";
 import { Empty, Loaded, Needs, Panel, Trouble } from "../parts/Panel";
@@ -14,7 +15,7 @@ import type { Address } from "./Actor";
 import { formOf, type Input, jsonOf } from "./form";
 
 type Props = Address & { done: () => void };
-type Answer = { result: Json; request?: string; batch: number };
+type Answer = { result: Json; result_cbor?: string; request?: string; batch: number };
 
 export function CallForm(props: Props) {
   const [apps, mayCall] = [useGet<Apps>("/v1/apps"), useMay("call")];
@@ -58,23 +59,16 @@ export function CallForm(props: Props) {
 function Arguments({ type, id, method, done }: Props & { method: Method }) {
   const form = formOf(method.argument_schema);
   const [state, setState] = useState<"sending" | Answer | Problem | null>(null);
-  // A call whose outcome is unknown keeps its key, so that to send it again cannot apply it twice.
-  const unsure = useRef(new Map<string, string>());
   const submit = async (event: Event) => {
     event.preventDefault();
     setState("sending");
     const target = path`/v1/actors/${type}/${id}/${method.name}`;
-    let json = "";
     try {
-      json = jsonOf(form, fieldsOf(event))!;
+      const json = jsonOf(form, fieldsOf(event))!;
       if (method.kind === "View") return setState(await get<Answer>(target + path`?args=${json}`));
-      if (!unsure.current.has(json)) unsure.current.set(json, freshKey());
-      setState(await post<Answer>(target, json, unsure.current.get(json)));
-      unsure.current.delete(json);
+      setState(await call<Answer>(target, json));
       done();
     } catch (problem) {
-      // A refusal says nothing of earlier attempts.
-      if ((problem as Problem).request) unsure.current.delete(json);
       setState(problem as Problem);
     }
   };
@@ -94,12 +88,12 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
       {ended instanceof Problem && (
         <>
           <Trouble problem={ended} />
-          <p class="quiet">{MEANINGS[ended.outcome]}</p>
+          <p class="quiet">{meaningOf(ended)}</p>
         </>
       )}
       {ended && !(ended instanceof Problem) && (
         <output>
-          <Value of={ended.result} />
+          {ended.result_cbor ? <code>cbor {ended.result_cbor}</code> : <Value of={ended.result} />}
           <span class="quiet">as of batch {count(ended.batch)}</span>
         </output>
       )}
@@ -107,8 +101,13 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
   );
 }
 
+function meaningOf({ outcome, code }: Problem) {
+  if (outcome !== "unknown" || code !== "key_expired") return MEANINGS[outcome];
+  return "Unknown: an earlier attempt may have been saved, too long ago to tell. Sent again, it is a new call.";
+}
+
 const MEANINGS: Record<string, string> = {
-  refused: "Refused: this attempt had no effect.",
+  refused: "Refused: it had no effect.",
   failed: "Failed: it ran, and left no effect.",
   stalled: "Stalled: it failed midway, and waits for an operator under Incidents.",
   unknown: "Unknown: it may have been saved. Sent again from here unchanged, it is applied once.",

@@ -1,0 +1,23 @@
+// Calls that are applied once, however often they are sent while their outcome is unknown.
+//
+// Such a call's key is kept with the tab, so that it outlasts the form, the page and a reload.
+
+import { freshKey, post, Problem } from "./client";
+
+export async function call<T>(to: string, body: string): Promise<T> {
+  const name = `unsure ${to} ${body}`;
+  const earlier = sessionStorage.getItem(name);
+  const key = earlier ?? freshKey();
+  sessionStorage.setItem(name, key);
+  try {
+    const answer = await post<T>(to, body, key);
+    sessionStorage.removeItem(name);
+    return answer;
+  } catch (thrown) {
+    const { status, code, message, outcome, request } = thrown as Problem;
+    // A refusal says nothing of earlier attempts.
+    const isUnknown = outcome === "unknown" || (outcome === "refused" && earlier !== null);
+    if (!isUnknown || code === "key_expired") sessionStorage.removeItem(name);
+    throw isUnknown ? new Problem(status, code, message, "unknown", request) : thrown;
+  }
+}
