@@ -5,7 +5,7 @@ import pickle
 import threading
 import unittest
 import uuid
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
 
 from crankworks import Answer, Call, Client, Error, Read
@@ -87,6 +87,27 @@ class Attempts(unittest.TestCase):
             self.assertEqual(caught.exception.outcome, "unknown")
         self.assertEqual(self.outcome(given, problem(400, code="bad_argument")), "refused")
 
+    def test_streams_of_events_leave_connections_for_calls(self) -> None:
+        over = threading.Event()
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(f"HTTP/1.0 200 X\r\n\r\n{frame('1')}".encode())
+                over.wait()
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["content-length"]))
+                self.wfile.write(f"HTTP/1.0 200 X\r\n\r\n{line(0)}".encode())
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", timeout_s=60)
+        for end in server.server_close, server.shutdown, over.set, client.close:
+            self.addCleanup(end)
+        streams = [iter(client.events(0)) for _ in range(128)]
+        self.assertEqual({next(stream).cursor for stream in streams}, {"1"})
+        self.assertEqual(client.call("t", "i", "m").result, 1)
+
     def test_a_refused_poll_says_nothing_of_the_call(self) -> None:
         with self.assertRaises(Error) as caught:
             self.serve(problem(404)).wait("r")
@@ -104,6 +125,10 @@ class Attempts(unittest.TestCase):
         self.assertEqual(ends, ["unknown", Answer, Answer, "refused"])
         keys = [json.loads(text)["key"] for text in self.got[2][1].splitlines()]
         self.assertEqual(keys, [calls[0].key, calls[3].key])
+
+    def test_events_end_only_when_the_node_says_that_they_are_complete(self) -> None:
+        client = self.serve((200, frame("1")), (200, frame("2") + ": end\n\n"))
+        self.assertEqual([event.cursor for event in client.events(0, follow=False)], ["1", "2"])
 
     def test_events_resume_after_the_last_whole_frame(self) -> None:
         busy, gone = (f"event: error\ndata: {problem(status)[1]}\n\n" for status in (503, 410))

@@ -7,6 +7,8 @@ import { path, query } from "./request.js";
 
 /** A node says something every ten seconds. */
 const SILENCE_LIMIT_MS = 25_000;
+/** The last frame of a stream that is complete. */
+const END = ": end";
 
 /** Something that an actor emitted. */
 export interface Event<T = unknown> {
@@ -64,12 +66,12 @@ export class Events<T = unknown> implements AsyncIterable<Event<T>> {
       const message: Message = { method: "GET", target, signal, isEndless: true };
       try {
         for await (const frame of this.nodes.attempt(message, SILENCE_LIMIT_MS, "\n\n")) {
+          if (frame === END) return;
           const event = this.#take(frame);
           effort = undefined;
           if (event) yield event;
         }
-        if (!follow) return;
-        throw new Setback(unanswered(`${url} ended the stream`));
+        throw new Setback(unanswered(`${url} cut the stream short`));
       } catch (thrown) {
         const problem = problemOf(thrown);
         this.nodes.blame(url, problem);

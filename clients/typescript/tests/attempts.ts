@@ -137,6 +137,16 @@ test("events resume after the last whole frame", async () => {
   );
 });
 
+test("events end only when the node says that they are complete", async () => {
+  const { client } = await serve([
+    [200, frame("1")],
+    [200, frame("2") + ": end\n\n"],
+  ]);
+  const cursors: string[] = [];
+  for await (const event of client.events(0, { follow: false })) cursors.push(event.cursor);
+  assert.deepEqual(cursors, ["1", "2"]);
+});
+
 test("no integer is rounded, and nothing else is taken for one", async () => {
   const json = String.raw`[9007199254740991,9007199254740992,-9223372036854775808,1.2345678901234567,1e+300,"\\","\" 12345678901234567890",{"__proto__":18446744073709551615}]`;
   const { client, got } = await serve(Array(2).fill([200, `{"result":${json}}`]));

@@ -1,9 +1,10 @@
 //! `crank events`.
 
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
-use crank_client::{Event, Events};
+use crank_client::api::Apps;
+use crank_client::{Client, Event, Events};
 use futures_util::future::try_join_all;
 
 use crate::remote::Remote;
@@ -36,7 +37,7 @@ impl Options {
         let actor = self.of.as_deref().and_then(|of| of.split_once('/'));
         let kernels = match (self.kernel, actor) {
             (Some(kernel), _) => vec![kernel],
-            (None, Some((actor_type, id))) => vec![client.kernel_of(actor_type, id).await?],
+            (None, Some((actor_type, id))) => kernels_of(&client, actor_type, id).await?,
             (None, None) => client.cluster().await?.kernels.iter().map(|it| it.id).collect(),
         };
         if kernels.len() > 1 && self.after.as_deref().is_some_and(|it| !["0", "now"].contains(&it))
@@ -48,7 +49,11 @@ impl Options {
         let streams = kernels.into_iter().map(|kernel| self.narrow(client.events(kernel)));
         match try_join_all(streams.map(|events| print(events, report))).await {
             // Whoever read our output has gone, as `head` does.
-            Err(error) if error.is::<std::io::Error>() => Ok(()),
+            Err(error)
+                if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) =>
+            {
+                Ok(())
+            }
             ended => ended.map(drop),
         }
     }
@@ -70,6 +75,15 @@ impl Options {
     }
 }
 
+/// Where an actor may have emitted events. One that can split has had a branch on every kernel.
+async fn kernels_of(client: &Client, actor_type: &str, id: &str) -> Result<Vec<u32>> {
+    let home = client.kernel_of(actor_type, id).await?;
+    let Apps { kernels, apps } = client.get("/v1/apps").await?;
+    let mut types = apps.iter().filter_map(|app| app.manifest.actor_type(actor_type));
+    let splits = types.any(|it| it.method("escrow_part").is_some());
+    Ok(if splits { (0..kernels).collect() } else { vec![home] })
+}
+
 async fn print(mut events: Events, report: Report) -> Result<()> {
     while let Some(event) = events.next().await? {
         let Event { kernel, cursor, actor_type, id, topic, data, cbor_hex, .. } = &event;
@@ -81,7 +95,7 @@ async fn print(mut events: Events, report: Report) -> Result<()> {
                 format!("kernel {kernel}  cursor {cursor}  {actor_type}/{id}  {topic}  {data}")
             }
         };
-        writeln!(std::io::stdout(), "{line}")?;
+        writeln!(io::stdout(), "{line}")?;
     }
     Ok(())
 }

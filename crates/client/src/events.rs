@@ -19,6 +19,8 @@ use crate::{Client, Endpoint, Error, TransportError};
 const SILENCE_LIMIT: Duration = Duration::from_secs(25);
 /// A node opens a stream, or says why not, within ten seconds by default.
 const OPENING_LIMIT: Duration = Duration::from_secs(15);
+/// The last frame of a stream that is complete.
+const END: &[u8] = b": end\n\n";
 
 /// Something that an actor emitted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub struct Events {
 struct Stream {
     body: Incoming,
     unread: BytesMut,
+    /// Whether the node has said that there is no more to come.
+    is_complete: bool,
     /// The connection, which ends with this.
     _driver: JoinSet<hyper::Result<()>>,
 }
@@ -156,7 +160,7 @@ impl Stream {
                 let body = body.collect().await.map_err(TransportError::from)?.to_bytes();
                 return Err(Problem::from_body(status, &body));
             }
-            Ok(Self { body, unread: BytesMut::new(), _driver: driver })
+            Ok(Self { body, unread: BytesMut::new(), is_complete: false, _driver: driver })
         };
         let late = |_| Err(Problem::unanswered(format!("{node} did not answer in time")));
         timeout_at(deadline, open).await.unwrap_or_else(late)
@@ -164,7 +168,9 @@ impl Stream {
 
     /// The cursor moves only past whole frames, so one that a broken connection cut off comes again.
     async fn next(&mut self, cursor: &mut Option<String>) -> Result<Option<Event>, Problem> {
-        while let Some(frame) = self.frame().await? {
+        while !self.is_complete {
+            let frame = self.frame().await?;
+            self.is_complete = frame == END;
             let frame = String::from_utf8_lossy(&frame);
             let field = |name| frame.lines().find_map(|line| line.strip_prefix(name));
             let event = match (field("event: "), field("data: ")) {
@@ -186,16 +192,14 @@ impl Stream {
         Ok(None)
     }
 
-    async fn frame(&mut self) -> Result<Option<BytesMut>, Problem> {
+    async fn frame(&mut self) -> Result<BytesMut, Problem> {
         loop {
             if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
-                return Ok(Some(self.unread.split_to(end + 2)));
+                return Ok(self.unread.split_to(end + 2));
             }
             let heard = timeout(SILENCE_LIMIT, self.body.frame()).await;
-            let Some(chunk) = heard.map_err(|_| Problem::unanswered("the node fell silent"))?
-            else {
-                return Ok(None);
-            };
+            let chunk = heard.map_err(|_| Problem::unanswered("the node fell silent"))?;
+            let chunk = chunk.ok_or_else(|| Problem::unanswered("the stream was cut short"))?;
             let chunk = chunk.map_err(TransportError::from)?.into_data().unwrap_or_default();
             self.unread.extend_from_slice(&chunk);
         }
@@ -204,4 +208,30 @@ impl Stream {
 
 fn escape(text: &str) -> impl std::fmt::Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    async fn ending_of(body: &'static str) -> Result<Option<Event>, Problem> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let node = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        std::thread::spawn(move || {
+            let socket = listener.accept().unwrap().0;
+            BufReader::new(&socket).lines().map(Result::unwrap).find(String::is_empty);
+            write!(&socket, "HTTP/1.0 200 OK\r\n\r\n{body}").unwrap();
+        });
+        let deadline = Instant::now() + Duration::from_secs(600);
+        Stream::open(node, "/", deadline).await.unwrap().next(&mut None).await
+    }
+
+    #[tokio::test]
+    async fn events_end_only_when_the_node_says_that_they_are_complete() {
+        assert!(ending_of("id: 1\n\n: end\n\n").await.unwrap().is_none());
+        assert!(ending_of("id: 1\n\n").await.unwrap_err().is_transient());
+    }
 }

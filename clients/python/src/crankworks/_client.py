@@ -109,7 +109,7 @@ class Client:
         Without `follow`, it ends with the last that has been emitted.
         """
         wanted = query(kernel=kernel, type=type, id=id, topic=topic, follow=str(follow).lower())
-        return Events(self._nodes, path("events") + wanted, after, follow, self._timeout_s)
+        return Events(self._nodes, path("events") + wanted, after, self._timeout_s)
 
     def kernel_of(self, type: str, id: str) -> int:
         """The kernel where an actor lives, and so where its events are."""

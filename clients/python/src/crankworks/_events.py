@@ -11,6 +11,8 @@ from ._nodes import Message, Nodes, pieces
 
 # A node says something every ten seconds.
 SILENCE_LIMIT_S = 25.0
+# The last frame of a stream that is complete.
+END = b": end"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,10 +38,8 @@ class Events:
     `cursor_expired` is final: the next event is no longer kept.
     """
 
-    def __init__(
-        self, nodes: Nodes, target: str, after: str | None, follow: bool, timeout_s: float
-    ) -> None:
-        self._nodes, self._target, self._follow, self._timeout_s = nodes, target, follow, timeout_s
+    def __init__(self, nodes: Nodes, target: str, after: str | None, timeout_s: float) -> None:
+        self._nodes, self._target, self._timeout_s = nodes, target, timeout_s
         self.cursor = after
         """How far it has read, which may be beyond the last event that it gave."""
 
@@ -51,12 +51,12 @@ class Events:
             try:
                 with self._nodes.attempt(message, SILENCE_LIMIT_S) as response:
                     for frame in pieces(response, b"\n\n"):
+                        if frame == END:
+                            return
                         event, effort = self._take(frame), None
                         if event:
                             yield event
-                    if not self._follow:
-                        return
-                    raise Setback(unanswered("the node ended the stream"))
+                    raise Setback(unanswered("the stream was cut short"))
             except Setback as setback:
                 effort = effort or Effort(self._timeout_s)
                 time.sleep(effort.pause_s(setback.problem))

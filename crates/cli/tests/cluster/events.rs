@@ -51,6 +51,7 @@ fn topics(cluster: &Cluster, node: u64, query: &str, headers: &[(&str, &str)]) -
     let path = format!("/v1/events?kernel=0&follow=false{query}");
     let response = cluster.http(node, (Method::GET, &path), headers, "").unwrap();
     assert_eq!(response.headers["content-type"], "text/event-stream", "{response:?}");
+    assert!(response.body.ends_with(b"\n\n: end\n\n"), "{response:?}");
     frames(&response.body).iter().map(|event| event["topic"].clone()).collect()
 }
 

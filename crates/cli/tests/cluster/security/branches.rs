@@ -1,5 +1,7 @@
 //! A token's scope takes in a split actor as a whole, and a branch's name opens nothing more.
 
+use std::fs::File;
+
 use crank_client::{Method, Request};
 use crank_harness::Cluster;
 use serde_json::json;
@@ -70,4 +72,9 @@ fn a_branchs_events_are_its_actors() {
     };
     let own = [heard("sale/shoes/*", ""), heard("*/*/*", "&type=sale&id=shoes")];
     assert_eq!((own, heard("sale/shoes@*/*", "")), ([sold; 2], 0));
+
+    let printed = cluster.crank().args(["events", "sale/shoes"]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&printed.stdout).lines().count(), sold);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    assert!(!cluster.crank().arg("events").stdout(full).status().unwrap().success());
 }

@@ -20,7 +20,10 @@ fn a_token_hears_only_its_own_events_and_only_until_it_is_revoked() {
     }
     let heard = |token: &Token, query: &str| {
         let body = token.get(&cluster, 2, &format!("/v1/events?kernel=0&follow=false{query}")).body;
-        assert!(body.ends_with(b"id: 4\n\n"), "its cursor moves past what it may not hear");
+        assert!(
+            body.ends_with(b"id: 4\n\n: end\n\n"),
+            "its cursor moves past what it may not hear"
+        );
         frames(&body).iter().map(|event| event["topic"].clone()).collect::<Vec<_>>()
     };
     assert_eq!(heard(&token, ""), ["own", "news"]);

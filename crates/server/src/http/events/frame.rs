@@ -10,6 +10,8 @@ use crate::http::error::ApiError;
 
 /// A comment, which clients skip.
 pub const STILL_HERE: Bytes = Bytes::from_static(b":\n\n");
+/// The last words of a stream that is complete. Without them, a client cannot tell it from one that was cut short.
+pub const END: Bytes = Bytes::from_static(b": end\n\n");
 
 /// One event, written once for all who listen.
 pub struct Frame {

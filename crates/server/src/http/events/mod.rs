@@ -7,7 +7,6 @@
 mod frame;
 mod tail;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +19,7 @@ use bytes::Bytes;
 use crank_kernel::{Code, Cursor, KernelId, Problem, Since};
 use crank_node::Freshness;
 use crank_trust::Need;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -59,7 +59,7 @@ struct Listener {
     /// How far it has read, and how far the client knows that it has.
     cursor: Cursor,
     told: Option<Cursor>,
-    out: mpsc::Sender<Result<Bytes, Infallible>>,
+    out: mpsc::Sender<Bytes>,
     last_sent: Instant,
     _places: Places,
 }
@@ -119,14 +119,16 @@ async fn open(
     let (cursor, last_sent) = (first.after, Instant::now());
     let listener =
         Listener { door, pass, kernel, wish, cursor, told, out, last_sent, _places: places };
-    tokio::spawn(listener.run(first));
-    let chunks = futures_util::stream::poll_fn(move |context| chunks.poll_recv(context));
+    // The last frame waits in the body for as long as the client takes, and holds nothing else.
+    let last = stream::once(tokio::spawn(listener.run(first)));
+    let chunks = stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok).chain(last);
     let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
 impl Listener {
-    async fn run(mut self, first: Page) {
+    /// Gives the last frame, which says why there are no more.
+    async fn run(mut self, first: Page) -> Bytes {
         let (door, pass, out) = (Arc::clone(&self.door), self.pass.clone(), self.out.clone());
         let problem = tokio::select! {
             ended = self.relay(first) => ended.err(),
@@ -134,10 +136,7 @@ impl Listener {
             () = door.closing() => Some(ApiError::unavailable("this node is stopping; use another")),
             lapse = pass.lapsed() => Some(lapse),
         };
-        if let Some(problem) = problem {
-            let farewell = out.send(Ok(frame::problem(&problem)));
-            let _ = timeout_at(Instant::now() + SILENCE_MAX, farewell).await;
-        }
+        problem.map_or(frame::END, |problem| frame::problem(&problem))
     }
 
     async fn relay(&mut self, first: Page) -> Result<(), ApiError> {
@@ -206,7 +205,7 @@ impl Listener {
 
     async fn send(&mut self, chunk: Bytes) {
         // That the client has gone is seen in `run`.
-        let _ = self.out.send(Ok(chunk)).await;
+        let _ = self.out.send(chunk).await;
         self.last_sent = Instant::now();
     }
 }
