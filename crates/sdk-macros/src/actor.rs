@@ -210,6 +210,8 @@ fn handler(method: &Method) -> TokenStream {
     let answer = quote!(__sdk::answer(#result));
     if method.is_async {
         quote!(#decode __sdk::spawn(async move { #answer });)
+    } else if method.is_view {
+        quote!(__sdk::begin_view(); #decode #answer;)
     } else {
         quote!(#decode #answer;)
     }

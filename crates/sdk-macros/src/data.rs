@@ -6,11 +6,14 @@ use quote::{format_ident, quote};
 use syn::ext::IdentExt;
 use syn::{Attribute, DeriveInput, ItemStruct, Meta, PathArguments, Type, parse_quote};
 
-pub fn expand_data(item: &DeriveInput) -> TokenStream {
-    let derives = derives();
+use crate::shape;
+
+pub fn expand_data(mut item: DeriveInput) -> TokenStream {
+    let (derives, refusals) = (derives(), shape::refuse_unreadable(&item));
+    let traits = shape::note_variants(&mut item);
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
-    quote!(#derives #mark #item)
+    quote!(#derives #mark #item #traits #refusals)
 }
 
 /// Whether an attribute has serde check a string or a number. Its schema must then differ from theirs, since it takes less.

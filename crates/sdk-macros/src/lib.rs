@@ -4,6 +4,7 @@ mod actor;
 mod data;
 mod method;
 mod returned;
+mod shape;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;
@@ -52,7 +53,7 @@ pub fn actor(options: TokenStream, block: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(options as Nothing);
-    data::expand_data(&parse_macro_input!(item)).into()
+    data::expand_data(parse_macro_input!(item)).into()
 }
 
 /// Declares an actor's state: like [`data`](macro@data), but fields may be a `Map<K, V>`.

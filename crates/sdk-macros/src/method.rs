@@ -108,6 +108,16 @@ impl Method {
                 &is_constructor,
                 "a constructor makes the state in one crank: return `Self` without waiting",
             ),
+            (
+                !self.is_view,
+                &self.returned.hides_result(),
+                "an `Err` in here would keep the method's writes: put the `Result` outermost",
+            ),
+            (
+                !self.is_view,
+                &self.returned.hides_state(),
+                "this would store nothing: a constructor returns `Self` or `Result<Self>`",
+            ),
         ];
         let checks = checks.iter().filter(|(applies, ..)| *applies).map(|(_, is_wrong, advice)| {
             quote_spanned!(self.ident.span()=> const _: () = ::core::assert!(!#is_wrong, #advice);)

@@ -32,6 +32,16 @@ impl Returned {
         if self.has_receiver { quote!(false) } else { self.probe(&quote!(IS_ACTOR)) }
     }
 
+    /// A constant: whether it has a `Result` inside a wrapper, where an `Err` would be taken for a value.
+    pub fn hides_result(&self) -> TokenStream {
+        self.probe(&quote!(HIDES_RESULT))
+    }
+
+    /// A constant: whether it looks like a constructor, but has the state inside a wrapper.
+    pub fn hides_state(&self) -> TokenStream {
+        if self.has_receiver { quote!(false) } else { self.probe(&quote!(HIDES_ACTOR)) }
+    }
+
     /// Turns what a call of the method gives into a `Result<Answer<_>>`.
     pub fn spell_out(&self, call: &TokenStream) -> TokenStream {
         let (parts, with_error) = (self.parts(), quote!(__sdk::with_error));

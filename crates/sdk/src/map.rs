@@ -6,7 +6,7 @@ use std::ops::{Bound, RangeBounds};
 
 use schemars::JsonSchema;
 
-use crate::encoding::{check_storable, decode_stored, encode};
+use crate::encoding::{Encoded, decode_stored};
 use crate::schema::{plain_schema, schema};
 use crate::{Data, Key, Scan, WriteKey, key, question, root};
 
@@ -47,9 +47,8 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     where
         K: Borrow<Q>,
     {
-        check_storable::<V>(&encode(value), "row");
+        Encoded::of(value).checked("row");
         question::put(N::NAME, key, Some(value));
-        root::note_row();
     }
 
     /// Removes a row, if it is there.

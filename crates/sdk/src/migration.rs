@@ -2,7 +2,7 @@
 
 use crank_abi::{Ask, Direction, FailureKind};
 
-use crate::encoding::{check_storable, decode_stored, encode};
+use crate::encoding::{Encoded, decode_stored};
 use crate::schema::schema;
 use crate::{Data, Result, host};
 
@@ -74,7 +74,5 @@ fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
 }
 
 fn storable<T: Data>(value: &T, what: &str) -> Vec<u8> {
-    let bytes = encode(value);
-    check_storable::<T>(&bytes, what);
-    bytes
+    Encoded::of(value).checked(what)
 }

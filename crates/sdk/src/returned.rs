@@ -18,6 +18,10 @@ pub trait Plain {
     const IS_ANSWER: bool = false;
     /// Whether it is the actor's state, or a `Result` of that.
     const IS_ACTOR: bool = false;
+    /// Whether it is a wrapper around a `Result`.
+    const HIDES_RESULT: bool = false;
+    /// Whether it is a wrapper around the actor's state, or a `Result` of one.
+    const HIDES_ACTOR: bool = false;
 }
 
 impl<A, R> Plain for Probe<A, R> {}
@@ -37,6 +41,15 @@ probes! {
     <A, T, E> Result<Answer<T>, E>: IS_ANSWER;
     <A> A: IS_ACTOR;
     <A, E> Result<A, E>: IS_ACTOR;
+    <A, T, E> Option<Result<T, E>>: HIDES_RESULT;
+    <A, T, E> Box<Result<T, E>>: HIDES_RESULT;
+    <A, T, E> Answer<Result<T, E>>: HIDES_RESULT;
+    <A> Option<A>: HIDES_ACTOR;
+    <A> Box<A>: HIDES_ACTOR;
+    <A> Answer<A>: HIDES_ACTOR;
+    <A, E> Result<Option<A>, E>: HIDES_ACTOR;
+    <A, E> Result<Box<A>, E>: HIDES_ACTOR;
+    <A, E> Result<Answer<A>, E>: HIDES_ACTOR;
 }
 
 /// What a method may fail with.

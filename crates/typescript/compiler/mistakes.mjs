@@ -1,7 +1,7 @@
 // What type-checks, but would lose a write or a message.
 //
-// These look at the text of one method, so they can be evaded. What gets past them with an object of the
-// state still meets `sdk/runtime/state.ts`, which freezes it.
+// These look at the text of one function, so they can be evaded. A stale write that gets past them still
+// meets `sdk/runtime/state.ts`, which has it throw.
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
@@ -9,6 +9,7 @@ import { isOurs } from "./actors.mjs";
 const { SyntaxKind } = ts;
 
 const STALE = "other deliveries change the state during an `await`";
+const UNSENT = "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`";
 
 export function findMistakes(checker, files, actors, complaints) {
   for (const statement of files.flatMap((file) => within(file, ts.isExpressionStatement, true))) {
@@ -20,19 +21,25 @@ export function findMistakes(checker, files, actors, complaints) {
   const marked = new Set(actors.flatMap((actor) => actor.methods.map((method) => method.node)));
   for (const call of files.flatMap((file) => within(file, ts.isCallExpression, true))) {
     findUnmarked(checker, call, marked, complaints);
+    findUnsentByName(checker, call, complaints);
   }
+  const waiting = files.flatMap((file) => within(file, (it) => it.body && within(it.body, ts.isAwaitExpression).length > 0, true));
   for (const { node, fields, methods, description } of actors) {
-    const state = { checker, fields, tables: new Set(description.tables.map((table) => table.name)) };
-    for (const member of node.members.filter((member) => member.body !== undefined)) {
-      findStaleWrites(state, member.body, complaints);
-      findStaleAliases(state, member.body, complaints);
+    const tables = new Set(description.tables.map((table) => table.name));
+    // A function that is given the actor reaches the same state as `this` does.
+    const isActor = (it) => checker.getApparentType(checker.getTypeAtLocation(it).getNonNullableType()).symbol?.valueDeclaration === node;
+    const state = { checker, fields, tables, isActor };
+    for (const { body } of waiting) {
+      findStaleWrites(state, body, complaints);
+      findStaleAliases(state, body, complaints);
+      findStaleCopies(state, body, complaints);
     }
     const isEscrow = (it) => ts.isPropertyAccessExpression(it) && isOurs(checker.getSymbolAtLocation(it), "escrow");
     for (const use of description.splitAbove === undefined ? within(node, isEscrow, true) : []) {
       complaints.add(use, "this type has no escrow: mark its class `@actor({ split: true })`");
     }
     for (const view of methods.filter((method) => method.use === "reads")) {
-      for (const write of within(view.node.body, (node) => memberOf(targetOf(node)) !== undefined, true)) {
+      for (const write of within(view.node.body, (node) => memberOf(targetOf(node), isActor) !== undefined, true)) {
         complaints.add(write, "a view only reads, so this change would be lost: make it a `@method`");
       }
     }
@@ -51,11 +58,11 @@ function within(root, test, entersFunctions = false) {
 }
 
 /** For `this.a.b[c]`, the node `this.a`. */
-function memberOf(node) {
+function memberOf(node, isActor) {
   if (node === undefined) return undefined;
-  if (ts.isPropertyAccessExpression(node) && node.expression.kind === SyntaxKind.ThisKeyword) return node;
+  if (ts.isPropertyAccessExpression(node) && isActor(node.expression)) return node;
   const steps = [ts.isPropertyAccessExpression, ts.isElementAccessExpression, ts.isNonNullExpression, ts.isParenthesizedExpression];
-  return steps.some((is) => is(node)) ? memberOf(node.expression) : undefined;
+  return steps.some((is) => is(node)) ? memberOf(node.expression, isActor) : undefined;
 }
 
 /** What an assignment or an increment writes to. */
@@ -88,6 +95,15 @@ function ignoredResults(checker, callback) {
   return ts.isBlock(callback.body) ? within(callback.body, ts.isReturnStatement).flatMap((it) => it.expression ?? []) : [callback.body];
 }
 
+/** The same for a callback that is given by its name. */
+function findUnsentByName(checker, call, complaints) {
+  const resultOf = (type) => type?.getNonNullableType().getCallSignatures()[0]?.getReturnType();
+  for (const callback of call.arguments.filter((it) => !ts.isFunctionLike(it))) {
+    if (!isOurs(resultOf(checker.getTypeAtLocation(callback))?.getNonNullableType().symbol, "Call")) continue;
+    if (resultOf(checker.getContextualType(callback))?.flags & ts.TypeFlags.Void) complaints.add(callback, UNSENT);
+  }
+}
+
 /** Looks at an expression whose value is thrown away, for what acts only if it is used. */
 function findUnsent(checker, expression, complaints) {
   const look = (...parts) => parts.forEach((part) => findUnsent(checker, part, complaints));
@@ -101,7 +117,7 @@ function findUnsent(checker, expression, complaints) {
   if (checker.isArrayType(type) && isOurs(checker.getTypeArguments(type)[0].symbol, "Call")) {
     complaints.add(expression, "these calls do nothing by themselves: write `await Promise.all(..)`, or `.send()` each");
   } else if (isOurs(symbol, "Call")) {
-    complaints.add(expression, "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`");
+    complaints.add(expression, UNSENT);
   } else if (isOurs(symbol, "Forward")) {
     complaints.add(expression, "a forward does nothing until it is returned");
   } else if (isOurs(symbol, "Undone")) {
@@ -119,14 +135,14 @@ function findUnmarked(checker, call, marked, complaints) {
 }
 
 /** `this.total += await ..` reads the total first, and `this.list.push(await ..)` the list. */
-function findStaleWrites({ fields, tables }, body, complaints) {
-  const changed = (node) => memberOf(targetOf(node) ?? (ts.isCallExpression(node) ? node.expression : undefined));
+function findStaleWrites({ fields, tables, isActor }, body, complaints) {
+  const changed = (node) => memberOf(targetOf(node) ?? (ts.isCallExpression(node) ? node.expression : undefined), isActor);
   const isState = (member) => fields.has(member?.name.text) || tables.has(member?.name.text);
-  for (const change of within(body, (node) => isState(changed(node)), true)) {
+  for (const change of within(body, (node) => isState(changed(node)))) {
     const waits = within(change, ts.isAwaitExpression);
     const isPlainTarget = (member) => change.left === member && change.operatorToken.kind === SyntaxKind.EqualsToken;
     const isStale = (member) =>
-      memberOf(member) === member &&
+      memberOf(member, isActor) === member &&
       isState(member) &&
       !isPlainTarget(member) &&
       !(member === changed(change) && tables.has(member.name.text)) &&
@@ -139,11 +155,28 @@ function findStaleWrites({ fields, tables }, body, complaints) {
   }
 }
 
+/** `const old = this.sums[id]`, an await, and `this.sums[id] = old + 1`. That reads the field again, so nothing would throw. */
+function findStaleCopies({ checker, fields, isActor }, body, complaints) {
+  const waits = within(body, ts.isAwaitExpression);
+  for (const change of within(body, (node) => node.operatorToken?.kind === SyntaxKind.EqualsToken)) {
+    const field = memberOf(change.left, isActor);
+    if (field === change.left || !fields.has(field?.name.text)) continue;
+    const reads = (root) => within(root, (node) => node.kind === change.left.kind && node.getText() === change.left.getText()).length > 0;
+    const isStale = (name) => {
+      const copy = ts.isIdentifier(name) ? checker.getSymbolAtLocation(name)?.valueDeclaration : undefined;
+      if (copy === undefined || !ts.isVariableDeclaration(copy) || !copy.initializer || !reads(copy.initializer)) return false;
+      return waits.some((wait) => wait.pos >= copy.end && wait.end <= change.end);
+    };
+    const [stale] = reads(change.right) ? [] : within(change.right, isStale);
+    if (stale) complaints.add(stale, `${STALE}, so \`${stale.text}\` is stale here: read \`${change.left.getText()}\` again`);
+  }
+}
+
 /** A variable that holds an object of the state, and is used after an await. */
-function findStaleAliases({ checker, fields }, body, complaints) {
+function findStaleAliases({ checker, fields, isActor }, body, complaints) {
   const isPicked = (node) => ts.isCallExpression(node) && ["find", "findLast", "at"].includes(node.expression.name?.text);
   const isOfState = (node) =>
-    ts.isNonNullExpression(node) ? isOfState(node.expression) : fields.has(memberOf(isPicked(node) ? node.expression : node)?.name.text);
+    ts.isNonNullExpression(node) ? isOfState(node.expression) : fields.has(memberOf(isPicked(node) ? node.expression : node, isActor)?.name.text);
   const isObject = (type) => (type.isUnion() ? type.types.some(isObject) : (type.flags & ts.TypeFlags.Object) !== 0);
   const waits = within(body, ts.isAwaitExpression);
   const contains = (outer, inner) => outer.pos <= inner.pos && inner.end <= outer.end;
@@ -153,9 +186,15 @@ function findStaleAliases({ checker, fields }, body, complaints) {
       complaints.add(loop.expression, `${STALE}: if this loop is meant to see it as it was, use \`[...${loop.expression.getText()}]\``);
     }
   }
-  for (const alias of within(body, ts.isVariableDeclaration)) {
-    if (!alias.initializer || !ts.isIdentifier(alias.name) || !isOfState(alias.initializer)) continue;
-    if (!isObject(checker.getTypeAtLocation(alias.name))) continue;
+  // The text of the part of the state that a variable is given, by itself or in a pattern, if it is given one.
+  const sourceOf = (alias) => {
+    if (ts.isVariableDeclaration(alias)) return alias.initializer && isOfState(alias.initializer) ? alias.initializer.getText() : undefined;
+    if (!ts.isBindingElement(alias) || alias.dotDotDotToken) return undefined;
+    const whole = alias.parent.parent, name = (alias.propertyName ?? alias.name).text;
+    return whole.initializer && isActor(whole.initializer) && fields.has(name) ? `${whole.initializer.getText()}.${name}` : sourceOf(whole);
+  };
+  for (const alias of within(body, sourceOf)) {
+    if (!ts.isIdentifier(alias.name) || !isObject(checker.getTypeAtLocation(alias.name))) continue;
     const symbol = checker.getSymbolAtLocation(alias.name);
     const inOneLoop = (use, wait) =>
       ts.findAncestor(use, (node) => ts.isIterationStatement(node, false) && contains(node, wait) && !contains(node, alias));
@@ -163,7 +202,7 @@ function findStaleAliases({ checker, fields }, body, complaints) {
     const uses = within(body, (node) => ts.isIdentifier(node) && node !== alias.name && checker.getSymbolAtLocation(node) === symbol, true);
     const late = uses.find(isLate);
     if (late) {
-      const source = alias.initializer.getText();
+      const source = sourceOf(alias);
       complaints.add(late, `${STALE}, so \`${late.text}\` is stale here: read \`${source}\` again, or keep a copy of what you need`);
     }
   }

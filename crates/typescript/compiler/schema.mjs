@@ -56,7 +56,7 @@ export function keySchemaOf(checker, type) {
 /** Whether one member of a union may have a `bigint` where another has a `number`. */
 function mayMixIntegers(parts) {
   const texts = parts.filter((part) => part.type !== "null").map((part) => JSON.stringify(part));
-  const hasBigInt = /"type":"integer"(?!,"format":"u?int(8|16|32)")|"\$ref"/;
+  const hasBigInt = /"type":"integer"(?!,"format":"u?int(8|16|32)")|"\$ref"|[:,[]true/;
   const hasNumber = /"type":"number"|"format":"u?int(8|16|32)"|(?<!"type":"string",)"enum"|"\$ref"|[:,[]true/;
   return texts.some((one) => hasBigInt.test(one) && texts.some((other) => other !== one && hasNumber.test(other)));
 }

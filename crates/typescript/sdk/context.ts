@@ -7,12 +7,11 @@ import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { branchId, homeId } from "./runtime/branch.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
-import { bytes } from "./runtime/engine.ts";
 import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitSleep } from "./runtime/task.ts";
-import { Ask, ask, begin, readByte, readVarint, seek, tell, VARIED, writeString, writeVarint } from "./runtime/wire.ts";
+import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeString, writeVarint } from "./runtime/wire.ts";
 
 /** Who sent a message. The kernel stamps it, so it cannot be forged. */
 export type Caller =
@@ -49,7 +48,6 @@ export const ctx = {
   /** Who sent the message that started this handler. */
   get caller(): Caller {
     const { callerType, callerName } = current();
-    bytes[VARIED] = 1;
     return callerType === undefined
       ? { kind: "client", principal: callerName }
       : { kind: "actor", type: callerType, id: homeId(callerName) };
@@ -146,7 +144,7 @@ export const ctx = {
     writeVarint(milliseconds(atMs));
     Call.writeTimer(message, current().type.name, current().id);
     ask(start);
-    const timer = BigInt(readVarint());
+    const timer = readBigVarint();
     seek(start);
     return timer;
   },
@@ -154,7 +152,7 @@ export const ctx = {
   /** Cancels one of this actor's timers, and says whether it was still to be delivered. */
   cancel(timer: Timer): boolean {
     const start = begin(Ask.CancelTimer);
-    writeVarint(Number(BigInt.asUintN(53, timer)));
+    writeBigVarint(BigInt.asUintN(64, timer));
     ask(start);
     const wasPending = readByte() === 1;
     seek(start);

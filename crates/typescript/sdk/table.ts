@@ -2,7 +2,8 @@
 
 import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
-import { changes, noteChange, noteRow } from "./runtime/state.ts";
+import { digestOf } from "./runtime/readings.ts";
+import { changes, isWatched, noteChange, rowsRead } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
 type KeyPart = string | number | bigint | boolean;
@@ -39,10 +40,8 @@ export class Table<K extends Key, V> {
 
   /** A copy of the value under a key. To change the row, `set` it again. */
   get(key: K): V | undefined {
-    const start = this.begin(wire.Ask.Get, key);
-    wire.ask(start);
-    const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
-    wire.seek(start);
+    const value = this.read(key);
+    this.watch(key);
     return value;
   }
 
@@ -57,15 +56,17 @@ export class Table<K extends Key, V> {
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
+    rowsRead.checkWrite(this.nameOf(key), false);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(1);
     writeValue(this.valueCodec, value, "row");
     wire.tell(start);
-    noteRow();
+    noteChange();
   }
 
   /** Removes a row, if it is there. */
   delete(key: K): void {
+    rowsRead.checkWrite(this.nameOf(key), true);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(0);
     wire.tell(start);
@@ -80,7 +81,44 @@ export class Table<K extends Key, V> {
   }
 
   /** The rows in a range. Each is as it stands when it is reached, whatever was written or awaited before. */
-  *entries(range: Range<K> = {}): Generator<[K, V], void, undefined> {
+  entries(range?: Range<K>): Generator<[K, V], void, undefined> {
+    return this.scan(range, true);
+  }
+
+  /** The keys in a range. */
+  keys(range?: Range<K>): IteratorObject<K, undefined> {
+    return this.scan(range, false).map(([key]) => key);
+  }
+
+  /** The values in a range. */
+  values(range?: Range<K>): IteratorObject<V, undefined> {
+    return this.entries(range).map(([, value]) => value);
+  }
+
+  [Symbol.iterator](): Generator<[K, V], void, undefined> {
+    return this.entries();
+  }
+
+  private read(key: K): V | undefined {
+    const start = this.begin(wire.Ask.Get, key);
+    wire.ask(start);
+    const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
+    wire.seek(start);
+    return value;
+  }
+
+  /** Notes that the handler has seen a row's value. */
+  private watch(key: K): void {
+    if (!isWatched()) return;
+    const kept = (Array.isArray(key) ? [...key] : key) as K;
+    rowsRead.note(this.nameOf(key), () => digestOf(this.valueCodec, this.read(kept)));
+  }
+
+  private nameOf(key: K): string {
+    return `${this.name}[${Array.isArray(key) ? key.map((part) => JSON.stringify(String(part))) : key}]`;
+  }
+
+  private *scan(range: Range<K> = {}, givesValues: boolean): Generator<[K, V], void, undefined> {
     const codec = this.keyCodec;
     const prefix = range.under === undefined ? undefined : keyBytes(codec, [range.under], 1);
     let from = range.from === undefined ? (prefix ?? []) : keyBytes(codec, range.from);
@@ -97,6 +135,7 @@ export class Table<K extends Key, V> {
       let last: number[] = [];
       for (const row of rows) {
         last = keyBytes(codec, row[0]);
+        if (givesValues) this.watch(row[0]);
         yield row;
         if (changes !== readAt) {
           [more, limit] = [true, 1];
@@ -106,20 +145,6 @@ export class Table<K extends Key, V> {
       if (reverse) until = last;
       else from = [...last, 0];
     }
-  }
-
-  /** The keys in a range. */
-  keys(range?: Range<K>): IteratorObject<K, undefined> {
-    return this.entries(range).map(([key]) => key);
-  }
-
-  /** The values in a range. */
-  values(range?: Range<K>): IteratorObject<V, undefined> {
-    return this.entries(range).map(([, value]) => value);
-  }
-
-  [Symbol.iterator](): Generator<[K, V], void, undefined> {
-    return this.entries();
   }
 
   /** Says whether the range holds further rows. */

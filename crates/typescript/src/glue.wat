@@ -61,14 +61,14 @@
   (global $EXCEPTION i64 (i64.const 0x600000000))
 
   ;; C's function pointers. They follow the engine's own.
-  (table 1035 funcref)
+  (table 1036 funcref)
   (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
-  (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain)
-  (elem (i32.const 1034) $on_rejection)
+  (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_digest)
+  (elem (i32.const 1035) $on_rejection)
   (global $ALLOCATOR i32 (i32.const 1024))
   (global $NATIVES i32 (i32.const 1029))
-  (global $NATIVES_COUNT i32 (i32.const 5))
-  (global $TRACKER i32 (i32.const 1034))
+  (global $NATIVES_COUNT i32 (i32.const 6))
+  (global $TRACKER i32 (i32.const 1035))
 
   ;; ---- Entry points ----
 
@@ -210,6 +210,17 @@
       (local.set $ran (call $JS_ExecutePendingJob (i32.load (global.get $RUNTIME)) (global.get $SCRATCH)))
       (br_if $each (i32.gt_s (local.get $ran) (i32.const 0))))
     (select (global.get $EXCEPTION) (global.get $UNDEFINED) (local.get $ran)))
+
+  ;; FNV-1a in 64 bits, mixed once more so that the last byte reaches the bits that are kept.
+  (func $js_digest (param i32 i64 i32) (param $arguments i32) (result i64)
+    (local $at i32) (local $end i32) (local $hash i64)
+    (local.set $at (i32.add (global.get $WIRE) (i32.load (local.get $arguments))))
+    (local.set $end (i32.add (local.get $at) (i32.load offset=8 (local.get $arguments))))
+    (local.set $hash (i64.const 0xcbf29ce484222325))
+    (loop $each
+      (local.set $hash (i64.mul (i64.xor (local.get $hash) (i64.load8_u (local.get $at))) (i64.const 0x100000001b3)))
+      (br_if $each (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 1))) (local.get $end))))
+    (i64.shr_u (i64.mul (local.get $hash) (i64.const 0x9e3779b97f4a7c15)) (i64.const 33)))
 
   ;; ---- The allocator ----
   ;;

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Data, decode, encode, read_back};
+use super::{Data, Encoded, decode, encode};
 
 trait Sample: Data + PartialEq + Debug {
     fn sample(rng: &mut Rng) -> Self;
@@ -112,7 +112,7 @@ fn is_stored<T: Sample>() -> bool {
         let bytes = encode(&value);
         let comes_back =
             |()| assert_eq!(decode::<T>(&bytes).unwrap(), value, "{}", type_name::<T>());
-        read_back::<T>(&bytes).map(comes_back).is_ok()
+        Encoded::of(&value).read_back().map(comes_back).is_ok()
     });
     stored.count() == 100
 }
@@ -154,8 +154,8 @@ fn a_variant_that_would_be_read_as_a_smaller_one_is_not_stored() {
         Market { qty: u64 },
         Limit { qty: u64, price: u64 },
     }
-    assert!(read_back::<Order>(&encode(&Order::Market { qty: 1 })).is_ok());
-    assert!(read_back::<Order>(&encode(&Order::Limit { qty: 1, price: 2 })).is_err());
+    assert!(Encoded::of(&Order::Market { qty: 1 }).read_back().is_ok());
+    assert!(Encoded::of(&Order::Limit { qty: 1, price: 2 }).read_back().is_err());
 }
 
 #[test]

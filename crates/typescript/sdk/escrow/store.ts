@@ -142,12 +142,7 @@ export function setTimer(atMs: number, message: ToHome): void {
   wire.tell(start);
 }
 
-/** Says whether what follows is only bookkeeping, which a handler that fails need not undo. */
-export function setBookkeeping(isOn: boolean): void {
-  const start = wire.begin(wire.Ask.Bookkeeping);
-  wire.writeByte(isOn ? 1 : 0);
-  wire.tell(start);
-}
+export { setBookkeeping } from "../runtime/wire.ts";
 
 export function kernels(): number {
   const start = wire.begin(wire.Ask.Kernels);
@@ -187,7 +182,6 @@ function get<T>(rows: Rows, key: unknown, into?: T & object): T | undefined {
   return value;
 }
 
-/** Unlike a table's row, this one does not have the actor's fields stored, which would be more than bookkeeping. */
 function put(rows: Rows, key: unknown, value: object | bigint | undefined): void {
   const start = begin(wire.Ask.Put, rows, key);
   wire.writeByte(value === undefined ? 0 : 1);

@@ -4,7 +4,7 @@
 
 import { bytes } from "./engine.ts";
 import { current } from "./scene.ts";
-import { Ask, ask, at, begin, seek, tell, VARIED, view, writeByte, writeString } from "./wire.ts";
+import { Ask, ask, at, begin, seek, tell, TIME_READ, view, writeByte, writeString } from "./wire.ts";
 
 declare global {
   /** Leaves lines for whoever traces this crank. */
@@ -12,16 +12,11 @@ declare global {
 }
 
 // `new Date()` asks the glue, which reads the same time from the wire.
-Date.now = () => {
-  const { nowMs } = current("`Date.now()`, which is the batch's time,");
-  bytes[VARIED] = 1;
-  return nowMs;
-};
-bytes[VARIED] = 0;
+Date.now = () => current("`Date.now()`, which is the batch's time,").nowMs;
+bytes[TIME_READ] = 0;
 
 Math.random = () => {
   current("`Math.random()`, which draws from the batch's seed,");
-  bytes[VARIED] = 1;
   const start = begin(Ask.Random);
   ask(start);
   const fraction = ((view.getUint32(start) >>> 11) * 2 ** 32 + view.getUint32(start + 4)) / 2 ** 53;

@@ -2,7 +2,7 @@
 
 import { onCrank, onRejection } from "./crank.ts";
 import { bytes, drain } from "./engine.ts";
-import { outsideDelivery, VARIED } from "./wire.ts";
+import { outsideDelivery, TIME_READ } from "./wire.ts";
 
 /** More names and shapes than an ordinary crank makes. */
 const ROOM = 1024;
@@ -10,7 +10,7 @@ const ROOM = 1024;
 /** Returns what the glue is to call. */
 export function boot(): [typeof onCrank, typeof onRejection] {
   drain();
-  if (bytes[VARIED] === 1) throw outsideDelivery("`new Date()`, which is the batch's time,");
+  if (bytes[TIME_READ] === 1) throw outsideDelivery("`new Date()`, which is the batch's time,");
   makeBuiltIns([globalThis, async function () {}, (function* () {})(), [].values(), [].values().map(String)]);
   makeRoom();
   return [onCrank, onRejection];

@@ -7,3 +7,6 @@ import { explain } from "./blame.ts";
 declare let __explain: typeof explain;
 
 __explain = explain;
+
+// With this accessor, an assignment to a record under the key `__proto__` would store nothing.
+delete (Object.prototype as { __proto__?: unknown }).__proto__;

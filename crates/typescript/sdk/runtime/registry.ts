@@ -7,7 +7,7 @@ import { Table } from "../table.ts";
 import { refuseBranch } from "./branch.ts";
 import { type Codec, compile, type Schema } from "./codec.ts";
 import { compileKey } from "./key.ts";
-import { isLoaded } from "./state.ts";
+import { isLoaded, type Watched, watched } from "./state.ts";
 
 /** What a method does with its actor's fields. */
 export type Use = "writes" | "reads" | "creates" | "none";
@@ -34,7 +34,9 @@ export interface ActorType {
   /** What `ctx.destroy` does, if the type has an escrow. */
   destroy?: () => void;
   readonly state: Codec;
-  readonly fields: string[];
+  readonly fields: Map<string, Codec>;
+  /** What a stored actor is read into. It is made when the app is built, so that it takes no room in a task. */
+  readonly blank: Watched;
   readonly tables: string[];
   readonly methods: Map<string, Method>;
   readonly migrations: { migration: Migration<unknown, unknown>; before: Codec; after: Codec }[];
@@ -77,6 +79,7 @@ export function register(actorClass: Class, description: Description): void {
     }
     Object.defineProperty(prototype, name, { get: () => table, set });
   }
+  const field = ([name, schema]: [string, Schema]) => [name, compile(schema === true ? true : { ...schema, $defs: state.$defs })] as const;
   types.set(name, {
     name,
     class: actorClass,
@@ -84,7 +87,8 @@ export function register(actorClass: Class, description: Description): void {
     splitAbove: description.splitAbove,
     escrow: undefined,
     state: compile(state),
-    fields: Object.keys(state.properties ?? {}),
+    fields: new Map(Object.entries(state.properties ?? {}).map(field)),
+    blank: watched(Object.create(prototype)),
     tables: tables.map((table) => table.name),
     methods,
     migrations: description.migrations.map(({ table, step, before, after }) => ({

@@ -2,25 +2,44 @@
 //
 // Other deliveries change them while a task waits. So the task's `this` is emptied as it starts to wait and
 // filled again as it resumes, and whatever objects were in it are frozen. A write through an old reference
-// then throws, where it would otherwise be lost.
+// then throws, where it would otherwise be lost. So does a write over a change that the task has not read.
 
 import { Failure } from "../failure.ts";
 import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
-import { bytes, same } from "./engine.ts";
+import { same } from "./engine.ts";
+import { digestOf, Readings } from "./readings.ts";
 import { scene } from "./scene.ts";
-import { Ask, at, begin, readByte, readVarint, seek, skip, tell, VARIED } from "./wire.ts";
+import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
+
+const enum Standing {
+  /** Its fields are written back. */
+  Live,
+  /** Its own handler has destroyed it, and can still read its fields in that crank. */
+  Destroyed,
+  /** It is a branch, or was destroyed before the handler resumed. */
+  Absent,
+}
+
+/** How many of the rows that a handler read last are watched. A task may live for ever, and must not grow. */
+const WATCHED_ROWS_MAX = 256;
 
 /** Where the stored value's length is in the wire, or zero if there is none. */
 let stored = 0;
-/** The bytes that need no writing: those stored, or else those of an actor that is still as it began. */
-let unchangedStart = 0;
-let unchangedLength = -1;
+/** Where the wire has the fields as they were before this crank. */
+let beforeStart = 0;
+let beforeLength = -1;
+/** The encoding of their first values, if the actor began in this crank. */
+let first: Uint8Array | undefined;
 
-/** The `this` of the handler. */
-let self: any;
-/** Whether the actor has been destroyed under the handler, or is a branch. Its fields must then not be written back. */
-let isVoid = false;
+/** The fields, and the handler's `this`, through which it reaches them. */
+let fields: any;
+let self: object | undefined;
+let standing = Standing.Absent;
+
+const fieldsRead = new Readings((name: string) => digestOf(scene.type.fields.get(name)!, fields[name]));
+/** Each row comes with a function that gives its digest. */
+export const rowsRead = new Readings((look: () => number) => look(), WATCHED_ROWS_MAX);
 
 /** Goes up whenever a table may have changed. */
 export let changes = 0;
@@ -29,17 +48,11 @@ export function noteChange(): void {
   changes++;
 }
 
-/** An actor with rows is stored, or a later version would take it for a new one. */
-export function noteRow(): void {
-  changes++;
-  if (stored === 0) unchangedLength = -1;
-}
-
 /** Passes over the root value in the entry. */
 export function notice(): void {
   stored = readByte() === 1 ? at : 0;
-  unchangedLength = stored === 0 ? -1 : readVarint();
-  if (stored !== 0) unchangedStart = skip(unchangedLength);
+  beforeLength = stored === 0 ? -1 : readVarint();
+  if (stored !== 0) beforeStart = skip(beforeLength);
 }
 
 export function isStored(): boolean {
@@ -56,106 +69,134 @@ export function isLoaded(actor: object): boolean {
   return actor === self;
 }
 
-/** The actor, for a handler that is starting. */
-export function load(): object {
-  const { type } = scene;
-  if (stored !== 0) return (self = read(Object.create(type.class.prototype)));
-  if (isBranch()) {
-    isVoid = true;
-    return (self = withoutState(Object.create(type.class.prototype)));
-  }
-  if (type.isConstructed) throw missing();
-  return (self = initial());
+/** Whether the handler may write, and so what it reads is watched. */
+export function isWatched(): boolean {
+  return self !== fields;
+}
+
+/** An actor's fields, and what its handlers are given in their place. */
+export interface Watched {
+  fields: object;
+  proxy: object;
+}
+
+export function watched(fields: object): Watched {
+  return { fields, proxy: new Proxy(fields, WATCH) };
+}
+
+/** The actor, for a handler that is starting. A view can neither wait nor write, so it is not watched. */
+export function load(isView: boolean): object {
+  standing = stored === 0 && isBranch() ? Standing.Absent : Standing.Live;
+  const actor = stored === 0 && standing === Standing.Live ? watched(initial()) : scene.type.blank;
+  fields = actor.fields;
+  if (stored !== 0) read();
+  return (self = isView && standing === Standing.Live ? fields : actor.proxy);
 }
 
 /** Fills the handler's `this` again. */
 export function reload(): void {
   changes++;
   if (self === undefined) return;
-  const { type } = scene;
-  if (isVoid) for (const name of [...type.fields, ...type.tables]) delete self[name];
-  isVoid = stored === 0 && (type.isConstructed || isBranch());
-  if (isVoid) {
-    withoutState(self);
-  } else if (stored === 0) {
-    Object.assign(self, initial());
-  } else {
-    read(self);
-  }
+  standing = stored === 0 ? Standing.Absent : Standing.Live;
+  if (stored !== 0) read();
 }
 
 /** Runs a constructor, whose result becomes the actor. */
 export function create(construct: () => object): void {
   if (stored !== 0 || isBranch()) throw new Failure(`${scene.type.name}/${scene.id} already exists`);
-  self = construct();
+  self = fields = construct();
+  standing = Standing.Live;
 }
 
 export function save(): void {
-  if (self === undefined || isVoid) return;
+  if (standing !== Standing.Live) return;
+  if (first !== undefined) {
+    beforeStart = at;
+    beforeLength = first.length;
+    paste(first);
+  }
   const start = begin(Ask.SetRoot);
-  writeValue(scene.type.state, self, "state");
+  writeValue(scene.type.state, fields, "state");
   const value = start + 4;
-  if (at - value === unchangedLength && same(value, unchangedStart, unchangedLength)) seek(start);
-  else tell(start);
+  if (at - value !== beforeLength || !same(value, beforeStart, beforeLength)) return tell(start);
+  if (stored !== 0) return seek(start);
+  // A new actor is stored even if it is as it began: the call may have set those very values, and a later
+  // version may begin with others. That is no effect of the handler's, which has nothing to undo if it fails.
+  setBookkeeping(true);
+  tell(start);
+  setBookkeeping(false);
 }
 
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
+  first = undefined;
   if (self === undefined) return;
-  const { fields } = scene.type;
-  for (let index = 0; index < fields.length; index++) {
-    if (isVoid && Object.getOwnPropertyDescriptor(self, fields[index])?.get) continue;
-    freeze(self[fields[index]]);
-    self[fields[index]] = undefined;
-  }
+  if (standing === Standing.Destroyed) [fieldsRead, rowsRead].forEach((readings) => readings.forget());
+  fieldsRead.seal();
+  rowsRead.seal();
+  scene.type.fields.forEach(letGo);
+}
+
+function letGo(_: unknown, name: string): void {
+  freeze(fields[name]);
+  fields[name] = undefined;
 }
 
 export function destroy(): void {
   tell(begin(Ask.Destroy));
   stored = 0;
-  isVoid = true;
+  if (standing === Standing.Live) standing = Standing.Destroyed;
   changes++;
 }
 
-/** Has each use of a field or a table throw. A handler may well finish without them. */
-function withoutState(actor: object): object {
-  const refuse = () => {
-    throw missing();
-  };
-  for (const name of [...scene.type.fields, ...scene.type.tables]) {
-    Object.defineProperty(actor, name, { get: refuse, set: refuse, configurable: true });
+/** Stands between a handler and its fields. */
+const WATCH: ProxyHandler<any> = {
+  get(target, name: string, receiver) {
+    if (isField(name)) fieldsRead.note(name, name);
+    return Reflect.get(target, name, receiver);
+  },
+  set(target, name: string, value, receiver) {
+    if (!isField(name)) return Reflect.set(target, name, value, receiver);
+    fieldsRead.checkWrite(name, value === undefined);
+    return Reflect.set(target, name, value);
+  },
+  deleteProperty(target, name: string) {
+    if (isField(name)) fieldsRead.checkWrite(name, true);
+    return Reflect.deleteProperty(target, name);
+  },
+};
+
+/** A handler may well finish without its actor. One that is absent begins anew, if it can, only once a field or a table is used. */
+function isField(name: string): boolean {
+  const { type } = scene, isField = type.fields.has(name);
+  if (standing === Standing.Absent && (isField || type.tables.includes(name))) {
+    Object.assign(fields, initial());
+    standing = Standing.Live;
   }
-  return actor;
+  return isField;
 }
 
-function read(into: object): object {
+function read(): void {
   const resume = at;
   seek(stored);
   try {
-    return readStored(scene.type.state, "state", into);
+    readStored(scene.type.state, "state", fields);
   } finally {
     seek(resume);
   }
 }
 
-/** Its bytes stay in the wire for the rest of the crank, unless it must be stored: it has rows, or would not be made the same again. */
 function initial(): object {
-  const changesBefore = changes;
-  bytes[VARIED] = 0;
-  const made = new (scene.type.class as new () => object)();
-  if (bytes[VARIED] === 1 || changes !== changesBefore) return made;
-  unchangedStart = at + 3;
-  writeValue(scene.type.state, made, "state");
-  unchangedLength = at - unchangedStart;
+  const { type, id } = scene;
+  if (isBranch()) throw new Failure(`${type.name}/${id} is a branch, so it has no state but its escrow`);
+  if (type.isConstructed) throw new Failure(`${type.name}/${id} does not exist`);
+  const made = new (type.class as new () => object)(), start = begin();
+  writeValue(type.state, made, "state");
+  first = cut(start).subarray(3);
   return made;
 }
 
 function freeze(value: any): void {
   if (typeof value !== "object" || value === null || Object.isFrozen(value)) return;
-  for (const member of Object.values(Object.freeze(value))) if (typeof member === "object") freeze(member);
-}
-
-function missing(): Failure {
-  const why = isBranch() ? "is a branch, so it has no state but its escrow" : "does not exist";
-  return new Failure(`${scene.type.name}/${scene.id} ${why}`);
+  Object.values(Object.freeze(value)).forEach(freeze);
 }

@@ -6,8 +6,7 @@
 import { Failure, FAILURE_KINDS } from "../failure.ts";
 import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
-import { bytes } from "./engine.ts";
-import { ask, readByte, readString, readVarint, seek, VARIED } from "./wire.ts";
+import { ask, readByte, readString, readVarint, seek } from "./wire.ts";
 
 interface Waiter {
   resolve(value: any): void;
@@ -38,8 +37,6 @@ export function awaitSleep(start: number): Promise<void> {
 }
 
 function put(start: number): number {
-  // An actor whose first values wait for something is stored, or each reply would make it begin and wait again.
-  bytes[VARIED] = 1;
   ask(start);
   const call = readVarint();
   seek(start);

@@ -1,6 +1,6 @@
 // The bytes that cross to the host, in postcard, as `crates/abi` defines them.
 //
-//     | time | `VARIED` | the entry | an ask, and then its answer in the same place |
+//     | time | `TIME_READ` | the entry | an ask, and then its answer in the same place |
 //
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
@@ -41,8 +41,8 @@ export const enum Ask {
   Name,
 }
 
-/** This byte is set by whatever reads the time, chance or the caller, which differ between deliveries. */
-export const VARIED = 8;
+/** The glue sets this byte when the engine reads the time. */
+export const TIME_READ = 8;
 export const ENTRY = 16;
 export const VALUE_BYTES_MAX = 1 << 20;
 
@@ -95,6 +95,18 @@ export function readVarint(): number {
 export function writeVarint(value: number): void {
   for (; value >= 0x80; value = Math.floor(value / 0x80)) bytes[at++] = value % 0x80 | 0x80;
   bytes[at++] = value;
+}
+
+/** For an integer that may use all 64 bits, which a `number` would round. */
+export function readBigVarint(): bigint {
+  let value = 0n;
+  for (let shift = 0n, byte = 0x80; byte >= 0x80; shift += 7n) value |= BigInt((byte = bytes[at++]) & 0x7f) << shift;
+  return value;
+}
+
+export function writeBigVarint(value: bigint): void {
+  for (; value >= 0x80n; value >>= 7n) bytes[at++] = Number(value & 0x7fn) | 0x80;
+  bytes[at++] = Number(value);
 }
 
 export function readString(): string {
@@ -169,6 +181,13 @@ export function tell(start: number): void {
   askHost(start, at - start);
   if (at > reached) reached = at;
   at = start;
+}
+
+/** Says whether what follows is only bookkeeping, which a handler that fails need not undo. */
+export function setBookkeeping(isOn: boolean): void {
+  const start = begin(Ask.Bookkeeping);
+  writeByte(isOn ? 1 : 0);
+  tell(start);
 }
 
 export function outsideDelivery(what: string): Error {

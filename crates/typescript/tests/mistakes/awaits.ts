@@ -3,6 +3,10 @@
 
 import { actor, ctx, method, Table, type u64, view } from "crankworks";
 
+async function charge(till: Till): Promise<void> {
+  till.cash += await ctx.actor(Till, "other").price(); // error: `till.cash` is read before this one
+}
+
 @actor
 export class Till {
   cash: u64 = 0n;
@@ -30,6 +34,25 @@ export class Till {
     }
   }
 
+  @method async inPatterns(): Promise<void> {
+    const { sales, cash, owed } = this;
+    const [first] = this.sales;
+    const [...copy] = this.sales;
+    await ctx.sleep(1);
+    this.sales = [...sales]; // error: `sales` is stale here: read `this.sales` again
+    first.amount = 0n; // error: `first` is stale here
+    owed.set(String(copy.length), cash);
+  }
+
+  @method async copied(): Promise<void> {
+    const old = this.sales[0].amount;
+    this.sales[0].amount = old + 1n;
+    await ctx.sleep(1);
+    this.sales[0].amount = old + 1n; // error: `old` is stale here: read `this.sales[0].amount` again
+    this.sales[0].amount = this.sales[0].amount + old;
+    this.sales[1].amount = old;
+  }
+
   @method dropped(): void {
     ctx.me(Till).stale(); // error: a call does nothing by itself
     ctx.sleep(1); // error: `await` it
@@ -37,6 +60,8 @@ export class Till {
     this.cash > 0n && ctx.me(Till).stale(); // error: a call does nothing by itself
     ["a"].forEach((id) => ctx.actor(Till, id).stale()); // error: a call does nothing by itself
     ["a"].map((id) => ctx.actor(Till, id).stale()); // error: write `await Promise.all(..)`
+    const poke = (id: string) => ctx.actor(Till, id).stale();
+    ["a"].forEach(poke); // error: a call does nothing by itself
     ["a"].forEach((id) => ctx.actor(Till, id).stale().send());
     ["a"].forEach(async (id) => ctx.actor(Till, id).stale());
   }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::{Address, Ask, CallId, Caller, Cause, Entry, Scene};
-use crank_sandbox::{End, Host, Module, Stop};
+use crank_sandbox::{End, Host, Image, Module, Stop};
 use serde_json::Value;
 
 use crate::rig::{FUEL, Outcome, encode};
@@ -19,12 +19,14 @@ pub struct Actor<'a> {
     waits: BTreeSet<(u64, u32)>,
     /// How many replies the latest handler was given.
     pub replies: u32,
+    /// The timers that are set. They are numbered from the top, since a kernel may use all 64 bits.
+    pub timers: Vec<u64>,
 }
 
 impl<'a> Actor<'a> {
     pub fn new(module: &'a Module, actor_type: &'a str) -> Self {
-        let (root, rows, asks, waits, replies) = Default::default();
-        Self { module, actor_type, root, rows, asks, waits, replies }
+        let (root, rows, asks, waits, replies, timers) = Default::default();
+        Self { module, actor_type, root, rows, asks, waits, replies, timers }
     }
 
     pub fn root(&self) -> Value {
@@ -37,20 +39,40 @@ impl<'a> Actor<'a> {
 
     /// Runs a handler to its end, and gives its last crank.
     pub fn call_encoded(&mut self, method: &str, argument: &[u8]) -> Outcome {
-        let actor = Address { actor_type: self.actor_type, id: "one" };
-        let mut cause = Cause::Start { caller: Caller::Actor(actor), method, argument };
-        let mut task = None;
+        let first = self.start(method, argument);
+        self.finish(first)
+    }
+
+    /// Runs another handler while the first one waits for the first time.
+    pub fn interrupt(&mut self, method: &str, other: &str) -> Outcome {
+        let first = self.start(method, &encode(&Value::Null));
+        let waits = std::mem::take(&mut self.waits);
+        self.call(other, &Value::Null).result().unwrap();
+        (self.waits, self.replies) = (waits, 0);
+        self.finish(first)
+    }
+
+    fn start(&mut self, method: &str, argument: &[u8]) -> Outcome {
+        let caller = Caller::Actor(Address { actor_type: self.actor_type, id: "one" });
         (self.waits, self.replies) = Default::default();
-        loop {
-            let scene = Scene { actor, now_ms: 0, root: self.root.as_deref() };
-            let entry = postcard::to_allocvec(&Entry::Deliver { scene, cause }).unwrap();
-            let run = self.module.run(&entry, task.as_ref(), FUEL, self).unwrap();
-            let asks = std::mem::take(&mut self.asks);
-            let End::Waiting(image) = run.end else { return Outcome { run, asks } };
+        self.crank(Cause::Start { caller, method, argument }, None)
+    }
+
+    fn finish(&mut self, mut last: Outcome) -> Outcome {
+        while let End::Waiting(image) = &last.run.end {
             let call = CallId(self.waits.pop_first().unwrap().1);
-            cause = Cause::Resume { call, reply: Ok(&[0xf6]) };
-            (task, self.replies) = (Some(image), self.replies + 1);
+            self.replies += 1;
+            last = self.crank(Cause::Resume { call, reply: Ok(&[0xf6]) }, Some(image));
         }
+        last
+    }
+
+    fn crank(&mut self, cause: Cause<'_>, task: Option<&Image>) -> Outcome {
+        let actor = Address { actor_type: self.actor_type, id: "one" };
+        let scene = Scene { actor, now_ms: 0, root: self.root.as_deref() };
+        let entry = postcard::to_allocvec(&Entry::Deliver { scene, cause }).unwrap();
+        let run = self.module.run(&entry, task, FUEL, self).unwrap();
+        Outcome { run, asks: std::mem::take(&mut self.asks) }
     }
 
     fn wait(&mut self, duration_ms: u64, answer: &mut Vec<u8>) {
@@ -75,6 +97,19 @@ impl Host for Actor<'_> {
             }
             Ask::Call { .. } => self.wait(10, answer),
             Ask::Sleep { duration_ms } => self.wait(duration_ms, answer),
+            Ask::SetTimer { .. } => {
+                self.timers.push(u64::MAX - 1 - self.timers.len() as u64);
+                answer.extend(postcard::to_allocvec(self.timers.last().unwrap()).unwrap());
+            }
+            Ask::CancelTimer(timer) => answer.push(self.timers.contains(&timer.0).into()),
+            Ask::Destroy => (self.root, self.rows) = Default::default(),
+            Ask::Range { .. } => {
+                let row = |((_, key), value): (&(String, Vec<u8>), &Option<Vec<u8>>)| {
+                    Some((key.clone(), value.clone()?))
+                };
+                let rows: Vec<_> = self.rows.iter().filter_map(row).collect();
+                answer.extend(postcard::to_allocvec(&(rows, false)).unwrap());
+            }
             _ => {}
         }
         Ok(0)

@@ -7,6 +7,7 @@ use crank_abi::FailureKind::{self, BadArgument, Error, Forbidden, OutOfFuel, Pan
 use crank_sandbox::{End, Module, Optimize, Sandbox};
 use serde_json::{Value, json};
 
+use crate::actor::Actor;
 use crate::rig::{Delivery, probe};
 
 const NONE: &Value = &Value::Null;
@@ -99,7 +100,7 @@ fn a_waiting_task_holds_neither_its_actors_state_nor_what_it_has_dropped() {
 }
 
 #[test]
-fn a_new_actor_is_stored_unless_it_could_be_made_again() {
+fn a_new_actor_is_stored_by_any_method_but_a_view() {
     let module = load(&probe(), Optimize::None);
     let is_stored = |(target, argument)| {
         let outcome = Delivery::start(target, NONE, &argument).run(&module);
@@ -107,6 +108,7 @@ fn a_new_actor_is_stored_unless_it_could_be_made_again() {
         outcome.asks.iter().any(|ask| matches!(postcard::from_bytes(ask), Ok(Ask::SetRoot(_))))
     };
     let deliveries = [
+        ("clock.rings", json!(null)),
         ("clock.now", json!(null)),
         ("stamp.read", json!(null)),
         ("ticket.read", json!(null)),
@@ -114,7 +116,31 @@ fn a_new_actor_is_stored_unless_it_could_be_made_again() {
         ("shapes.fill", json!([["a", 1]])),
         ("seeded.read", json!(null)),
     ];
-    assert_eq!(deliveries.map(is_stored), [false, true, true, true, true, true]);
+    assert_eq!(deliveries.map(is_stored), [false, true, true, true, true, true, true]);
+}
+
+#[test]
+fn a_timer_in_a_first_value_is_set_once() {
+    let module = load(&probe(), Optimize::None);
+    let mut trial = Actor::new(&module, "trial");
+    for method in ["visit", "visit", "end"] {
+        trial.call(method, NONE).result().unwrap();
+    }
+    assert_eq!(trial.timers.len(), 1);
+
+    // A handler that goes on after its actor's end does not make it begin again.
+    trial.call("leave", NONE).result().unwrap();
+    assert_eq!((trial.root(), trial.timers.len()), (Value::Null, 1));
+}
+
+#[test]
+fn a_timer_is_cancelled_however_large_its_number() {
+    let module = load(&probe(), Optimize::None);
+    let mut clock = Actor::new(&module, "clock");
+    let alarm = json!({"afterMs": 5, "label": "up"});
+    let replaced = [(); 2].map(|()| clock.call("alarm", &alarm).result().unwrap());
+    assert_eq!(replaced, [false, true]);
+    assert_eq!(clock.root()["timer"], clock.timers[1]);
 }
 
 #[test]

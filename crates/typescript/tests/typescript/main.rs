@@ -6,5 +6,6 @@ mod deliveries;
 mod errands;
 mod messages;
 mod rig;
+mod stale;
 mod twins;
 mod values;

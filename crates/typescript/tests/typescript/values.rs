@@ -33,6 +33,7 @@ const LEAVES: &[(&str, &[&str])] = &[
     ("(string | null | undefined)[]", &["['a', null, undefined]"]),
     ("{ limit?: u64 | null }", &["{}", "{ limit: null }", "{ limit: 5n }"]),
     ("unknown", &["5", "5n", "null", "[undefined, { a: -1n, b: 2 ** 40 }]"]),
+    ("number[] | unknown[]", &["[5]", "[5n]"]),
     ("{}", &["{}", "{ ada: 5n }", "'text'", "[1]"]),
     ("Tree", &["{ size: 1n, parts: { 7: { size: 2, parts: {} } } as {} }"]),
 ];
@@ -81,6 +82,9 @@ function show(it: any): string {
 @actor export class Loose {
   inferred = {};
   @method set(): void { this.inferred = { ada: 5n }; }
+  keyed: Record<string, u64> = {};
+  @method credit(key: string): void { this.keyed[key] = 5n; }
+  @method keys(): string[] { return Object.keys(this.keyed); }
   @method get(): string { return show(this.inferred); }
   @method count(given: Record<u32, u64>): number { return Object.keys(given).length; }
 }
@@ -179,6 +183,8 @@ fn values_of_every_kind_of_type_come_back_as_they_were() {
     let mut loose = Actor::new(&module, "loose");
     loose.call("set", &Value::Null).result().unwrap();
     assert_eq!(loose.call("get", &Value::Null).result(), Ok(json!("{ada: bigint 5}")));
+    loose.call("credit", &json!("__proto__")).result().unwrap();
+    assert_eq!(loose.call("keys", &Value::Null).result(), Ok(json!(["__proto__"])));
     assert_eq!(loose.call("count", &json!({"7": 500})).result(), Ok(json!(1)));
     for misfit in [json!({"seven": 500}), json!({"4294967296": 500})] {
         assert_eq!(

@@ -65,11 +65,22 @@ impl Account {
     }
 }
 
-/// Serde writes this, and cannot read it.
+type Notional = i128;
+
+/// Serde writes this, and cannot read it. The alias hides that from the build.
 #[crankworks::data]
 #[serde(tag = "kind")]
 enum Position {
-    Open { notional: i128 },
+    Open { notional: Notional },
+}
+
+/// Serde reads a sale as a purchase.
+#[crankworks::data]
+#[serde(untagged)]
+enum Order<T> {
+    Buy { qty: T },
+    Sell { qty: T },
+    Cancel(String),
 }
 
 /// Its fields are of types that do not survive JSON.
@@ -81,6 +92,8 @@ pub struct Store {
     serial: Cell<u64>,
     position: Option<Position>,
     positions: Map<u64, Position>,
+    order: Option<Order<u64>>,
+    orders: Map<u64, Order<u64>>,
 }
 
 #[crankworks::actor]
@@ -105,6 +118,16 @@ impl Store {
     fn buy(&mut self, as_row: bool) {
         let position = Position::Open { notional: 20 };
         if as_row { self.positions.insert(&1, &position) } else { self.position = Some(position) }
+    }
+
+    #[public]
+    fn order(&mut self, (side, as_row): (String, bool)) {
+        let order = match side.as_str() {
+            "buy" => Order::Buy { qty: 5 },
+            "sell" => Order::Sell { qty: 5 },
+            _ => Order::Cancel(side),
+        };
+        if as_row { self.orders.insert(&1, &order) } else { self.order = Some(order) }
     }
 
     #[view]

@@ -31,3 +31,14 @@ fn a_value_is_stored_as_it_is_or_its_call_fails() {
         assert_eq!(cluster.read::<String>("store/s/show", ()), "(Some(None), Some(()), 2, 0)");
     });
 }
+
+#[test]
+fn an_untagged_variant_is_not_stored_if_it_would_be_read_as_another() {
+    Simulation::new().seeds(2).run(|cluster| {
+        for as_row in [false, true] {
+            let stored = ["sell", "buy", "sell", "cancel"]
+                .map(|side| cluster.call("store/s/order", (side, as_row)).is_ok());
+            assert_eq!(stored, [false, true, false, true]);
+        }
+    });
+}

@@ -56,3 +56,18 @@ export class Claim {
 
   @method read(): void {}
 }
+
+/** It begins by setting a timer. */
+@actor
+export class Trial {
+  ending: Timer = ctx.after(1000, ctx.me(Trial).end());
+
+  @method visit(): void {}
+
+  @internal end(): void {}
+
+  @method async leave(): Promise<void> {
+    ctx.destroy();
+    await ctx.sleep(0);
+  }
+}
