@@ -337,3 +337,11 @@ Checked by reading, by someone who wrote neither change.
 |---|---|
 | `upgrades::old_tasks_finish_on_their_own_code_and_drop_nothing_that_new_code_has_written` no longer demands that the first module is dropped | *The test was wrong, and the pair is as strict.* That module alone has retired methods, which a timer may still name. The three demands that went (draining where a task waits, gone elsewhere, gone when the task ends) are all in the new `a_module_that_a_later_one_can_stand_in_for_is_dropped_when_its_last_task_ends`. The checks of state are unchanged |
 | `apps::schema::tests` no longer lists `int64` to a float, or a lost property, as widenings | *Stricter.* Both lose part of a value, and a new test demands that they are refused. `int32` to a float takes the first one's place |
+
+## The samples of the hottest vats
+
+The test of the hottest vats missed its limit of a tenth after the fuel of a crank had changed, and `SAMPLES` in `heat.rs` went from 1,000 to 4,000. *The system
+was changed, and the test was not* (read). Its smallest vat has a tenth of the load, so 1,000 samples gave it a few hundred, and a miss by a tenth was within chance.
+Four times the samples halve that error. The test's 20,000 cranks are still sampled, and not all counted.
+
+The other tests that changed with the fixes to the SDKs and clients gained cases, a parameter or a trait's new name, and are *as strict* (read).

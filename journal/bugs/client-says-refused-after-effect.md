@@ -26,3 +26,7 @@ cover `send`, `submit` and `batch`. Both were seen to fail without the fix.
 ## Cost
 
 A first attempt under the caller's own key that is refused now ends `unknown`. Its `code` still says why.
+
+## Independent check
+
+Both clients' `send`, `submit`, `wait` and `batch` were read, and nothing was found. The console had the same fault: see [console-forgets-key](console-forgets-key.md).

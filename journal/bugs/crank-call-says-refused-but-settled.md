@@ -23,3 +23,8 @@ is not known. A refusal then leaves the outcome `unknown`, by [the same rule](cl
 ## Cost
 
 One more allocation for each call in the client. A first attempt under the caller's own key that is refused now ends `unknown`.
+
+## Independent check
+
+Its test was seen to fail with the fix taken out. An operator's command that is tried again had no test, and was right:
+`a_refusal_says_nothing_of_an_earlier_try_of_an_operators_command`.

@@ -21,3 +21,7 @@ The node sends such a value as `null`, with its bytes beside it. The client igno
 ## Cost
 
 None
+
+## Independent check
+
+Its test was seen to fail with the check in `decode` taken out. The console showed such a result as `null` too, and [no longer does](console-forgets-key.md).

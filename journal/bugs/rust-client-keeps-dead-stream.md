@@ -22,3 +22,7 @@ client with a short timeout would never get there. The other clients close a con
 ## Cost
 
 Where nodes wait for longer than the default ten seconds, a lone slow call is sent again after 12 seconds, and not after 15.
+
+## Independent check
+
+Its test was seen to fail with the limit on silence taken out.

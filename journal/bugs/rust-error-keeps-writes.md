@@ -25,3 +25,9 @@ compile without the fix.
 ## Cost
 
 A method can no longer answer with a `Result` as its plain value by giving it another name.
+
+## Independent check
+
+A `Result` inside an `Option`, a `Box` or an `Answer` still built, and is a plain value whose `Err` keeps the writes. So did a constructor that returns
+`Option<Self>`, which stores nothing. The build now refuses these (`mistakes/hidden_in_a_wrapper.rs`, seen to fail before). A `Result` in a tuple,
+a list or a struct is still a value.

@@ -16,7 +16,7 @@ stored could be read.
 A root, a row or a migrated value is decoded before it is stored, and the copy must encode to the same length. If not, the crank fails, and
 says what to change. That also catches an untagged variant that would be read as a smaller one, and attributes that write and read differently.
 
-The buffer is serde's, so such a type cannot be made to work. The build cannot refuse it either: a schema does not show `flatten`.
+The buffer is serde's, so such a type cannot be made to work. The build cannot refuse every one either: a schema does not show `flatten`.
 
 ## Test
 
@@ -27,3 +27,12 @@ The buffer is serde's, so such a type cannot be made to work. The build cannot r
 
 Each changed root and each inserted row is decoded and encoded once more, and a row twice. That changes the fuel of a crank.
 With the new fuel, the estimate of a kernel's hottest vats missed its test's limit of a tenth, so `heat.rs` now takes four times the samples.
+
+## Independent check
+
+An untagged variant with the same shape as an earlier one passed the check, so a stored `Sell` came back as a `Buy` (run). `#[data]` now has such
+an enum say which variant it writes, and the copy must have the same ones. `an_untagged_variant_is_not_stored_if_it_would_be_read_as_another` was seen to fail
+before. Arguments and results are not checked so, nor is an enum that derives serde's traits by itself.
+
+The build now refuses a 128-bit integer that is written out inside `tag` or `untagged` (`mistakes/never_readable.rs`). Behind an alias, in another
+type or under `flatten` a macro cannot see it, and the crank fails instead. For the samples, see [replaced-tests.md](../replaced-tests.md#the-samples-of-the-hottest-vats).

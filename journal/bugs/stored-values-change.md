@@ -25,3 +25,8 @@ seen to fail without the fix.
 ## Cost
 
 Values have three new forms: tag 6 around null, `undefined`, and small big integers. A `&self` method that is no view, and `ctx.read`, encode the state twice.
+
+## Independent check
+
+In a union with `unknown` inside one member, such as `number[] | unknown[]`, a `bigint` still came back as a `number` (run). That is fixed, and is in the generated
+test. The Rust tests were seen to fail with the tag around null taken out. TypeScript stores `-0` as `0` (read).

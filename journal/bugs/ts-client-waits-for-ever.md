@@ -21,3 +21,7 @@ The clock begins when the request is made. Streams of events have connections of
 ## Cost
 
 A client may hold more than 128 connections to a node.
+
+## Independent check
+
+The Python half had no test. `test_streams_of_events_leave_connections_for_calls` was seen to fail with streams put back in the pool.

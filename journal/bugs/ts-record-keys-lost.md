@@ -26,3 +26,9 @@ seen to fail without the fix.
 ## Cost
 
 The schemas of such records, of `Record<number, T>` and of `{}` have changed. Each key of such a record is matched against a pattern.
+
+## Independent check
+
+The generated test has every kind of type that `schema.mjs` accepts (read). One more key was lost (run): `record["__proto__"] = ..` reached JavaScript's accessor, and
+was answered 200. The SDK now removes that accessor, and the test has the case. Members that a type does not declare are still passed over. That is
+no loss of what the type says, Rust does the same, and to refuse it would refuse the assignment of any wider object. The guide now says so.

@@ -28,3 +28,8 @@ In Rust, `join` and `join_all` wait for every future, and a future is cancelled 
 ## Cost
 
 A handler that leaves work behind is answered later. A sleep takes one more turn of the engine's queue.
+
+## Independent check
+
+A callback that is given by its name, as in `ids.forEach(poke)`, still dropped its calls (run). The build now refuses it, and `mistakes/awaits.ts` has the case.
+The handling of races and sleeps was read, and nothing was found. A call that is put in a variable and never used is still not noticed.

@@ -1,5 +1,9 @@
 //! A client says `refused` only if no attempt of the call can have been saved, whoever made it.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::process::Command;
+use std::thread;
 use std::time::Duration;
 
 use crank_client::Request;
@@ -45,4 +49,29 @@ fn a_refusal_says_nothing_of_another_send_with_the_same_key() {
     let outcomes =
         [&saved, &open("a").key(key), &unsent, &unsent].map(|it| send(&cluster, it).outcome());
     assert_eq!(outcomes, [Unknown, Unknown, Refused, Refused]);
+}
+
+#[test]
+fn a_refusal_says_nothing_of_an_earlier_try_of_an_operators_command() {
+    let outcome_after = |answers: &'static [(u16, &str)]| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for ((status, outcome), socket) in answers.iter().zip(listener.incoming().flatten()) {
+                let mut lines = BufReader::new(&socket).lines().map_while(Result::ok);
+                lines.find(String::is_empty);
+                let body = json!({"status": status, "code": "c", "outcome": outcome, "detail": ""});
+                let head =
+                    format!("HTTP/1.1 {status} X\r\ncontent-length: {}", body.to_string().len());
+                write!(&socket, "{head}\r\n\r\n{body}").unwrap();
+                lines.for_each(drop);
+            }
+        });
+        let mut crank = Command::new(env!("CARGO_BIN_EXE_crank"));
+        crank.args(["replicas", "3", "--json", "--timeout-ms", "600000", "--url", &url]);
+        let said: Value = serde_json::from_slice(&crank.output().unwrap().stdout).unwrap();
+        json!([said["outcome"], said["code"]])
+    };
+    assert_eq!(outcome_after(&[(503, "refused"), (403, "refused")]), json!(["refused", "c"]));
+    assert_eq!(outcome_after(&[(504, "unknown"), (403, "refused")]), json!(["unknown", "c"]));
 }
