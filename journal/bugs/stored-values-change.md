@@ -28,5 +28,5 @@ Values have three new forms: tag 6 around null, `undefined`, and small big integ
 
 ## Independent check
 
-In a union with `unknown` inside one member, such as `number[] | unknown[]`, a `bigint` still came back as a `number` (run). That is fixed, and is in the generated
+In a union with `unknown` inside its members, such as `[number, unknown] | [unknown, number]`, a `bigint` still came back as a `number` (run). That is fixed, and is in the generated
 test. The Rust tests were seen to fail with the tag around null taken out. TypeScript stores `-0` as `0` (read).

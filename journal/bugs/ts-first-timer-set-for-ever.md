@@ -18,7 +18,7 @@ the first values again at once. It now does so only if it uses a field or a tabl
 
 ## Test
 
-`deliveries::a_timer_in_a_first_value_is_set_once`. It was seen to fail without the fix.
+`deliveries::a_timer_in_a_first_value_is_set_once`. It was seen to fail without the fix, also with timer numbers that are small.
 
 ## Cost
 

@@ -33,7 +33,7 @@ const LEAVES: &[(&str, &[&str])] = &[
     ("(string | null | undefined)[]", &["['a', null, undefined]"]),
     ("{ limit?: u64 | null }", &["{}", "{ limit: null }", "{ limit: 5n }"]),
     ("unknown", &["5", "5n", "null", "[undefined, { a: -1n, b: 2 ** 40 }]"]),
-    ("number[] | unknown[]", &["[5]", "[5n]"]),
+    ("[number, unknown] | [unknown, number]", &["[5, 5n]", "[5n, 5]"]),
     ("{}", &["{}", "{ ada: 5n }", "'text'", "[1]"]),
     ("Tree", &["{ size: 1n, parts: { 7: { size: 2, parts: {} } } as {} }"]),
 ];
