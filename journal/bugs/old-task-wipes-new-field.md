@@ -31,3 +31,4 @@ The fix was read, and the reproduction no longer shows the bug. The rows that a 
 
 A row that an old task moves to another key loses the fields that only the new shape has. So does one that it puts back after an await, if it has taken more than 4 MiB.
 The kernel sees a removal and a write of other bytes, and cannot tell a move from the end of one row and the birth of another. To guess would give a new row another's fields.
+`in_flight::an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written` shows it, and is expected to fail.

@@ -40,4 +40,4 @@ In an interlude, an undo to the task's own actor could also be taken for a call 
 
 Two changes with no undo between them still stall at a branch if the handler then fails, where a whole actor rolls both back. The first is an effect with no undo before an await, and the answer is true.
 
-The escrow's model has no `Revert`. By reading, the home treats one exactly as a change of its own, which the model has.
+The escrow's model has no `Revert`. By reading, the home treats one exactly as a change of its own, which the model has. The model's tests pass.

@@ -49,3 +49,5 @@ An undo by way of a third actor stalls for the same reason: it cannot be told fr
 ## Still open
 
 A one-way message whose handler waits, and fails only after its undo has run, still leaves that undo's effect behind a `failed`. The message is then a dead letter, whose retry evens the books.
+To have the undo wait for that handler was considered and rejected, since an undo that cancels a long job would then wait for the job.
+`undo::the_undo_of_a_message_that_fails_only_later_leaves_nothing` shows it, and is expected to fail.

@@ -25,4 +25,4 @@ Such upgrades are refused unless they have a migration.
 ## Independent check
 
 A `String` could still become a type with `#[serde(try_from = "String")]`, whose schema is the same. `#[data]` now marks a type that is made in that way from a string or a number, so that change needs a migration
-(a new case of the test above). No schema can show that such a check has become stricter. A rollback makes the actor readable again, since nothing is overwritten.
+(a new case of the test above, which was not run without the mark). No schema can show that such a check has become stricter. A rollback makes the actor readable again, since nothing is overwritten.
