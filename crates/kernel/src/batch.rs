@@ -161,6 +161,9 @@ pub struct Quotas {
     pub window_messages: u64,
     /// How many bytes of them. At least 1.
     pub window_bytes: u64,
+    /// While a principal's keys keep this many bytes of large results, its new requests are refused.
+    #[serde(default = "usual_result_bytes")]
+    pub result_bytes: u64,
 }
 
 /// New values for some [`Quotas`]. The others stay as they are.
@@ -172,6 +175,7 @@ pub struct QuotaChanges {
     pub runaway_backlog: Option<u64>,
     pub window_messages: Option<u64>,
     pub window_bytes: Option<u64>,
+    pub result_bytes: Option<u64>,
 }
 
 impl QuotaChanges {
@@ -182,6 +186,7 @@ impl QuotaChanges {
             runaway_backlog: self.runaway_backlog.unwrap_or(old.runaway_backlog),
             window_messages: self.window_messages.unwrap_or(old.window_messages),
             window_bytes: self.window_bytes.unwrap_or(old.window_bytes),
+            result_bytes: self.result_bytes.unwrap_or(old.result_bytes),
         }
     }
 
@@ -200,6 +205,7 @@ impl From<Quotas> for QuotaChanges {
             runaway_backlog: Some(all.runaway_backlog),
             window_messages: Some(all.window_messages),
             window_bytes: Some(all.window_bytes),
+            result_bytes: Some(all.result_bytes),
         }
     }
 }
@@ -215,8 +221,14 @@ impl Default for Quotas {
             // Half of this, which is what a flood gets, takes under a millisecond to take in.
             window_messages: 4096,
             window_bytes: 4 << 20,
+            result_bytes: usual_result_bytes(),
         }
     }
+}
+
+/// The settings of an earlier format lack it, and must still be read to be refused for their format.
+fn usual_result_bytes() -> u64 {
+    256 << 20
 }
 
 impl Input {

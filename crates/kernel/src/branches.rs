@@ -179,12 +179,12 @@ impl State {
     }
 
     /// Runs a view of an actor's branch on this kernel, with that actor as the caller.
-    pub fn view_branch(&self, home: Envelope<'_>) -> Result<Answer, Fault> {
+    pub fn view_branch(&self, home: Envelope<'_>, fuel: &mut u64) -> Result<Answer, Fault> {
         let (id, caller) = (branch_id(home.to.id, self.id.0), Caller::Actor(home.to));
         let to = Address { id: &id, ..home.to };
         match self.apps.resolve(Some(caller), to, home.method) {
             Ok(target) if target.kind == MethodKind::View => {
-                Ok(match self.run_view(&target, caller, Envelope { to, ..home }, None)? {
+                Ok(match self.run_view(&target, caller, Envelope { to, ..home }, None, fuel)? {
                     Answer::View(Ok(result)) => Answer::Branch(result),
                     failed => failed,
                 })
@@ -200,16 +200,17 @@ impl State {
         principal: &str,
         envelope: Envelope<'_>,
         given: &BranchResults,
+        fuel: &mut u64,
     ) -> Result<Answer, Fault> {
         let mut given = given.clone();
         if let Some(own) = given.results.get_mut(self.id.0 as usize).filter(|it| it.is_empty()) {
             let BranchRead { view, argument, .. } = &given.read;
-            match self.view_branch(Envelope { method: view, argument, ..envelope })? {
+            match self.view_branch(Envelope { method: view, argument, ..envelope }, fuel)? {
                 Answer::Branch(result) => *own = result,
                 failed => return Ok(failed),
             }
         }
-        self.view(principal, envelope, Some(&given))
+        self.view(principal, envelope, Some(&given), fuel)
     }
 }
 

@@ -65,18 +65,23 @@ impl Kernel {
 
     /// Answers from the state after the last batch.
     pub fn query(&self, query: &Query) -> Result<Answer, Fault> {
+        self.query_counting(query, &mut 0)
+    }
+
+    /// The same, and adds what a view has spent to `fuel`.
+    pub fn query_counting(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
         let state = &self.state;
         Ok(match query {
             Query::View { principal, actor, view, argument } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.view(principal, envelope, None)?
+                state.view(principal, envelope, None, fuel)?
             }
             Query::Branch { actor, view, argument } => {
-                state.view_branch(Envelope { to: actor.address(), method: view, argument })?
+                state.view_branch(Envelope { to: actor.address(), method: view, argument }, fuel)?
             }
             Query::Combine { principal, actor, view, argument, branches } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.combine(principal, envelope, branches)?
+                state.combine(principal, envelope, branches, fuel)?
             }
             Query::Ping => Answer::Pong,
             Query::Request(request, principal) => {

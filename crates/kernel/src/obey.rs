@@ -177,9 +177,16 @@ fn abridged(command: &Command) -> Command {
 }
 
 fn workable(quotas: Quotas) -> Result<Quotas, Problem> {
-    let Quotas { vat_backlog, kernel_backlog, runaway_backlog, window_messages, window_bytes } =
-        quotas;
-    let all = [vat_backlog, kernel_backlog, runaway_backlog, window_messages, window_bytes];
+    let Quotas {
+        vat_backlog,
+        kernel_backlog,
+        runaway_backlog,
+        window_messages,
+        window_bytes,
+        result_bytes,
+    } = quotas;
+    let all =
+        [vat_backlog, kernel_backlog, runaway_backlog, window_messages, window_bytes, result_bytes];
     require(!all.contains(&0), Code::BadArgument, "every quota must be at least 1")?;
     let too_wide = format!("`window_bytes` may be at most {WINDOW_BYTES_MAX}");
     require(window_bytes <= WINDOW_BYTES_MAX, Code::BadArgument, too_wide).map(|()| quotas)

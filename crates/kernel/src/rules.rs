@@ -57,6 +57,10 @@ pub(crate) const BYTE_FUEL: u64 = 8;
 
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// A larger outcome counts against its principal's quota, and is not spelt out in a transcript when it is repeated.
+pub(crate) const SMALL_OUTCOME_BYTES: usize = 256;
+/// What each byte of it then costs.
+pub(crate) const REPEATED_BYTE_FUEL: u64 = 2;
 /// The largest module.
 pub const MODULE_BYTES_MAX: usize = crank_sandbox::rules::MAX_MODULE_BYTES;
 /// The longest name: of an app, type, actor, method, map, topic, principal or idempotency key.

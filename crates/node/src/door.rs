@@ -324,7 +324,9 @@ impl Pending {
         }
         let (date, revocation, operation) =
             (self.date, self.revocation, Arc::clone(&self.operation));
-        cx.send(to, kernel, Body::Forward(Forward { slip, term, date, revocation, operation }));
+        let wait = retry_at.min(self.deadline) - cx.now.steady;
+        let forward = Forward { slip, term, date, revocation, wait, operation };
+        cx.send(to, kernel, Body::Forward(forward));
     }
 
     /// A client's view, as a combined read.

@@ -33,6 +33,7 @@ pub mod sizes;
 mod status;
 mod step;
 mod tally;
+mod views;
 
 pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};
 pub use config::{Config, Limits, Timing};

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, FORMAT, Hash, KernelId, Packet, Time};
@@ -177,6 +178,8 @@ pub(crate) struct Forward {
     pub date: Option<Date>,
     /// The last [revocation](crate::revocations) that the door knew of when it admitted the operation.
     pub revocation: u64,
+    /// How long the door waits for this try.
+    pub wait: Duration,
     pub operation: Arc<Operation>,
 }
 

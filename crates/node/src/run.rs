@@ -1,11 +1,12 @@
 //! Work for a kernel, done away from the node's own thread.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{Answer, Batch, Delta, Fault, Kernel, KernelId, Outputs, Query};
+use crank_kernel::{Batch, Delta, Fault, Kernel, KernelId, Outputs, Query};
+
+use crate::views::{self, Answers};
 
 /// For [`Run::estimate`]: what ordinary actors take for a batch or a query, for its inputs, and for a batch's budget.
 const STEP_US: usize = 30;
@@ -40,9 +41,7 @@ pub struct Ran {
 pub(crate) struct Produce {
     pub kernel: Box<Kernel>,
     pub batches: Vec<RanBatch>,
-    pub answers: Vec<Answer>,
-    /// How many of them are copies of another.
-    pub shared: u64,
+    pub answers: Answers,
 }
 
 pub(crate) struct RanBatch {
@@ -99,30 +98,10 @@ impl Run {
             let (bytes, changed_bytes) = (bytes.len() as u64, kernel.changed_bytes());
             batches.push(RanBatch { outputs, bytes, changed_bytes, delta });
         }
-        let (answers, shared) = answer(&kernel, &self.queries)?;
+        let answers = views::answer(&kernel, self.queries)?;
         kernel.scrub(self.scrub)?;
-        Ok(Produce { kernel, batches, answers, shared })
+        Ok(Produce { kernel, batches, answers })
     }
-}
-
-/// Answers the queries, and counts the views that it did not run. All see the same state, so identical views
-/// have the same answer.
-fn answer(kernel: &Kernel, queries: &[Query]) -> Result<(Vec<Answer>, u64), Fault> {
-    let mut answers: Vec<Answer> = Vec::with_capacity(queries.len());
-    let (mut firsts, mut shared) = (BTreeMap::new(), 0);
-    for (place, query) in queries.iter().enumerate() {
-        let view = match query {
-            Query::View { principal, actor, view, argument } => {
-                Some((actor, view, argument, Some(principal)))
-            }
-            Query::Branch { actor, view, argument } => Some((actor, view, argument, None)),
-            _ => None,
-        };
-        let first = view.map_or(place, |view| *firsts.entry(view).or_insert(place));
-        shared += u64::from(first < place);
-        answers.push(if first < place { answers[first].clone() } else { kernel.query(query)? });
-    }
-    Ok((answers, shared))
 }
 
 impl fmt::Debug for Run {

@@ -1,7 +1,8 @@
 //! The threads that run kernels.
 //!
 //! All kernels share one queue, so one that is slow, or compiles a module, holds up only its own thread. More
-//! threads than cores would only take turns at each other's caches.
+//! threads than cores would only take turns at each other's caches. The control kernel has a thread to itself, so
+//! that a token can be revoked however busy its holder keeps the others.
 //!
 //! A beat brings many short runs at once, and waking a thread for each would cost about as much as the runs. So
 //! one thread is woken for each [`SLICE`] of work, and it wakes the node once for all that it did in that time.
@@ -12,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crank_kernel::KernelId;
 use crank_node::{Event, Ran, Run};
 
 use crate::crash::catch_panic;
@@ -22,19 +24,27 @@ use crate::pool::Pool;
 const SLICE: Duration = Duration::from_micros(500);
 
 /// Holds at most one run for each replica, since a run owns its kernel.
-pub struct Runs(Arc<Pool<Run>>);
+pub struct Runs {
+    shared: Arc<Pool<Run>>,
+    control: (KernelId, Arc<Pool<Run>>),
+}
 
 impl Runs {
     /// Starts the threads.
-    pub fn start(threads: usize, inbox: &Inbox) -> io::Result<Self> {
-        let inbox = inbox.clone();
-        Pool::start("run", threads, move |run, pool: &_| perform_slice(run, pool, &inbox)).map(Self)
+    pub fn start(threads: usize, control: KernelId, inbox: &Inbox) -> io::Result<Self> {
+        let start = |name, threads| {
+            let inbox = inbox.clone();
+            Pool::start(name, threads, move |run, pool: &_| perform_slice(run, pool, &inbox))
+        };
+        Ok(Self { shared: start("run", threads)?, control: (control, start("control", 1)?) })
     }
 
     /// Has runs performed, and the node told. Even a call with no runs wakes threads for those that have waited long.
-    pub fn submit(&self, runs: Vec<Run>) {
+    pub fn submit(&self, mut runs: Vec<Run>) {
+        let (control, pool) = &self.control;
+        runs.extract_if(.., |run| run.kernel() == *control).for_each(|run| pool.submit(run));
         let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
-        self.0.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
+        self.shared.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
     }
 }
 

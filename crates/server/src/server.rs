@@ -204,7 +204,7 @@ fn start(
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
-    let runs = Runs::start(settings.threads.runs, &inbox)?;
+    let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;
     let saved_version = map.version();
     let incarnations = Incarnations::new(me, own, latest, inbox.clone());
     let control =

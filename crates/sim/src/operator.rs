@@ -165,6 +165,7 @@ impl Operator {
             window_messages: lower(usual.window_messages),
             window_bytes: lower(usual.window_bytes),
             runaway_backlog: self.chance.scale(1..=255),
+            ..usual
         }
     }
 

@@ -54,6 +54,9 @@ pub struct Quotas {
     /// How many bytes of them
     #[arg(long, value_name = "N")]
     window_bytes: Option<u64>,
+    /// Refuse a principal's requests while its keys keep this many bytes of large results
+    #[arg(long)]
+    result_bytes: Option<u64>,
     #[command(flatten)]
     why: Why,
     #[command(flatten)]
@@ -117,6 +120,7 @@ impl Quotas {
             ("runaway_backlog", self.runaway_backlog),
             ("window_messages", self.window_messages),
             ("window_bytes", self.window_bytes),
+            ("result_bytes", self.result_bytes),
         ];
         let mut body: Value = wanted.into_iter().collect();
         body["note"] = self.why.note.into();

@@ -20,7 +20,7 @@ pub(crate) struct Claim {
 
 /// A hash of the principal whose key it is. The digest cannot stand in: anyone who guesses the key
 /// can compute that, and so the request's id.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Owner(pub(super) u64);
 
 impl Owner {

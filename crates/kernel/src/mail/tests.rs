@@ -14,6 +14,7 @@ const QUOTAS: Quotas = Quotas {
     runaway_backlog: 5000,
     window_messages: 20,
     window_bytes: 1 << 20,
+    result_bytes: 1 << 20,
 };
 
 /// One of two kernels. Even vats live on kernel 0, and odd ones on kernel 1.

@@ -1,9 +1,15 @@
 //! A request with the same key takes effect once.
 
-use crank_kernel::{Code, Command, Key, Request, Settings};
+use std::collections::BTreeSet;
+
+use crank_kernel::{
+    BATCH_FUEL, Code, Command, Finished, Key, Notice, Outcome, QuotaChanges, Request, Settings,
+    Time,
+};
 use probe_actors::Step::{self, *};
 
 use crate::cluster::{Cluster, encode};
+use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
 use crate::puppets::stage;
 
@@ -127,4 +133,76 @@ fn a_request_that_waits_for_less_than_the_window_runs() {
     assert!(cluster.fate(waiting).is_open());
     cluster.pull(&format!("puppet/{a}"), Command::Resume);
     cluster.wait(waiting).bytes();
+}
+
+const LARGE_BYTES: usize = 100_000;
+
+#[test]
+fn repeats_share_a_large_result_and_pay_for_it() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    cluster.tell(&a, &[Fill(0, 1, LARGE_BYTES)]);
+    let request = request(&mut cluster, &a, &[Get(0)]);
+    let first = cluster.send(request.clone());
+    let repeats: Vec<_> = (0..50).map(|_| cluster.submit(request.clone())).collect();
+    assert!(repeats.into_iter().all(|repeat| cluster.wait(repeat) == first));
+
+    let outputs = cluster.outputs().max_by_key(|outputs| outputs.notices.len()).unwrap();
+    let addresses = outputs.notices.iter().filter_map(|notice| match notice {
+        Notice::Finished(Finished { outcome: Outcome::Returned(it), .. }) => Some(it.as_ptr()),
+        _ => None,
+    });
+    let copies = addresses.collect::<BTreeSet<_>>().len();
+    let is_paid = outputs.fuel_used >= 50 * LARGE_BYTES as u64;
+    assert_eq!((copies, outputs.transcript.0.len() / LARGE_BYTES, is_paid), (1, 0, true));
+}
+
+fn with_room_for_ten_results() -> (Cluster, [String; 3]) {
+    let (mut cluster, puppets) = stage(Calm, 0);
+    let result_bytes = Some(10 * LARGE_BYTES as u64);
+    cluster.direct(0, Command::SetQuotas(QuotaChanges { result_bytes, ..Default::default() }));
+    puppets.iter().for_each(|id| drop(cluster.tell(id, &[Fill(0, 1, LARGE_BYTES)])));
+    (cluster, puppets)
+}
+
+/// Fifty requests are admitted before any ends.
+fn bound_results_of(mut cluster: Cluster, id: &str, ending: Step) {
+    let script = [Sleep(10_000), ending];
+    let tickets: Vec<_> = (0..50).map(|_| cluster.begin(id, &script)).collect();
+    cluster.drain();
+    cluster.fuel = Some(BATCH_FUEL);
+    cluster.pass_time(10_000);
+    let has_result =
+        |fate| matches!(fate, Fate::Finished(Finished { outcome: Outcome::Returned(_), .. }));
+    let kept = tickets.into_iter().filter(|&ticket| has_result(cluster.wait(ticket))).count();
+    assert!((20..30).contains(&kept), "{kept} results are kept");
+}
+
+#[test]
+fn requests_that_end_together_keep_only_so_many_results() {
+    let (cluster, [a, ..]) = with_room_for_ten_results();
+    bound_results_of(cluster, &a, Get(0));
+}
+
+/// This is the known issue `forwarded-results-pass-quota`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "50 results are kept")]
+fn requests_that_are_answered_from_another_kernel_keep_only_so_many_results() {
+    let (cluster, [a, _, far]) = with_room_for_ten_results();
+    bound_results_of(cluster, &a, Forward(far, vec![Get(0)]));
+}
+
+#[test]
+fn a_principal_whose_keys_keep_too_much_is_refused_until_some_expire() {
+    let (mut cluster, [a, ..]) = with_room_for_ten_results();
+    let requests: Vec<_> = (0..20).map(|_| request(&mut cluster, &a, &[Get(0)])).collect();
+    let fates: Vec<_> = requests.iter().map(|request| cluster.send(request.clone())).collect();
+    assert_eq!(fates.iter().position(Fate::is_overloaded), Some(10));
+    assert_eq!(cluster.send(requests[0].clone()), fates[0]);
+    cluster.send(Request { principal: "bob".into(), ..requests[19].clone() }).bytes();
+
+    // Nobody sends anything, so the kernel must ask for the batches in which its keys age.
+    while let Some(Time(due)) = cluster.members[0].kernel.pressure().next_due {
+        cluster.pass_time(due - cluster.time.0);
+    }
+    cluster.send(requests[19].clone()).bytes();
 }

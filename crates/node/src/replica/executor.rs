@@ -1,12 +1,16 @@
 //! Keeps a replica's kernel busy: lends it out with work, and takes it back.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use crank_kernel::{Answer, BatchIndex, Kernel, KernelId, Pressure, Query};
 
 use super::fences::Wish;
+use super::hog::{SAMPLE, Sender, majority};
 use super::intake::Origin;
 use crate::run::{Produce, RanBatch};
-use crate::{Ran, Run};
+use crate::views::Answers;
+use crate::{Instant, Ran, Run};
 
 /// Stored values that are checked each second, which costs well under a percent of a core. A busy kernel does a few with each run.
 const SCRUB_EACH_SECOND: usize = 256;
@@ -27,6 +31,18 @@ pub enum Asker {
     },
 }
 
+impl Asker {
+    /// Whether its door has stopped waiting for this try.
+    fn has_expired(&self, now: Instant) -> bool {
+        match self {
+            Self::Client(origin) | Self::Step(origin) | Self::Fence(origin, _) => {
+                origin.until < now
+            }
+            Self::Streams { .. } => false,
+        }
+    }
+}
+
 enum Seat {
     /// There is no kernel: it is being loaded, or the replica has halted.
     Empty,
@@ -43,6 +59,10 @@ pub struct Executor {
     pressure: Pressure,
     /// Each waits for the kernel to reach a batch.
     queries: Vec<(BatchIndex, Query, Asker)>,
+    /// Until when the [views](crate::views) of these readers wait.
+    resting: BTreeMap<Sender, Instant>,
+    /// Whether the views that the present run puts off are to be asked again.
+    keeps_put_off: bool,
     scrub: usize,
     diverge: Option<u64>,
     panics: bool,
@@ -55,13 +75,22 @@ pub struct Results {
     pub answers: Vec<(Asker, Answer)>,
     /// How many of them are copies of another.
     pub shared: u64,
+    /// Those whose views were put off, and will not be asked again.
+    pub dropped: Vec<Asker>,
 }
 
 impl Executor {
     pub fn new() -> Self {
-        let pressure = Pressure::default();
-        let queries = Vec::new();
-        Self { seat: Seat::Empty, pressure, queries, scrub: 0, diverge: None, panics: false }
+        Self {
+            seat: Seat::Empty,
+            pressure: Pressure::default(),
+            queries: Vec::new(),
+            resting: BTreeMap::new(),
+            keeps_put_off: false,
+            scrub: 0,
+            diverge: None,
+            panics: false,
+        }
     }
 
     pub fn has_kernel(&self) -> bool {
@@ -104,6 +133,7 @@ impl Executor {
 
     /// Drops the queries that have not gone out, and returns who asked them.
     pub fn drop_queries(&mut self) -> Vec<Asker> {
+        self.keeps_put_off = false;
         self.queries.drain(..).map(|(.., asker)| asker).collect()
     }
 
@@ -121,6 +151,26 @@ impl Executor {
 
     pub fn queries(&self) -> usize {
         self.queries.len()
+    }
+
+    /// Who, if anyone, has asked most of the queries that wait.
+    pub fn hog(&self) -> Option<Sender> {
+        let sample = self.queries.iter().step_by(self.queries.len().div_ceil(SAMPLE).max(1));
+        majority(sample.map(|(_, query, _)| (Sender::of_view(query).unwrap_or_default(), 1)))
+    }
+
+    /// When the next reader has rested.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.resting.values().min().copied()
+    }
+
+    /// Ends the rests that are over, and drops those readers' views for which nobody waits any more.
+    pub fn end_rests(&mut self, now: Instant) {
+        for (reader, _) in self.resting.extract_if(.., |_, until| *until <= now) {
+            self.queries.retain(|(_, query, asker)| {
+                !asker.has_expired(now) || Sender::of_view(query) != Some(reader)
+            });
+        }
     }
 
     pub fn scrub_some(&mut self) {
@@ -142,7 +192,13 @@ impl Executor {
     pub fn lend(&mut self, id: KernelId, batches: Vec<Bytes>) -> Option<Run> {
         let Seat::Idle(kernel) = &self.seat else { return None };
         let reached = BatchIndex(kernel.batch().0 + batches.len() as u64);
-        let ready = self.queries.extract_if(.., |(at_least, ..)| *at_least <= reached);
+        let rests = |query: &Query| {
+            !self.resting.is_empty()
+                && Sender::of_view(query).is_some_and(|reader| self.resting.contains_key(&reader))
+        };
+        let ready = self
+            .queries
+            .extract_if(.., |(at_least, query, _)| *at_least <= reached && !rests(query));
         let (queries, askers): (Vec<_>, _) = ready.map(|(_, query, asker)| (query, asker)).unzip();
         let is_idle = batches.is_empty() && queries.is_empty();
         if is_idle && self.scrub < SCRUB_WORTH_A_RUN {
@@ -153,6 +209,7 @@ impl Executor {
         };
         let scrub = if is_idle { self.scrub } else { self.scrub.min(SCRUB_EACH_RUN) };
         self.scrub -= scrub;
+        self.keeps_put_off = true;
         let (diverge, panics) = (self.diverge.take(), std::mem::take(&mut self.panics));
         let has_leftover = self.pressure.runnable;
         Some(Run { id, kernel, batches, queries, has_leftover, scrub, diverge, panics })
@@ -160,15 +217,38 @@ impl Executor {
 
     /// Takes the kernel back. Gives nothing if it was disowned meanwhile. After a fault there is no
     /// kernel, and no answer for those who asked.
-    pub fn take_back(&mut self, ran: Ran) -> Result<Option<Results>, (String, Vec<Asker>)> {
+    pub fn take_back(
+        &mut self,
+        ran: Ran,
+        now: Instant,
+    ) -> Result<Option<Results>, (String, Vec<Asker>)> {
         let Seat::Lent(askers) = std::mem::replace(&mut self.seat, Seat::Empty) else {
             return Ok(None);
         };
-        let Produce { kernel, batches, answers, shared } = match ran.result {
+        let Produce { kernel, batches, answers } = match ran.result {
             Ok(produce) => produce,
             Err(fault) => return Err((fault, askers)),
         };
+        let (Answers { all, shared, turns }, batch) = (answers, kernel.batch());
         self.seat(kernel);
-        Ok(Some(Results { batches, answers: askers.into_iter().zip(answers).collect(), shared }))
+        let (mut answers, mut put_off, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
+        for (asker, answer) in askers.into_iter().zip(all) {
+            match answer {
+                Ok(answer) => answers.push((asker, answer)),
+                Err(_) if asker.has_expired(now) => {}
+                Err(query) if self.keeps_put_off => put_off.push((batch, *query, asker)),
+                Err(_) => dropped.push(asker),
+            }
+        }
+        if !put_off.is_empty() {
+            // Those who have had their turn go to the back.
+            self.queries.splice(..0, put_off);
+            let had_turn = |reader| turns.get(&reader).is_some_and(|turn| turn.was_taken());
+            self.queries
+                .sort_by_cached_key(|(_, query, _)| Sender::of_view(query).is_some_and(had_turn));
+        }
+        let rests = turns.iter().filter_map(|(&reader, turn)| Some((reader, now + turn.rest()?)));
+        self.resting.extend(rests);
+        Ok(Some(Results { batches, answers, shared, dropped }))
     }
 }

@@ -26,7 +26,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(Origin { node, slip }: Origin, pass: u64) -> Self {
+    pub fn new(Origin { node, slip, .. }: Origin, pass: u64) -> Self {
         Self { door: (node, slip.boot, slip.shard), pass }
     }
 }

@@ -6,24 +6,45 @@
 
 use std::hash::BuildHasher;
 
+use crank_kernel::Query;
 use rustc_hash::FxBuildHasher;
 
 use crate::Operation;
 
 /// Stands for a principal. Only an admin chooses their names, so nobody can aim for a collision.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Sender(u32);
 
 impl Sender {
     pub fn of(operation: &Operation) -> Self {
         let principal = match operation {
+            Operation::Read(query, _) => return Self::of_view(query).unwrap_or_default(),
             Operation::Call(request, _) => &request.principal,
             Operation::Directive(directive) => &directive.principal,
-            Operation::Command(_) | Operation::Read(..) => "",
+            Operation::Command(_) => "",
         };
         Self(FxBuildHasher.hash_one(principal) as u32)
     }
+
+    /// The reader of a query that runs an actor's code. Where that names no principal, the actor stands in.
+    pub fn of_view(query: &Query) -> Option<Self> {
+        let hash = match query {
+            Query::View { principal, .. } | Query::Combine { principal, .. }
+                if !principal.is_empty() =>
+            {
+                FxBuildHasher.hash_one(principal)
+            }
+            Query::View { actor, .. }
+            | Query::Combine { actor, .. }
+            | Query::Branch { actor, .. } => FxBuildHasher.hash_one((&actor.actor_type, &actor.id)),
+            _ => return None,
+        };
+        Some(Self(hash as u32))
+    }
 }
+
+/// So many of those that wait in one place are looked at to find a hog.
+pub const SAMPLE: usize = 16;
 
 /// Whoever has more than half of all the weight, by Boyer and Moore's vote.
 pub fn majority(weights: impl Iterator<Item = (Sender, usize)> + Clone) -> Option<Sender> {

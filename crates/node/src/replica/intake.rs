@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId};
 use rustc_hash::FxHashMap;
 
-use super::hog::{Sender, majority};
+use super::hog::{SAMPLE, Sender, majority};
 use crate::date::Date;
 use crate::message::Slip;
 use crate::sizes::encoded_bytes;
@@ -13,9 +13,7 @@ use crate::{Instant, NodeId, Reply, Until};
 
 /// What an input costs beyond its encoding, roughly.
 const INPUT_OVERHEAD_BYTES: usize = 48;
-/// So many of those that are queued, and of those in batches, are looked at to find a hog.
-const SAMPLE: usize = 16;
-/// There an input counts once more for each so many bytes, since a queue can be full of either.
+/// In the search for a hog an input counts once more for each so many bytes, since a queue can be full of either.
 const BYTES_PER_WEIGHT: usize = 1024;
 
 /// Where to send the response to one try.
@@ -23,6 +21,8 @@ const BYTES_PER_WEIGHT: usize = 1024;
 pub struct Origin {
     pub node: NodeId,
     pub slip: Slip,
+    /// By then its door has sent another try, or given up.
+    pub until: Instant,
 }
 
 /// A door that waits on an input.

@@ -49,6 +49,7 @@ use self::damage::Damage;
 use self::executor::Executor;
 use self::gate::Gate;
 use self::group::Mark;
+pub use self::hog::Sender;
 use self::keeper::Keeper;
 use self::label::Label;
 use self::lead::Lead;
@@ -200,11 +201,12 @@ impl Replica {
 
     /// When to poll if nothing happens before, ticks aside.
     pub fn deadline(&self) -> Instant {
-        match &self.lead {
+        let own = match &self.lead {
             Some(lead) => lead.deadline(),
             None if self.is_retired() => Instant(std::time::Duration::MAX),
             None => self.office.campaign_at(),
-        }
+        };
+        self.executor.deadline().map_or(own, |rested| own.min(rested))
     }
 
     /// Called once a heartbeat.
@@ -234,7 +236,7 @@ impl Replica {
     }
 
     pub fn ran(&mut self, cx: &mut Context, ran: Ran) {
-        match self.executor.take_back(ran) {
+        match self.executor.take_back(ran, cx.now.steady) {
             Ok(None) => {}
             Ok(Some(results)) => {
                 self.owes_testimony |= !results.batches.is_empty() || !results.answers.is_empty();
@@ -249,6 +251,7 @@ impl Replica {
                 for (asker, answer) in results.answers {
                     self.gate.hold_answer(asker, answer);
                 }
+                self.disappoint(cx, results.dropped);
             }
             Err((reason, askers)) => {
                 match self.check_log() {
@@ -365,6 +368,7 @@ impl Replica {
                 self.executor.ask_for(batch, query, origin);
             }
         }
+        self.executor.end_rests(cx.now.steady);
         if !self.executor.is_idle() {
             return;
         }

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::date::Date;
 use crate::message::{Body, Forward, Response};
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
-use crate::{Freshness, NodeId, Operation, Remark, Reply, Until};
+use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
 
 /// More requests than the batches in flight take from a kernel that is behind.
 const LONG_QUEUE: usize = 256;
@@ -36,7 +36,7 @@ impl Register {
         Self { term, highest: BTreeMap::new() }
     }
 
-    fn is_new(&mut self, Origin { node, slip }: Origin) -> bool {
+    fn is_new(&mut self, Origin { node, slip, .. }: Origin) -> bool {
         let highest = self.highest.entry((node, slip.boot, slip.shard)).or_default();
         let is_new = slip.number > *highest;
         *highest = slip.number.max(*highest);
@@ -54,11 +54,13 @@ impl Replica {
     }
 
     pub fn take_forward(&mut self, cx: &mut Context, from: NodeId, forward: Forward) {
-        let origin = Origin { node: from, slip: forward.slip };
+        let until = Instant(cx.now.steady.0.saturating_add(forward.wait));
+        let origin = Origin { node: from, slip: forward.slip, until };
+        let sender = Sender::of(&forward.operation);
         let operation = Arc::unwrap_or_clone(forward.operation);
         let response = match (forward.term, operation) {
             (None, Operation::Read(query, Freshness::AtLeast(batch)))
-                if self.can_read(batch) && !self.has_too_many_reads(cx) =>
+                if self.can_read(batch) && !self.has_too_many_reads(cx, sender) =>
             {
                 return self.executor.ask(batch, query, Asker::Client(origin));
             }
@@ -85,7 +87,7 @@ impl Replica {
                 Response::Reply(Reply::Refused(Problem::new(Code::Unavailable, detail)))
             }
             (Some(term), operation) if term == self.register.term => {
-                let Err(problem) = self.admit(cx, origin, forward.date, operation) else {
+                let Err(problem) = self.admit(cx, (origin, sender), forward.date, operation) else {
                     return;
                 };
                 Response::Reply(Reply::Refused(problem))
@@ -131,7 +133,7 @@ impl Replica {
     fn admit(
         &mut self,
         cx: &mut Context,
-        origin: Origin,
+        (origin, sender): (Origin, Sender),
         date: Option<Date>,
         operation: Operation,
     ) -> Result<(), Problem> {
@@ -140,10 +142,9 @@ impl Replica {
             cx.remark(self.id, Remark::InputRefused);
             return Err(self.unavailable(why));
         }
-        let sender = Sender::of(&operation);
         let is_full = match writes {
             true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender),
-            false => self.has_too_many_reads(cx),
+            false => self.has_too_many_reads(cx, sender),
         };
         if is_full {
             cx.remark(self.id, Remark::Overloaded);
@@ -232,13 +233,16 @@ impl Replica {
         })
     }
 
-    fn has_too_many_reads(&self, cx: &Context) -> bool {
+    /// There is room in reserve for those who are crowded out by somebody else.
+    fn has_too_many_reads(&self, cx: &Context, reader: Sender) -> bool {
         let confirming = self
             .lead
             .as_ref()
             .map_or(0, |lead| lead.reads.len() + lead.listeners.len() + lead.fences.waiting());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
-        waiting >= cx.config.limits.queued_requests
+        let limit = cx.config.limits.queued_requests;
+        waiting >= 2 * limit
+            || (waiting >= limit && self.executor.hog().is_none_or(|hog| hog == reader))
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Group {
     /// One message of each kind and size that was sent, encoded.
     pub samples: BTreeMap<(u8, usize), Vec<u8>>,
     pub replies: Vec<Reply>,
+    /// How many runs have been performed.
+    pub runs: usize,
     pub remarks: Vec<(NodeId, Remark)>,
     pub disks: BTreeMap<NodeId, SavedLog>,
     limits: Limits,
@@ -63,6 +65,7 @@ impl Group {
             unloadable: None,
             samples: BTreeMap::new(),
             replies: Vec::new(),
+            runs: 0,
             remarks: Vec::new(),
             disks: BTreeMap::new(),
             limits,
@@ -139,6 +142,11 @@ impl Group {
         }
     }
 
+    pub fn pass(&mut self, time: Duration) {
+        let end = self.elapsed + time;
+        self.wait_until("time has passed", |group| group.elapsed >= end);
+    }
+
     fn now(&self) -> Now {
         let wall = Time(1_800_000_000_000 + self.elapsed.as_millis() as u64);
         Now { steady: Instant(self.elapsed), wall }
@@ -191,6 +199,7 @@ impl Group {
             }
             Effect::Run(run) if self.slow == Some(node) => self.waiting.push((node, run)),
             Effect::Run(run) if self.frozen != Some(node) => {
+                self.runs += 1;
                 self.post(node, Event::Ran(run.perform()));
             }
             Effect::Archive(_, Order::Load { .. }) if self.unloadable == Some(node) => {

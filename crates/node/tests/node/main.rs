@@ -7,3 +7,4 @@ mod panics;
 mod progress;
 mod revocations;
 mod sizes;
+mod views;

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use crank_kernel::{ActorId, BatchIndex, Key, Query, Request, RequestId};
 use crank_node::{Freshness, Operation, Until};
@@ -17,10 +17,10 @@ use tokio::time::Instant;
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
-use super::answer::{Success, interpret, interpret_state, unknown_request};
+use super::answer::{Success, interpret, interpret_state, request_of, unknown_request, withheld};
 use super::body::{self, JSON_BYTES_MAX};
 use super::error::ApiError;
-use super::guard::Visit;
+use super::guard::{Places, SMALL_ANSWER_BYTES, Visit};
 use super::route::{Route, number, shared};
 use super::trace_context::TRACEPARENT;
 use super::{Door, Pass, Shared};
@@ -92,8 +92,8 @@ async fn call(
     let argument = argument(&json)?;
     let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
     let answer = grant(&door, &pass, wish, (came, arrival)).await;
-    let request = answer.as_ref().map_or_else(ApiError::request, Success::request);
-    let mut response = answer.into_response();
+    let request = request_of(&answer);
+    let mut response = respond((&visit, &pass), answer, request);
     // Only for the span's sake, since an extension costs an allocation.
     if let Some(request) = request.filter(|_| headers.contains_key(TRACEPARENT)) {
         response.extensions_mut().insert(request);
@@ -104,18 +104,39 @@ async fn call(
 async fn read(
     State(door): Shared,
     pass: Pass,
+    Extension(visit): Extension<Arc<Visit>>,
     target: Target,
     parameters: Result<extract::Query<ReadParameters>, QueryRejection>,
-) -> Result<Success, ApiError> {
+) -> Result<Response, ApiError> {
     let Path((actor_type, id, view)) = target?;
     let extract::Query(ReadParameters { args, min_batch }) = parameters?;
     let argument = argument(args.as_deref().unwrap_or_default().as_bytes())?;
     let action = Action::Read { view, min_batch };
     let wish = Wish { actor: ActorId { actor_type, id }, argument, action };
-    grant(&door, &pass, wish, (Instant::now(), Arrival::now())).await.map_err(|error| match args {
+    let answer = grant(&door, &pass, wish, (Instant::now(), Arrival::now())).await;
+    let answer = answer.map_err(|error| match args {
         None => error.advising("bad_argument", "a view's argument goes in `?args=`, as JSON"),
         Some(_) => error,
-    })
+    });
+    Ok(respond((&visit, &pass), answer, None))
+}
+
+/// The response with an answer, unless that is large and too many such are unread. `call` is the request, if it answers one.
+fn respond(
+    (visit, pass): (&Visit, &Pass),
+    answer: Result<Success, ApiError>,
+    call: Option<RequestId>,
+) -> Response {
+    let mut response = answer.into_response();
+    let (bytes, mut held) = (response.size_hint().lower() as usize, Places::default());
+    if bytes <= SMALL_ANSWER_BYTES {
+        return response;
+    }
+    if !visit.hold_unread(pass, bytes, &mut held) {
+        return withheld(call).into_response();
+    }
+    response.headers_mut().insert(header::CONTENT_LENGTH, bytes.into());
+    response.map(|body| body::holding(body, held))
 }
 
 fn argument(json: &[u8]) -> Result<Argument, ApiError> {
@@ -130,8 +151,9 @@ fn argument(json: &[u8]) -> Result<Argument, ApiError> {
 async fn request(
     State(door): Shared,
     pass: Pass,
+    Extension(visit): Extension<Arc<Visit>>,
     request: Result<Path<String>, PathRejection>,
-) -> Result<Success, ApiError> {
+) -> Result<Response, ApiError> {
     let request = request?.parse::<RequestId>().ok();
     let request = request.filter(|request| request.kernel.0 < door.settings.kernel.kernels);
     let request = request.ok_or_else(unknown_request)?;
@@ -140,7 +162,7 @@ async fn request(
         Freshness::Linearizable,
     );
     let reply = door.inbox.perform(request.kernel, operation, door.settings.request_timeout).await;
-    interpret_state(request, reply)
+    Ok(respond((&visit, &pass), interpret_state(request, reply), None))
 }
 
 async fn grant(
@@ -157,6 +179,7 @@ async fn grant(
     let patience = door.settings.request_timeout.saturating_sub(came.elapsed());
     let reply = door.inbox.perform_for(arrival, kernel, wish.into_operation(pass), patience).await;
     door.metrics.reply(&reply, came.elapsed());
+    pass.allowance().charge_for_refusal(&reply);
     interpret(kernel, reply).map_err(|error| {
         error.advising("unknown_method", "/openapi.json lists the methods (POST) and views (GET)")
     })
@@ -188,14 +211,21 @@ fn prefers_async(headers: &HeaderMap) -> bool {
 }
 
 impl Wish {
-    /// Whether its sender may wish it.
+    /// Fails unless the token allows this. A call is charged for its room in the history.
     pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
         let (need, name) = match &self.action {
             Action::Call { method, .. } => (Need::Call, method),
             Action::Read { view, .. } => (Need::Read, view),
         };
         pass.meets(need)?;
-        pass.reaches(&self.actor, name)
+        pass.reaches(&self.actor, name)?;
+        let key_bytes = match &self.action {
+            Action::Call { key: Key::Text(key), .. } => key.len(),
+            Action::Call { key: Key::Uuid(key), .. } => key.len(),
+            Action::Read { .. } => return Ok(()),
+        };
+        let names = self.actor.actor_type.len() + self.actor.id.len() + name.len();
+        pass.allowance().charge_for_history(key_bytes + names + self.argument.0.len())
     }
 
     /// What the node is to do, in the sender's name.

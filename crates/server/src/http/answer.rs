@@ -85,6 +85,26 @@ pub fn unknown_request() -> ApiError {
     ApiError::refused(StatusCode::NOT_FOUND, "unknown_request", detail)
 }
 
+/// What is said in place of a large answer, when too many are unread. `ended` is the request, if it answered a call.
+pub fn withheld(ended: Option<RequestId>) -> ApiError {
+    let why = "too many large answers wait for this client to read them";
+    match ended {
+        None => Problem::new(Code::Overloaded, format!("{why}; read them, and ask again")).into(),
+        Some(request) => {
+            let detail = format!(
+                "the request has ended, but {why}; send it again with the same key, or ask for \
+                 /v1/requests/{request}"
+            );
+            ApiError::unknown(Problem::new(Code::Overloaded, detail))
+        }
+    }
+}
+
+/// The request that an answer is about.
+pub fn request_of(answer: &Result<Success, ApiError>) -> Option<RequestId> {
+    answer.as_ref().map_or_else(ApiError::request, |success| success.receipt.request)
+}
+
 /// Appends one line of a stream, and returns its status.
 pub fn write_line(out: &mut Vec<u8>, index: u64, answer: &Result<Success, ApiError>) -> StatusCode {
     let status = answer.as_ref().map_or_else(ApiError::status, Success::status);
@@ -127,11 +147,6 @@ impl Success {
             batches: Vec::new(),
         };
         Self { result: None, receipt }
-    }
-
-    /// Its request, if it is a call's.
-    pub fn request(&self) -> Option<RequestId> {
-        self.receipt.request
     }
 
     fn status(&self) -> StatusCode {

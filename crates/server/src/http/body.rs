@@ -96,9 +96,16 @@ impl Drop for Drained {
 
 /// The same response, which holds places until the last of its bytes has left or been given up.
 pub fn holding(body: Body, places: impl Send + Sync + 'static) -> Body {
+    let places = Arc::new(places);
+    let hold = move |bytes| chunk_holding(bytes, Arc::clone(&places));
+    Body::new(body.map_frame(move |frame| frame.map_data(&hold)))
+}
+
+/// The same for one chunk.
+pub fn chunk_holding(bytes: Bytes, places: impl Send + 'static) -> Bytes {
     struct Chunk<Places> {
         bytes: Bytes,
-        _places: Arc<Places>,
+        _places: Places,
     }
 
     impl<Places> AsRef<[u8]> for Chunk<Places> {
@@ -107,7 +114,5 @@ pub fn holding(body: Body, places: impl Send + Sync + 'static) -> Body {
         }
     }
 
-    let places = Arc::new(places);
-    let hold = move |bytes| Bytes::from_owner(Chunk { bytes, _places: Arc::clone(&places) });
-    Body::new(body.map_frame(move |frame| frame.map_data(&hold)))
+    Bytes::from_owner(Chunk { bytes, _places: places })
 }

@@ -51,6 +51,7 @@ struct NewQuotas {
     runaway_backlog: Option<u64>,
     window_messages: Option<u64>,
     window_bytes: Option<u64>,
+    result_bytes: Option<u64>,
     #[serde(default)]
     note: String,
 }
@@ -69,7 +70,7 @@ pub fn routes() -> Vec<Route> {
     let of_vat = || noted(json!({"vat": text()}), &["vat"]);
     let quotas = json!({
         "vat_backlog": number(), "kernel_backlog": number(), "runaway_backlog": number(),
-        "window_messages": number(), "window_bytes": number(),
+        "window_messages": number(), "window_bytes": number(), "result_bytes": number(),
     });
     let standing = json!({
         "rules": number(),
@@ -139,6 +140,7 @@ async fn set_quotas(State(door): Shared, by: Author, kernel: InKernel, body: Bod
         runaway_backlog,
         window_messages,
         window_bytes,
+        result_bytes,
         note,
     } = door.read_json(body).await?;
     let changes = QuotaChanges {
@@ -147,6 +149,7 @@ async fn set_quotas(State(door): Shared, by: Author, kernel: InKernel, body: Bod
         runaway_backlog,
         window_messages,
         window_bytes,
+        result_bytes,
     };
     door.carry_out(door.kernel_numbered(kernel?.0)?, (&by, &note), Command::SetQuotas(changes))
         .await

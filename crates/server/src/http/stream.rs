@@ -29,10 +29,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::actors::{Action, Wish, key_of};
-use super::answer::{Success, interpret, write_line};
-use super::body::JSON_BYTES_MAX;
+use super::answer::{Success, interpret, request_of, withheld, write_line};
+use super::body::{JSON_BYTES_MAX, chunk_holding};
 use super::error::ApiError;
-use super::guard::{Places, Visit, weight};
+use super::guard::{Places, SMALL_ANSWER_BYTES, Visit, weight};
 use super::lines::{Lines, TooLong};
 use super::route::{Route, number, object, shared};
 use super::{Door, Pass, Shared};
@@ -95,6 +95,8 @@ struct Stream {
     heavy: BTreeMap<u64, u32>,
     reply_to: mpsc::UnboundedSender<LineReply>,
     unread: Vec<u8>,
+    /// What the large answers among those hold.
+    unread_places: Places,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -133,6 +135,7 @@ async fn open(
         heavy: BTreeMap::new(),
         reply_to,
         unread: Vec::new(),
+        unread_places: Places::default(),
     };
     tokio::spawn(stream.run(body, replies, chunks));
     let written = futures_util::stream::poll_fn(move |context| written.poll_recv(context));
@@ -170,7 +173,8 @@ impl Stream {
                 // Finishing work comes before taking on more.
                 biased;
                 Ok(slot) = chunks.reserve(), if !self.unread.is_empty() => {
-                    slot.send(Ok(std::mem::take(&mut self.unread).into()));
+                    let chunk = std::mem::take(&mut self.unread).into();
+                    slot.send(Ok(chunk_holding(chunk, std::mem::take(&mut self.unread_places))));
                 }
                 _ = replies.recv_many(&mut ready, STRIDE) => {
                     self.settle(&ready);
@@ -178,6 +182,7 @@ impl Stream {
                     let now = Instant::now();
                     for LineReply { index, came, kernel, reply } in ready.drain(..) {
                         door.metrics.reply(&reply, now - came);
+                        pass.allowance().charge_for_refusal(&reply);
                         self.answer(index, &interpret(kernel, reply));
                     }
                 }
@@ -278,7 +283,16 @@ impl Stream {
     }
 
     fn answer(&mut self, index: u64, answer: &Result<Success, ApiError>) {
-        self.door.metrics.answer(write_line(&mut self.unread, index, answer));
+        let start = self.unread.len();
+        let mut status = write_line(&mut self.unread, index, answer);
+        let bytes = self.unread.len() - start;
+        if bytes > SMALL_ANSWER_BYTES
+            && !self.visit.hold_unread(&self.pass, bytes, &mut self.unread_places)
+        {
+            self.unread.truncate(start);
+            status = write_line(&mut self.unread, index, &Err(withheld(request_of(answer))));
+        }
+        self.door.metrics.answer(status);
     }
 }
 

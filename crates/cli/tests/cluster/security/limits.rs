@@ -2,7 +2,11 @@
 
 use std::io::{Read, Write};
 
-use super::{Stream, Token, balance_of, connect, dial, open_market, start};
+use crank_client::{Method, Request};
+use crank_harness::Cluster;
+use serde_json::json;
+
+use super::{Stream, Token, balance_of, connect, dial, open_market, refusal, start};
 
 #[test]
 fn a_principal_is_held_to_its_rate_whatever_tokens_it_uses_and_no_one_else_is() {
@@ -66,4 +70,53 @@ fn strangers_who_say_nothing_or_dawdle_keep_nobody_out_and_are_shown_the_door() 
     };
     assert!(is_closed(&mut dawdler) && silent.into_iter().all(|mut it| is_closed(&mut it)));
     assert_eq!(known.ask(&balance_of("a")).unwrap()["status"], 200);
+}
+
+#[test]
+fn a_principal_has_only_so_many_bytes_of_answers_unread() {
+    // So few lines are read at once, before any answer can stop their stream.
+    const READS: usize = 300;
+    let mut cluster = start(3, &["--request-timeout-ms", "600000"]);
+    for (firm, symbols) in [("a", 5000), ("b", 5100)] {
+        let holdings: serde_json::Map<_, _> =
+            (0..symbols).map(|number| (format!("{number:012}"), json!(1_000_000_000))).collect();
+        let open = json!({"cash": 1, "holdings": holdings});
+        cluster.send(&Request::call("firm", firm, "open").args(&open).unwrap()).unwrap();
+    }
+    let token = Token::new(&cluster, "--principal exchange --scope */*/*");
+    let mut streams: Vec<_> = (0..4).map(|_| Stream::open(&cluster, 1, &token).unwrap()).collect();
+    streams.iter_mut().for_each(|stream| stream.send(&balance_of("a"), READS));
+
+    let read = |cluster: &Cluster| token.get(cluster, 1, "/v1/actors/firm/b/balance");
+    let is_withheld = |cluster: &Cluster| {
+        String::from_utf8_lossy(&read(cluster).body).contains("large answers wait").then_some(())
+    };
+    cluster.wait_for("an answer to be withheld", is_withheld).unwrap();
+    let other = Token::of_firm(&cluster, "b", "");
+    let is_served = |cluster: &Cluster| {
+        (other.get(cluster, 1, "/v1/actors/firm/b/balance").status == 200).then_some(())
+    };
+    cluster.wait_for("another principal to be served", is_served).unwrap();
+    for stream in &mut streams {
+        let mut statuses = (0..READS).map(|_| stream.next().unwrap()["status"].clone());
+        assert!(statuses.all(|status| status == 200 || status == 429));
+    }
+    cluster.wait_for("room", |cluster| (read(cluster).status == 200).then_some(())).unwrap();
+}
+
+#[test]
+fn a_principal_can_add_only_so_much_to_the_history_with_large_calls() {
+    let cluster = start(3, &[]);
+    open_market(&cluster);
+    let (token, junk) =
+        (Token::of_firm(&cluster, "a", ""), json!("x".repeat(1_000_000)).to_string());
+    let open = |token: &Token, firm: &str| {
+        token.send(&cluster, 1, (Method::POST, &format!("/v1/actors/firm/{firm}/open")), &junk)
+    };
+    let mut answers = (0..200).map(|_| open(&token, "a"));
+    let limited = answers.find(|answer| String::from_utf8_lossy(&answer.body).contains("history"));
+    assert_eq!(refusal(&limited.expect("all were logged"), 429), "rate_limited");
+    assert_eq!(token.get(&cluster, 1, "/v1/actors/firm/a/balance").status, 200);
+    let other = open(&Token::of_firm(&cluster, "b", ""), "b");
+    assert!(!String::from_utf8_lossy(&other.body).contains("history"));
 }

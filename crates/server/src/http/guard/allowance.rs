@@ -3,6 +3,8 @@
 //! There is a rate, and there are places. A request spends its weight from the rate, and holds as many
 //! places until it is answered. The rate bounds the work that a principal causes. The places bound the
 //! memory and the queues that it can fill, which a rate does not when answers are slow or go unread.
+//! Two things have accounts in bytes, since a small request says nothing of them: the large answers that
+//! wait to be read, and what calls add to the history, which is kept for good.
 //! Nodes keep these accounts apart, and tell each other nothing.
 
 use std::num::NonZeroU32;
@@ -12,6 +14,8 @@ use std::time::Instant;
 
 use axum::body::HttpBody;
 use axum::extract::Request;
+use crank_kernel::Code;
+use crank_node::Reply;
 use crank_trust::Need;
 
 use super::too_many;
@@ -30,6 +34,18 @@ const SURVEYS_PER_SECOND: u32 = 100;
 const CONNECTIONS_MAX: u32 = 256;
 /// Refusals and the like that may wait for a principal to read them: all that two connections can ask.
 const UNPAID_MAX: u32 = 8192;
+/// Answers that may wait for a principal to read them, or for one connection of someone who has no allowance.
+const UNREAD_BYTES_MAX: u32 = 64 << 20;
+const UNLIMITED_UNREAD_BYTES_MAX: u32 = 256 << 20;
+/// An answer up to this size is covered by its request's place.
+pub const SMALL_ANSWER_BYTES: usize = 512;
+/// The rate pays for so much of each call in the history.
+const FREE_LOGGED_BYTES: usize = 512;
+/// Of the rest, a principal may add this much at once, and then so much a second for each request of its rate.
+const LOGGED_BURST_BYTES: u64 = 64 << 20;
+const LOGGED_BYTES_PER_REQUEST: u64 = 32;
+/// A lower rate earns as many bytes as this one.
+const LOGGED_RATE_MIN: u32 = 10_000;
 
 /// What one token may spend, and from whose account. An admin's has no limit unless it names a rate.
 pub struct Allowance(Option<(NonZeroU32, Arc<Account>)>);
@@ -42,6 +58,9 @@ pub struct Account {
     places: AtomicU32,
     connections: AtomicU32,
     unpaid: AtomicU32,
+    unread_bytes: AtomicU32,
+    /// The same as `even_at_ns`, for what it has added to the history.
+    logged_even_at_ns: AtomicU64,
 }
 
 /// Places that are held, and given back when this is dropped.
@@ -98,13 +117,44 @@ impl Allowance {
             let detail = "this principal has too much unanswered on this node; wait for answers";
             return Err(too_many("rate_limited", detail));
         }
-        static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
-        if !account.spend(spent, *rate, EPOCH.elapsed().as_nanos() as u64) {
+        if !account.spend(spent, *rate, now_ns()) {
             places.give_back(held);
             let detail = format!("this principal may send {rate} requests a second to each node");
             return Err(too_many("rate_limited", detail));
         }
         Ok(())
+    }
+
+    /// Charges a call of so many bytes for its room in the history. It takes that whatever becomes of it.
+    pub fn charge_for_history(&self, bytes: usize) -> Result<(), ApiError> {
+        let bytes = bytes.saturating_sub(FREE_LOGGED_BYTES);
+        if self.0.as_ref().is_none_or(|(rate, account)| account.log(bytes, *rate, now_ns())) {
+            return Ok(());
+        }
+        let detail = "this principal has added too much to the history, with large or invalid \
+                      calls; send fewer of those, or ask for a higher rate";
+        Err(too_many("rate_limited", detail))
+    }
+
+    /// Charges the rest of a call that was logged only to be refused as invalid.
+    pub fn charge_for_refusal(&self, reply: &Reply) {
+        use Code::{BadArgument, Forbidden, KeyConflict, KeyExpired, UnknownMethod, UnknownType};
+        if let (Some((rate, account)), Reply::Refused(problem)) = (&self.0, reply)
+            && let BadArgument | Forbidden | KeyConflict | KeyExpired | UnknownMethod | UnknownType =
+                problem.code
+        {
+            account.log(FREE_LOGGED_BYTES, *rate, now_ns());
+        }
+    }
+
+    /// Adds a large answer to those that are unread, unless they would be too much. Without an allowance,
+    /// they count against the connection's own account.
+    pub(super) fn hold_unread(&self, bytes: usize, own: &Arc<Account>, held: &mut Places) -> bool {
+        let (account, limit) = match &self.0 {
+            Some((_, account)) => (account, UNREAD_BYTES_MAX),
+            None => (own, UNLIMITED_UNREAD_BYTES_MAX),
+        };
+        held.take(account, |it| &it.unread_bytes, bytes.try_into().unwrap_or(u32::MAX), limit)
     }
 
     /// A place for one more connection.
@@ -132,14 +182,29 @@ impl Allowance {
     }
 }
 
+fn now_ns() -> u64 {
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+    EPOCH.elapsed().as_nanos() as u64
+}
+
+/// A token bucket in one word. It may go into debt by one request, so that none is too heavy ever to pass.
+fn draw(even_at_ns: &AtomicU64, (cost_ns, burst_ns): (u64, u64), now_ns: u64) -> bool {
+    let spend = |even_at_ns: u64| {
+        (even_at_ns < now_ns + burst_ns).then(|| even_at_ns.max(now_ns) + cost_ns)
+    };
+    even_at_ns.fetch_update(Relaxed, Relaxed, spend).is_ok()
+}
+
 impl Account {
-    /// A token bucket in one word. It may go into debt by one request, so that none is too heavy ever to pass.
     fn spend(&self, weight: u32, rate: NonZeroU32, now_ns: u64) -> bool {
         let cost_ns = u64::from(weight) * 1_000_000_000 / u64::from(rate.get());
-        let spend = |even_at_ns: u64| {
-            (even_at_ns < now_ns + BURST_NS).then(|| even_at_ns.max(now_ns) + cost_ns)
-        };
-        self.even_at_ns.fetch_update(Relaxed, Relaxed, spend).is_ok()
+        draw(&self.even_at_ns, (cost_ns, BURST_NS), now_ns)
+    }
+
+    fn log(&self, bytes: usize, rate: NonZeroU32, now_ns: u64) -> bool {
+        let bytes_per_s = u64::from(rate.get().max(LOGGED_RATE_MIN)) * LOGGED_BYTES_PER_REQUEST;
+        let in_ns = |bytes: u64| bytes * 1_000_000_000 / bytes_per_s;
+        draw(&self.logged_even_at_ns, (in_ns(bytes as u64), in_ns(LOGGED_BURST_BYTES)), now_ns)
     }
 }
 
@@ -184,6 +249,18 @@ mod tests {
         let passed =
             |at_ms: u64| (0..1000).filter(|_| account.spend(1, rate, at_ms * 1_000_000)).count();
         assert_eq!([0, 0, 500, 510, 60_000].map(passed), [100, 0, 50, 1, 100]);
+    }
+
+    #[test]
+    fn small_calls_are_refused_once_too_many_were_invalid() {
+        let allowance = Allowance::new(Some((NonZeroU32::MIN, Arc::default())));
+        let passed = |code| {
+            let refusal = Reply::Refused(crank_kernel::Problem::new(code, ""));
+            let calls = (0..500_000).take_while(|_| allowance.charge_for_history(100).is_ok());
+            calls.inspect(|_| allowance.charge_for_refusal(&refusal)).count()
+        };
+        assert_eq!(passed(Code::Unavailable), 500_000);
+        assert!((100_000..500_000).contains(&passed(Code::BadArgument)));
     }
 
     #[test]

@@ -25,7 +25,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use self::allowance::{Account, Allowance};
-pub use self::allowance::{Places, weight};
+pub use self::allowance::{Places, SMALL_ANSWER_BYTES, weight};
 pub use self::pass::Pass;
 pub use self::visit::Visit;
 use super::error::ApiError;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
-use super::allowance::Places;
+use super::allowance::{Account, Places};
 use super::{Pass, too_many};
 use crate::Settings;
 use crate::absence::{Arrival, GAP_MIN, Mark};
@@ -39,6 +39,8 @@ pub struct Visit {
     strain: watch::Sender<u32>,
     /// Another token than the first has lapsed, and its answer is still here.
     squatting: Notify,
+    /// For the unread answers of those who have no allowance.
+    account: Arc<Account>,
 }
 
 /// Dropped when an answer has left.
@@ -102,6 +104,11 @@ impl Visit {
             self.strain.send_modify(|so_far| *so_far = so_far.saturating_add(strain));
             Places::default()
         })
+    }
+
+    /// Adds a large answer to what is held until it has left, unless too much is unread already.
+    pub fn hold_unread(&self, pass: &Pass, bytes: usize, held: &mut Places) -> bool {
+        pass.allowance().hold_unread(bytes, &self.account, held)
     }
 
     /// Returns once it has had so many answers as a stranger, or its principal leaves too many unread.

@@ -1,0 +1,88 @@
+//! A burst of costly views keeps nobody else from a kernel.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use crank_kernel::{ActorId, Answer, BatchIndex, Code, Command, Hash, Query};
+use crank_node::{Freshness, Limits, Operation, Reply};
+
+use crate::group::{Group, NODES, call};
+
+const BURST: u8 = 100;
+/// An empty script, as CBOR.
+const NOTHING: &[u8] = b"\x80";
+
+fn with_puppets(limits: Limits) -> Group {
+    let (mut group, module) = (Group::with_limits(limits), Bytes::from(crank_forge::app("probe")));
+    let activate = Command::Activate { module: Hash::of(&module) };
+    for command in [Command::Install { module }, activate] {
+        assert!(matches!(group.perform(NODES[0], Operation::Command(command)), Reply::Done(_)));
+    }
+    group
+}
+
+fn peek(principal: &str, script: &[u8], freshness: Freshness) -> Operation {
+    let (actor, argument) = (ActorId::new("puppet", "a"), Bytes::copy_from_slice(script));
+    let view = Query::View { principal: principal.into(), actor, view: "peek".into(), argument };
+    Operation::Read(view, freshness)
+}
+
+/// Views that all differ, and each run out of fuel.
+fn burst(group: &mut Group, freshness: Freshness) {
+    for number in 0..BURST {
+        let script = [b"\x82\x64Spin\xa1\x63Get\x18", &[number + 24][..]].concat();
+        group.ask(NODES[0], peek("greedy", &script, freshness));
+    }
+}
+
+fn costly_answers(group: &Group) -> usize {
+    group.replies.iter().filter(|it| matches!(it, Reply::Read(Answer::View(Err(_)), _))).count()
+}
+
+fn has_cheap_answer(group: &Group) -> bool {
+    group.replies.iter().any(|it| matches!(it, Reply::Read(Answer::View(Ok(_)), _)))
+}
+
+#[test]
+fn calls_and_other_readers_do_not_wait_for_a_burst_of_costly_views() {
+    for freshness in [Freshness::Linearizable, Freshness::AtLeast(BatchIndex(0))] {
+        let mut group = with_puppets(Limits::default());
+        burst(&mut group, freshness);
+        group.ask(NODES[0], peek("modest", NOTHING, freshness));
+        let perform = call(|it| {
+            (it.actor, it.method) = (ActorId::new("puppet", "a"), "perform".into());
+            it.argument = NOTHING.into();
+        });
+        group.ask(NODES[0], perform);
+        group.wait_until("the others have their answers", |group| {
+            has_cheap_answer(group)
+                && group.replies.iter().any(|it| matches!(it, Reply::Finished(_)))
+        });
+        assert!(costly_answers(&group) <= 2, "{} went first", costly_answers(&group));
+        group.wait_until("costly views go on", |group| costly_answers(group) >= 4);
+    }
+}
+
+#[test]
+fn views_are_not_run_once_nobody_waits_for_them() {
+    let mut group = with_puppets(Limits::default());
+    burst(&mut group, Freshness::Linearizable);
+    group.wait_until("all have ended", |group| group.replies.len() == usize::from(BURST));
+    group.pass(Duration::from_millis(200));
+    let runs = group.runs;
+    group.pass(Duration::from_secs(1));
+    assert!(costly_answers(&group) < usize::from(BURST));
+    // Each replica may check its stored values.
+    assert!(group.runs - runs <= NODES.len(), "{} more runs", group.runs - runs);
+}
+
+#[test]
+fn a_full_queue_of_reads_refuses_only_whoever_filled_it() {
+    let mut group = with_puppets(Limits { queued_requests: 50, ..Limits::default() });
+    let freshness = Freshness::AtLeast(BatchIndex(0));
+    burst(&mut group, freshness);
+    group.ask(NODES[0], peek("modest", NOTHING, freshness));
+    group.wait_until("the other reader has its answer", has_cheap_answer);
+    let is_refusal = |it: &Reply| matches!(it, Reply::Refused(why) if why.code == Code::Overloaded);
+    assert!(group.replies.iter().any(is_refusal));
+}

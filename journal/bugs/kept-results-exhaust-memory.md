@@ -1,0 +1,39 @@
+# Kept results had no bound
+
+Reproduction: `kept-results-exhaust-memory`
+
+## How it showed
+
+2,000 requests of 100 bytes, each with a result of 1 MB, pinned over 2 GB on every replica.
+
+## Cause
+
+A key keeps its whole outcome for the window, and nothing counted those bytes.
+
+## Fix
+
+A kernel counts the outcomes of over 256 bytes that each principal's keys keep (`kernel/src/keys/holdings.rs`). At the new quota `result_bytes`, 256 MiB by default, that principal's new
+requests are refused with 429. Its repeats are still answered, and no outcome is dropped early. Once all principals together keep four quotas, each may keep a 256th of one.
+
+Requests that wait can be admitted together, and all end with large results. So at twice the quota, a handler that returns one to that principal fails, as it does for a result
+over the size limit (`kernel/src/commit.rs`).
+
+Keys age only in batches. So while a quota's worth is kept, the kernel asks for a batch every 32nd of the window.
+
+## Test
+
+`kernel/keys::a_principal_whose_keys_keep_too_much_is_refused_until_some_expire`. Without the refusal, all twenty requests ran. `requests_that_end_together_keep_only_so_many_results`
+kept all fifty without the second limit.
+
+## Cost
+
+By default one principal gets about 190 KB a second of large results from calls to one kernel, and in an open cluster everybody is one principal. Formats: `Quotas` and `QuotaChanges` have
+`result_bytes`, also in the settings that data folders, stores and exports hold. Results: the refusal, and the failure.
+
+## Still open
+
+`forwarded-results-pass-quota`: a request that is forwarded to another kernel ends there, where its principal's account is not known. Its effects then stand, so its result must be kept.
+Many such requests that are admitted together go beyond the quota by a result each. `requests_that_are_answered_from_another_kernel_keep_only_so_many_results` shows it. To set room aside for
+each would allow a principal only 256 forwarded requests at a time.
+
+Outcomes of up to 256 bytes are bounded by the principal's rate alone.
