@@ -345,3 +345,25 @@ was changed, and the test was not* (read). Its smallest vat has a tenth of the l
 Four times the samples halve that error. The test's 20,000 cranks are still sampled, and not all counted.
 
 The other tests that changed with the fixes to the SDKs and clients gained cases, a parameter or a trait's new name, and are *as strict* (read).
+
+## Reads, pauses and merges of split actors
+
+Checked by reading, by someone who wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| Chaos's and the simulator's judges of combined reads | *Stricter*. Chaos no longer leaves them out of Porcupine's search, or of its comparison of trades. The simulator only gained checks |
+| Three kernel tests use `pause_home_alone` | *As strict*. Each needs a home that stands still while its branches run, which is what a pause used to give. No assertion changed |
+| `a_stale_home_does_not_add_up_branches_that_it_has_yet_to_close` and `a_home_compares_no_message_numbers_from_before_its_loss` are gone | *Rightly*. They tested the guard of a read that skipped consensus. The home's read is now linearizable, which `combined::tests` asserts |
+| The escrow model's rule for closed branches, and its mistake `ReadIgnoresMoving` | *As strict*. A closed branch may keep only pages, and none once all mail is delivered |
+
+## Holds and calls after a vouch
+
+These have not been checked independently.
+
+| Change | Why |
+|---|---|
+| `a_firm_works_again_wherever_its_kernels_go_back_to` closes the incidents that have holds before it demands that none is open | A recovery no longer forgets holds |
+| `branch_rows` in `kernel/typescript` leaves out the map `escrow_moved` | A merged branch now keeps those rows on purpose |
+| The twins' world finds a branch by its status, answers `Name`, and demands three more kinds of message | The kernel does the same |
+| After a vouch, the simulator's operator installs the app's next version again, and resumes what was held back | A kernel that has lost that module now holds its messages back, and names this remedy |

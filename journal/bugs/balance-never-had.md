@@ -42,3 +42,11 @@ The p99 of reads went from 54 and 60 ms to 124 and 211 ms, and that of settlemen
   lease. That is 50 ms with the default timeouts, and up to 1.6 s after passes that were that slow.
 - A page of events is always read at the leader, since an event can tell of a change that a fence hides.
 - The peer protocol changed: `Freshness` has three more variants, `Query::Combine` and `Answer::Branch` have one field fewer, and there are `Query::Ping` and `Answer::Pong`.
+
+## Independent check
+
+The reproduction no longer shows the bug. With the fences made to hold nothing back, the first story fails. The second passed, so it rests on the lift alone, which was not broken in turn.
+Chaos gives Porcupine every default read. The simulator judges a default read by the same rule whether the firm is split or not, and checks the moment of its batches too.
+
+Reading the fences found no wrong answer, for a change of leader, a lease that ends, followers' packets, or the steps of other actors' reads. After a vouch a home could answer without
+its branches, which is fixed under [vouch-repeats-a-merge](vouch-repeats-a-merge.md).

@@ -24,3 +24,8 @@ One gap is left. What such a timer does apart from the escrow still happens, if 
 ## Cost
 
 Such a `destroy` sends a message to each kernel, and the actor's status stays as a row. The escrow has the new messages `destroyed` and `cleared`.
+
+## Independent check
+
+The reproduction no longer shows the bug, and the test fails with the Rust SDK as it was. The first fix had a second gap, which it admitted: the timer's change was taken if the
+successor had split by then. The former branches that have yet to answer now have a count of their own (`uncleared` in the status), and the test has that case too.

@@ -23,3 +23,8 @@ The home never has more than 2^60 of an asset's room out at its branches (`Statu
 ## Cost
 
 A branch that gains more than 2^40 of an asset may ask the home more often. Grants have other sizes, so hashes changed.
+
+## Independent check
+
+The reproduction no longer shows the bug, and the test fails with the Rust SDK as it was. **A sibling was reproduced:** what the branches have spent stays in the home's own account, so a deposit
+could fail below the documented limit. The branches' bound went from 2^61 to 2^60, in both languages. `what_the_branches_have_spent_leaves_the_home_room_for_deposits` failed before that.

@@ -21,3 +21,8 @@ A shop held 1,000, was destroyed, and was opened again with 10. When the old hol
 ## Cost
 
 An actor with a hold that a stalled task has left open cannot be destroyed until that incident is closed.
+
+## Independent check
+
+The reproduction no longer shows the bug, and the test fails with the Rust SDK as it was. A recovery used to forget holds, and so let a `destroy` through. It now counts them again:
+see [vouch-settles-unpaid](vouch-settles-unpaid.md).

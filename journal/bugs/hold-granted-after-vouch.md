@@ -17,7 +17,9 @@ there asks again. The same goes for a change that is to be applied.
 
 ## Test
 
-`kernel/lost_books::the_home_grants_nothing_to_a_task_that_was_written_off`, in both languages.
+`kernel/lost_books::the_home_grants_nothing_to_a_task_that_was_written_off`, in both languages. It fails with an earlier Rust SDK.
+
+The reproduction pauses a home and expects its branch to go on, but a pause now stops both. A copy that resumes the branches after that pause no longer shows the bug.
 
 ## Cost
 

@@ -19,7 +19,7 @@ If a further loss writes that off, the hold is listed again. `incidents call` re
 ## Test
 
 `kernel/lost_books::closing_an_incident_ends_its_hold_once`, `a_hold_is_listed_again_if_its_end_is_written_off` and `a_handler_that_fails_with_a_hold_open_has_it_ended_with_its_incident`,
-in both languages. The simulator demands that each firm's open holds are those of its incidents.
+in both languages. All three fail with an earlier Rust SDK. The simulator demands that each firm's open holds are those of its incidents.
 
 ## Cost
 

@@ -32,3 +32,11 @@ A pause takes a few more reads, and a message to each branch's kernel. That of a
 type that splits, or a vat that is named only by its id, the kernel looks at each of its actors once.
 
 Streams have the new frames `Pause` and `Resume`, and a stored pause has the field `branches`. So packets, checkpoints and hashes changed.
+
+## Independent check
+
+The reproduction no longer shows the bug, and without the frames the kernel's tests fail as is said above. The test with real processes was not run without them.
+
+**The fix had brought a new bug.** If a vouch lost the resume at a branch, or the pause at the home, the branch stayed paused and the firm's recovery waited for it. After a loss, every home that
+is not paused now says so, in the new frame `NotPaused`, which ends only a pause that was inherited (the new field `is_inherited`). `no_branch_stays_paused_after_a_loss_unless_its_home_is` failed before that.
+A branch that has lost its pause spends nothing before it hears again, which has a test too.

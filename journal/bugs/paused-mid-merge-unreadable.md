@@ -26,3 +26,7 @@ every order of a read and a merge, and that no copy is left behind.
 
 A merge takes one more message and one more row for each page. The escrow has the new map `escrow_pages` and the message `absorbed`, its status has `pages`, and
 the result of `escrow_part` has `pages` and `sent` in place of `is_moving`.
+
+## Independent check
+
+The reproduction no longer shows the bug, and the test fails with the Rust SDK as it was. Nothing more was found by reading.

@@ -22,3 +22,7 @@ A pass goes on if what it reads covers what the check asks for (`BranchRead::cov
 ## Cost
 
 None.
+
+## Independent check
+
+The reproduction no longer shows the bug, and the test fails if `covers` demands the same argument.

@@ -18,7 +18,7 @@ does so at once. No clock has a part in it. A forwarded request that was lost no
 ## Test
 
 `kernel/lost_books::a_slow_trade_between_unharmed_kernels_settles_whenever_it_can`, and `a_roll_call_misses_no_call_that_is_on_its_way_and_outlasts_a_further_loss`.
-`lost_batches::whoever_waits_on_a_lost_call_is_told_that_it_stalled` no longer lets 30 seconds pass.
+Both fail if every open call is given up. `lost_batches::whoever_waits_on_a_lost_call_is_told_that_it_stalled` no longer lets 30 seconds pass.
 The simulator demands an answer for every trade that had no part in the loss.
 
 ## Cost

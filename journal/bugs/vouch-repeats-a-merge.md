@@ -23,7 +23,8 @@ To take whichever end has the later copy would save more changes. But it would k
 ## Test
 
 `kernel/lost_books::a_merge_that_one_end_has_lost_moves_nothing_twice_and_loses_nothing`, `what_a_destroyed_actor_had_earned_does_not_reach_its_successor` and
-`a_home_that_has_forgotten_its_split_neither_shows_nor_spends_what_its_branches_have_spent`, all in both languages. The simulator compares every firm with its surviving changes.
+`a_home_that_has_forgotten_its_split_neither_shows_nor_spends_what_its_branches_have_spent`, all in both languages. The first and the last
+fail with an earlier Rust SDK and no names in the tallies. The second guards the new counts, and passed before. The simulator compares every firm with its surviving changes.
 
 ## Cost
 

@@ -25,7 +25,8 @@ Counting each part's held amounts would have spared the rows. But a hold may be 
 ## Test
 
 `kernel/lost_books::a_hold_outlives_a_loss_wherever_it_was_taken` in both languages, `a_trade_whose_second_leg_is_lost_is_not_answered_as_settled_afterwards` and
-`the_second_leg_of_a_lost_trade_is_listed_and_is_not_made_after_the_loss`. The simulator now judges answers and books after a vouch (`tidewater/losses.rs`).
+`the_second_leg_of_a_lost_trade_is_listed_and_is_not_made_after_the_loss`. All three fail with an earlier Rust SDK and no marks on such messages.
+The simulator now judges answers and books after a vouch (`tidewater/losses.rs`). With the SDK as it was, that failed 4 of the first 69 seeds with `--only majority-wipe`.
 
 ## Cost
 

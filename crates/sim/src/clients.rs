@@ -109,8 +109,21 @@ impl Clients {
 
     /// Takes one step of the deploy, on every kernel.
     pub fn deploy(&mut self, world: &World, step: usize) {
+        self.command_all(world, &world.app.deploy()[step]);
+    }
+
+    /// Installs the app's next version on every kernel. One that has lost it holds back the messages of that code until then.
+    pub fn install_next(&mut self, world: &World) {
+        if let Some([install, _]) = world.app.upgrade() {
+            self.command_all(world, &install);
+            // So it looks for paused vats in the end, and resumes those.
+            self.operator.has_commanded = true;
+        }
+    }
+
+    fn command_all(&mut self, world: &World, command: &crank_kernel::Command) {
         for kernel in world.shape.placement.kernels() {
-            let job = Job::new(kernel, Operation::Command(world.app.deploy()[step].clone()));
+            let job = Job::new(kernel, Operation::Command(command.clone()));
             self.agenda.add(world.now(), Errand::Send(job));
         }
     }

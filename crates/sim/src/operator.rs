@@ -29,7 +29,7 @@ pub(crate) struct Operator {
     span: Duration,
     /// The odds that the actor of a client's action has its vat paused or limited.
     pause_odds: f64,
-    has_commanded: bool,
+    pub has_commanded: bool,
     is_restoring: bool,
 }
 

@@ -215,6 +215,7 @@ impl Run {
 
         self.clients.deploy(&self.world, 1);
         self.demand("activate the app again", |run| run.clients.are_done());
+        self.clients.install_next(&self.world);
         // Its actors may have been lost, or never opened.
         self.clients.set_up(&self.world);
         self.clients.plan(&self.world, self.chance.scale(24..=200), span);
