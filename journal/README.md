@@ -82,6 +82,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 - [The simulator](simulator.md): knowing what is true without asking the nodes.
 - [The test kit](test-kit.md): an author's own test, in another process, directing one seed.
 - [Chaos](chaos.md): judging a real cluster from outside, and the long runs.
+- [Checking the promises again](checking-the-promises.md): the requests and faults that the independent check had left out, and its runs.
 - [Real processes](testing-real-processes.md): tests that mean the same on 32 idle cores as on two busy ones.
 - [The kernel's tests](testing-the-kernel.md): knowing that they can fail.
 - [The escrow's model](escrow-model.md): every order of events for a small split actor.

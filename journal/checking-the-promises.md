@@ -1,0 +1,56 @@
+# Checking the promises again
+
+[The independent check](../checks/promises/README.md) passed all its 47 rules on `72f2b53`, in which a review then reproduced over a hundred bugs. Its clients sent only plain
+trades, its keys never expired, and its firms never split. So its full run gained [four clusters and 13 rules](../checks/promises/README.md#the-hard-cases), written by people who wrote none of the fixes.
+[PROMISES.md](../checks/promises/PROMISES.md) has the verdict for each promise.
+
+## The runs
+
+Every node was a process of its own, built in the `dev` profile. The one machine had 32 cores and a load of 50 to 260.
+The storm is an independent script that is not in this repository. It ran once in each of nine forms: plain, with keys that expire, with disks that fill, with two vouches, with a restore,
+with 12 kernels, with an outside server that comes and goes, with deploys that are not repeated, and with clients that hang up.
+
+| Commit | What | Result |
+|---|---|---|
+| `0967fa8` | `hard`, `mixed` and `vouched`, seed 514393 | No rule objected |
+| `0967fa8` | The full run, which did not have `meddled` yet | 60 passed, 0 failed |
+| `0967fa8` | The storm, in all nine forms and once more plain | All held |
+| `0967fa8` | `meddled`; the pause of a split firm and the flood in their present form; `vouched` with its check of old firms | No rule objected |
+| `987f6d9` | The quick run | 47 passed, 0 failed |
+| `987f6d9` | The four hard clusters, seed 455295 | **`stays-up` and `recovers` failed** in `hard`. A paused node was ended by SIGHUP in the second in which the shell that had started the check exited. Later runs were detached from their shell. No other rule objected |
+| `3aba332` | `hard`, `meddled`, and `vouched` three times | No rule objected |
+| `a9fa1a2` | The full run, seed 493173 | **57 passed, 3 failed**: `notices`, `events` and `recovers`, all for the one reason below |
+| `a9fa1a2` | The storm, in all nine forms | All held |
+
+No run of these commits saw a wrong answer or lost data. Fixes that came after `a9fa1a2` were in none of them.
+
+## The failure on a9fa1a2
+
+`cut_between_leaders` cuts the link between two leaders, restarts the followers that carry their packets, and tries again unless both leaders have stayed. In `roomy`, whose groups have five replicas,
+a leader changed in each of 15 tries, and after two minutes that cluster's story ended. So its feeds and books were not read at the close. Every call across a cut link was answered.
+
+The load was about 150, and the call after each restart took 5 to 17 seconds. The followers that are killed are a majority, so a slow restart makes their leader step down. But one kernel
+also changed its leader every two seconds for a while, and the cause of that was not found. The fault was left as it is, and the run was not repeated.
+
+## The new rules can fail
+
+Every full run plants lies in its own records, at least one for each rule. The hard cases were also run on `72f2b53`.
+
+| Rule | On `72f2b53` |
+|---|---|
+| `late-copies`, `short-keys`, `sagas`, `split-books` | Failed: the calls that had waited in a paused node ran twice |
+| `typescript` | Failed: records lost their number keys behind a 200. That also failed `vouches` |
+| `split-reads` | Failed: reads of one firm disagreed on the order of its trades |
+| `commands-once` | Failed: a late resume lifted a later pause, both over a slow link and from a paused node |
+| `rollbacks` | Failed: the old clerk misread the new one's messages. For this run the clerk avoided the bugs of TypeScript |
+| `full-disks` | Failed: sound logs were called damaged, and the kernels stayed shut |
+| `replaced` | Failed: the old machine ran on |
+| `frozen-firms` | Failed: the firm spent while it was paused. A first form of its fault passed, since each trade was too large for the rights that a branch had |
+| `costly-floods` | **Passed.** It judges no time, so it does not see `hot-actor-starves-neighbours` |
+| `vouches` | **No bug of vouching failed it**, there or on `0967fa8`. Its gap falls at random, where their reproductions choose what is lost |
+
+## What this does not show
+
+The hard cases are not in the quick run, which stays as long as it was. Some of them wait out a key window, and they have not been run often enough to say that they never fail by chance.
+
+The check forces none of the bugs that are still open, so a run that passes says nothing of those. Their own tests show them.
