@@ -367,3 +367,15 @@ These have not been checked independently.
 | `branch_rows` in `kernel/typescript` leaves out the map `escrow_moved` | A merged branch now keeps those rows on purpose |
 | The twins' world finds a branch by its status, answers `Name`, and demands three more kinds of message | The kernel does the same |
 | After a vouch, the simulator's operator installs the app's next version again, and resumes what was held back | A kernel that has lost that module now holds its messages back, and names this remedy |
+
+## Membership
+
+The first row was checked by reading, by someone who did not write it. The other changes still await such a check.
+
+| Change | Verdict |
+|---|---|
+| The control plane's scenarios make their survey in a function of its own | *As strict*: no assertion changed |
+| `a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing` vouches, where it used to expect the kernel to open by itself | It demanded what [loses confirmed batches](bugs/replaced-disk-hides-a-loss.md) in a case that looks the same. It still demands the firm that only the found disk holds |
+| `batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store` waits for a checkpoint of the new era | It failed once on a busy machine, having stopped waiting with no warning logged. By reading, the old era's checkpoint was enough to end its wait. No assertion changed |
+| The tests of `rejoin` vouch for a majority, and expect a term of the new era. The model breaks `HearEnough` without a vouch | [A vouch for one replica](bugs/failed-vouch-stops-kernel.md) no longer has any effect |
+| The simulator lets a replica halt as left out after a vouch | Only in seeds that have moved or have a second storm, which no earlier seed had. Such a replica is wiped, and must then serve |

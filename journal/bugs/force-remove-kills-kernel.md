@@ -30,3 +30,8 @@ which fail without the check too.
 
 A node cannot be expelled while one of its kernels needs it: as its only replica, or while another replica of three is down or catching up. Stop
 such a node, or drain it. A refusal takes about two seconds, since the nodes are asked four times.
+
+## Independent check
+
+By reading, a stale survey cannot make a removal fatal. Removed nodes are counted from the map inside the compare-and-set, and only nodes that are
+not removed can outnumber them. So a majority of every list of voters can still be brought back or replaced. The reproduction was run again, and is gone.

@@ -48,3 +48,14 @@ The simulator and the model of recovery cannot express the fault: they have one 
 - A node whose disk is full or hangs cannot speak to a node that has joined or been replaced since, until it can save that.
 - A disk that is put back after an empty one has run in its place restarts its own process once.
 - Each read from a peer's socket takes one shared lock, and each frame that is sent reads one atomic number. This was not measured.
+
+## Independent check
+
+It found [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md) and [restart-aborts](restart-aborts.md), and both are fixed.
+
+A run by hand with TLS held. The old disk was turned away at another address, and served nobody while it claimed its successor's. When one peer's route
+then led to it, it took the place once, under requests to all four processes, and none of the 45 that were confirmed was lost.
+
+By reading: whoever has the join secret can take a node's place as an empty disk, so false news of incarnations gives them nothing more. A
+restored copy of a disk has that disk's number, so its original is not barred, and counts as an old copy if it starts later.
+The simulator still has one process for each node.

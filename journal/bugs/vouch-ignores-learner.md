@@ -24,3 +24,9 @@ is no longer wanted. The learner then leads as a caretaker until the voters have
 ## Cost
 
 A learner that waits for a checkpoint which nobody has now holds a vouch up, as a voter does. The command names it.
+
+## Independent check
+
+Three more holders of a last copy were still passed over: [a replica that is leaving](vouch-founds-empty-kernel.md), a former member, and
+[a survivor that had missed a move](survivor-missed-a-move.md). Any replica that answers is now a source, and the simulator checks that no
+batch within reach is given up. The reproduction was run again, and is gone.

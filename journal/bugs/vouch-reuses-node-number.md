@@ -22,3 +22,8 @@ replicas which it may hold stay in use. Should more than a thousand admissions b
 ## Cost
 
 Nodes that join after such a vouch have numbers above 1,000.
+
+## Independent check
+
+The reproduction was run again, and is gone. By reading, a number can still be given out twice if the control kernel is reopened a second time by nodes
+that have heard nothing of the first, since both skip to the same number. The earlier disk is then barred, so the two do not run as one node.

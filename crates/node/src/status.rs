@@ -24,6 +24,8 @@ pub struct ReplicaStatus {
     pub shut: bool,
     /// Its group, as of the last batch that it knows to be committed.
     pub members: Members,
+    /// The voters that the end of its log names. In a joint step some are listed twice.
+    pub voters: Vec<NodeId>,
     /// The leader that it knows of.
     pub leader: Option<NodeId>,
     /// Its Raft term.

@@ -61,7 +61,8 @@ impl Vouch {
         let latest = furthest_tip(heard, Testimony::tip).members;
         let Tip { last, members } = furthest_tip(sources(), Testimony::tip);
         let presumed = if latest.is_known() { &latest.voters } else { &self.wanted.members };
-        let members = if members.is_known() { members } else { Members::founders(presumed).into() };
+        let is_named = members.is_known() && last != Position::default();
+        let members = if is_named { members } else { Members::founders(presumed).into() };
         let era = heard.iter().filter_map(|(_, it)| it.vouched).max().unwrap_or_default();
         let has_reopened =
             heard.iter().any(|(_, it)| it.vouched.is_none() && era_of(it.log.last.term) >= era);

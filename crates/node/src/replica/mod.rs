@@ -265,9 +265,9 @@ impl Replica {
 
     pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
         match intervention {
+            Intervention::Vouch => self.vouch(cx),
             _ if self.is_retired() => {}
             Intervention::Repair => self.repair(cx),
-            Intervention::Vouch => self.vouch(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
             Intervention::Flip(flip) => self.flip(flip),
             Intervention::Panic => self.executor.panic_in_next_run(),
@@ -318,6 +318,7 @@ impl Replica {
             answers: self.label.halt.is_none() && self.is_serving(),
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
             members: Members::clone(self.committed_members()),
+            voters: self.members.halves().flatten().copied().collect(),
             left_out: self.is_left_out(),
             shut: self.reported_shut,
             leader: self.leader().map(|(node, _)| node),

@@ -91,10 +91,13 @@ impl Replica {
 
     /// Comes back if it is summoned by one who has heard of more than it has.
     pub(super) fn heed_summons(&mut self, cx: &mut Context, hello: &Hello) {
-        if self.is_retired()
-            && hello.summons
-            && hello.testimony.reach().last > self.consensus.last()
-        {
+        if hello.summons && hello.testimony.reach().last > self.consensus.last() {
+            self.recall(cx);
+        }
+    }
+
+    pub(super) fn recall(&mut self, cx: &mut Context) {
+        if self.is_retired() {
             cx.remark(self.id, Remark::Recalled);
             (self.label.retired, self.label_changed) = (false, true);
             self.office = super::Office::new(cx, &self.members);

@@ -20,12 +20,21 @@ use crate::rejoin::{Boot, Disk, Rejoin};
 impl Replica {
     pub(super) fn vouch(&mut self, cx: &mut Context) {
         let wanted = cx.config.placement.wanted(self.id).filter(|_| !self.is_left_out());
-        let Some(wanted) = wanted else { return };
+        let Some(wanted) = wanted.cloned() else { return };
+        if self.label.is_hollow {
+            // A survivor that has missed a move needs the votes of those that left, which their records would deny it.
+            // The placement must then stand in for the record, and say where the group may still be serving.
+            if wanted.epoch < self.members.epoch {
+                return;
+            }
+            self.recall(cx);
+            self.drop_log(cx);
+        }
         // The clock makes it later than an era that only lost disks knew of.
         let known = era_of(self.consensus.term()).max(self.kernel_era());
         let seconds = u32::try_from(cx.now.wall.0 / 1000).unwrap_or(0);
         let era = Era(seconds.max(known.0.saturating_add(1)));
-        self.rejoin.vouch(era, wanted);
+        self.rejoin.vouch(era, &wanted);
         self.resign(cx);
         self.vouched_at = Some(self.consensus.last());
         cx.remark(self.id, Remark::Vouched);
@@ -49,7 +58,7 @@ impl Replica {
     pub(super) fn drop_hollow_log_before(&mut self, cx: &mut Context, term: u64) -> bool {
         let is_outdated = self.label.is_hollow && self.is_of_era_before(term);
         // Whatever this leader adds is saved together with that.
-        self.label.is_hollow &= term < self.consensus.term() && !is_outdated;
+        self.label.is_hollow &= term < self.consensus.term();
         if is_outdated {
             self.drop_log(cx);
         }
@@ -68,7 +77,7 @@ impl Replica {
         let memory = Memory { term: self.consensus.term(), vote: Some(me), ..Memory::default() };
         self.consensus = Consensus::new(me, Arc::clone(&self.members), memory, Vec::new());
         self.consensus.clear_disk();
-        (self.label.disk, self.mark) = (Disk::Damaged, Mark::Settled);
+        (self.label.disk, self.label.is_hollow, self.mark) = (Disk::Damaged, false, Mark::Settled);
         // As after a restart, so that nobody goes on counting the log that it has dropped.
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Damaged);
         (self.archived, self.leader_released, self.loading) = (BatchIndex(0), None, false);

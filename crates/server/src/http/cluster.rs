@@ -187,10 +187,13 @@ fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
     };
     let mut holders: Vec<_> = group.holders().filter(|&node| !has_left(node)).collect();
     let leader = survey.leader(kernel, &holders);
-    // Without a leader no former member is dismissed, and one may hold the furthest log that is left.
+    // The furthest log that is left may be a former member's, or need the votes of some.
     let nodes = survey.nodes().map(|(node, _)| node).filter(|_| leader.is_none());
-    holders.extend(nodes.filter(|&it| !group.holds(it) && survey.replica(it, kernel).is_some()));
+    for (node, replica) in nodes.filter_map(|it| Some((it, survey.replica(it, kernel)?))) {
+        holders.extend(replica.voters.iter().chain([&node]));
+    }
     holders.sort();
+    holders.dedup();
     let replicas = holders.iter().map(|&node| describe_replica(survey, node, kernel));
     json!({
         "id": kernel, "leader": leader, "replicas": replicas.collect::<Value>(),

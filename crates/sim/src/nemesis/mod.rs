@@ -367,7 +367,9 @@ impl Nemesis {
             }
             // It is always the same node, which is never a majority.
             Fault::StrayVouch if world.least_replicas() >= 3 && self.shut.is_empty() => {
-                world.intervene(self.bad_clock, kernel, Intervention::Vouch);
+                if world.status(self.bad_clock, kernel).is_some_and(|it| it.batch.0 > 0) {
+                    world.intervene(self.bad_clock, kernel, Intervention::Vouch);
+                }
             }
             Fault::ClockJump | Fault::Diverge | Fault::StrayVouch => {}
         }

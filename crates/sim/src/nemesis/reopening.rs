@@ -1,7 +1,7 @@
 //! The loss of most of a group's disks, and what an operator does about it.
 
 use crank_kernel::KernelId;
-use crank_node::{Intervention, Members, NodeId};
+use crank_node::{Members, NodeId};
 
 use super::Nemesis;
 use crate::probe::Probe;
@@ -88,10 +88,7 @@ impl Nemesis {
     pub fn vouch(&mut self, world: &mut World) {
         for &kernel in self.shut.keys() {
             if world.leader(kernel).is_none() {
-                world
-                    .shape
-                    .node_ids()
-                    .for_each(|it| world.intervene(it, kernel, Intervention::Vouch));
+                world.vouch(kernel);
             }
             // Until a replica has served in the new era, it may be found to have been left out.
             for node in world.groups[&kernel].concat() {

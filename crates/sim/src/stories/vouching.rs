@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, KernelId};
-use crank_node::{Intervention, NodeId, ReplicaStatus};
+use crank_node::{NodeId, ReplicaStatus};
 use serde_json::{Value, json};
 
 use super::{Node, PATIENCE, Stage, call, links, world};
@@ -54,7 +54,7 @@ impl Stage {
 
     fn vouch(&mut self) {
         self.world.judge.adjourned = true;
-        NODES.into_iter().for_each(|node| self.world.intervene(node, KERNEL, Intervention::Vouch));
+        self.world.vouch(KERNEL);
     }
 
     fn wait_until(&mut self, node: NodeId, is_so: impl Fn(&ReplicaStatus) -> bool) {
@@ -149,4 +149,35 @@ fn a_former_member_can_be_taken_on_again_after_a_vouch() {
     stage.work();
     stage.place([1, 2, 3]);
     stage.assert_all_recover();
+}
+
+/// Node 3 is down while both of its peers are replaced. Its log names no voter but itself that still has a replica.
+fn reopens_from_a_survivor_that_has_missed_a_move(gone: &[NodeId]) {
+    let mut stage = Stage::with_checkpoints(5);
+    stage.world.stop(NODES[2], Death::Killed);
+    stage.place([3, 4, 5]);
+    assert!(stage.world.is_cleared(KERNEL));
+    gone.iter().for_each(|&node| stage.world.stop(node, Death::Killed));
+    for node in [4, 5].map(NodeId) {
+        stage.world.stop(node, Death::Killed);
+        stage.world.swap_disk(node, Disk::default());
+    }
+    [3, 4, 5].into_iter().for_each(|node| stage.world.start(NodeId(node)));
+    stage.wait(ms(3_000));
+    stage.vouch();
+    stage.wait(ms(10_000));
+    assert!(stage.world.leader(KERNEL).is_some(), "it stays shut: {}", stage.status());
+    stage.assert_all_recover();
+}
+
+#[test]
+fn a_survivor_that_has_missed_a_move_is_elected_by_the_former_members() {
+    reopens_from_a_survivor_that_has_missed_a_move(&[]);
+}
+
+/// The known issue `survivor-needs-removed-voters`. No empty node can take the place of one that was removed.
+#[test]
+#[should_panic = "it stays shut"]
+fn a_survivor_that_has_missed_a_move_needs_no_node_that_was_removed() {
+    reopens_from_a_survivor_that_has_missed_a_move(&NODES[..2]);
 }

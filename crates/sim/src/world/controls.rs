@@ -186,6 +186,16 @@ impl World {
         self.post(node, Event::Intervene(kernel, intervention));
     }
 
+    /// Vouches where `crank vouch` does: at every replica of a kernel, and at the voters that those name.
+    pub(crate) fn vouch(&mut self, kernel: KernelId) {
+        let mut nodes = BTreeSet::new();
+        for node in self.shape.node_ids() {
+            let Some(status) = self.status(node, kernel) else { continue };
+            nodes.extend(status.voters.into_iter().chain([node]));
+        }
+        nodes.into_iter().for_each(|node| self.intervene(node, kernel, Intervention::Vouch));
+    }
+
     pub(crate) fn set_room(&mut self, node: NodeId, room: Room) {
         let before = std::mem::replace(&mut self.machine(node).room, room);
         if before != room {
