@@ -379,3 +379,11 @@ The first row was checked by reading, by someone who did not write it. The other
 | `batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store` waits for a checkpoint of the new era | It failed once on a busy machine, having stopped waiting with no warning logged. By reading, the old era's checkpoint was enough to end its wait. No assertion changed |
 | The tests of `rejoin` vouch for a majority, and expect a term of the new era. The model breaks `HearEnough` without a vouch | [A vouch for one replica](bugs/failed-vouch-stops-kernel.md) no longer has any effect |
 | The simulator lets a replica halt as left out after a vouch | Only in seeds that have moved or have a second storm, which no earlier seed had. Such a replica is wiped, and must then serve |
+
+## Who may sign a history
+
+Checked by reading, by someone who did not write the change.
+
+| Change | Verdict |
+|---|---|
+| `verify` in `audit/tests/tampering.rs` gives its keyring both groups of the honest history | *As strict.* No forgery, signer or assertion changed, and both groups are trusted without a date, so the new check excuses nothing. The group of one in `one_stolen_key_cannot_sign_for_a_group_of_one` is now refused on two grounds, so that test no longer shows by itself that `replicas` is heeded |

@@ -26,3 +26,10 @@ A majority of a former group can still forge what follows its time, to an audito
 
 The file of keys has a new member, `groups`, and an older file must be brought up to date. If most of a group is replaced between two checkpoints, a true export fails until `crank history keys` has
 run again, and says so. A true export fails too if most of its group had left before that command first ran.
+
+## Independent check
+
+By reading only. No way was found for nodes that never held a kernel to enter its succession. A former majority can sign any history and date it before the auditor saw them gone, as
+`former_members_sign_only_for_an_export_from_before_the_auditor_saw_them_gone` shows, so the auditor must heed the date that the replay prints. An honest old export has the same files.
+
+The false alarm after a move was not removed. A move ends with a checkpoint, so only a move in which too few of the old group sign that checkpoint raises it. To pass such an export would be to pass the forgery.

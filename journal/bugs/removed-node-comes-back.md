@@ -48,5 +48,4 @@ Nothing tested that an answer counts only from the node that was asked. `an_answ
 Three ways round the fix were found and closed: [news of incarnations, and belief that never ended](removed-node-dismisses-all.md), and [a wiped seed](wiped-seed-believes-removed-node.md).
 
 The two cases that are said to be beyond any fix are so (reasoned). In each, the node sees the same bytes as when that peer has merely restarted while the others are down, and it has promised to serve then.
-A peer that is heard by a node's replica of the control kernel can pose as its leader, so it might still hand that node a map, in answer to an amendment that is tried in just that time. A disk that was replaced also
-takes its place back on the word of any certified caller. Both were read, and neither was reproduced.
+A later check closed two more ways: [posing as the control leader](removed-node-poses-as-control-leader.md), and [calling a replaced disk](removed-node-revives-replaced-disk.md).

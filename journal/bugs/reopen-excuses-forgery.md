@@ -25,3 +25,8 @@ A forger can still cut a sender's history off before a message, or before its ac
 ## Cost
 
 For each stream that has a loss, the replay runs the batches at the edges of that loss a second time.
+
+## Independent check
+
+By reading only. The shortcut for a whole block is sound, since it tests the block's lowest number and latest era. No forgery was found that is excused and that a true loss would not also leave.
+Whether a forged tally can hide a message was not tried.

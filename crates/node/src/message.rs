@@ -214,6 +214,11 @@ impl Message {
         matches!(self.body, Body::Stream { .. } | Body::Forward(_))
     }
 
+    /// Whether it tells a door what became of an operation for this kernel.
+    pub fn is_reply_of(&self, kernel: KernelId) -> bool {
+        self.kernel == kernel && matches!(self.body, Body::Return { .. })
+    }
+
     /// Whether it belongs on the connection for bulk transfer, where it delays nothing urgent.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Archive(_))

@@ -33,8 +33,16 @@ pub enum Question {
     FinishCompiling,
     /// Name the moment that is so far from now, by your clocks.
     Deadline(Duration),
-    /// Do this to one of your replicas, unless the deadline has passed.
-    Intervene(KernelId, Intervention, Option<Deadline>),
+    /// Do this to one of your replicas, unless an operator's permit has lapsed.
+    Intervene(KernelId, Intervention, Option<Permit>),
+}
+
+/// What a door knew when it let an operator's order pass.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Permit {
+    pub deadline: Deadline,
+    /// The last revocation that it heeded. A later one may be of that operator's token.
+    pub revocation: Version,
 }
 
 /// What that node says.
@@ -44,7 +52,7 @@ pub enum Response {
     Squad(Survey),
     News(Delta),
     Deadline(Deadline),
-    /// The order was held up until its deadline had passed.
+    /// The order was held up until its deadline had passed, or its door had missed a revocation.
     TooLate,
     /// The node has taken the order in. Its effects may still be to come.
     Done,
@@ -95,8 +103,8 @@ impl Desk {
                     Response::Done
                 }
                 Question::Deadline(span) => Response::Deadline(Deadline::after(span)),
-                Question::Intervene(kernel, intervention, deadline) => {
-                    self.intervene(kernel, intervention, deadline).await
+                Question::Intervene(kernel, intervention, permit) => {
+                    self.intervene(kernel, intervention, permit).await
                 }
             }
         })
@@ -120,12 +128,17 @@ impl Desk {
         &self,
         kernel: KernelId,
         intervention: Intervention,
-        deadline: Option<Deadline>,
+        permit: Option<Permit>,
     ) -> Response {
         let replicas = self.inbox.status().await;
         let replica = replicas.iter().find(|replica| replica.kernel == kernel);
+        let revocation = self.control.map().last_revocation();
         match intervention {
-            _ if deadline.is_some_and(Deadline::has_passed) => Response::TooLate,
+            _ if permit
+                .is_some_and(|it| it.deadline.has_passed() || it.revocation < revocation) =>
+            {
+                Response::TooLate
+            }
             Intervention::Diverge | Intervention::Panic | Intervention::Flip(_)
                 if !self.allow_faults =>
             {

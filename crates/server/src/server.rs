@@ -132,7 +132,7 @@ async fn live(settings: Settings, runtimes: &Runtimes) -> Result<(), StartError>
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
-        membership.come_back(port).await?;
+        membership.come_back(&settings, port).await?;
         Ok::<_, StartError>((membership, folder))
     };
     let (membership, folder) = tokio::select! {

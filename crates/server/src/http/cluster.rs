@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, shared, text};
 use super::{Author, Door, Shared};
-use crate::desk::{Question, Response};
+use crate::desk::{Permit, Question, Response};
 use crate::survey::Survey;
 
 /// Clients look for a new leader here, so a paused node must not hold up the answer for long.
@@ -141,10 +141,12 @@ async fn intervene(
             "node {node} did not answer; see whether it is up"
         )));
     };
+    let revocation = door.control.watch_kept().borrow().last_revocation();
+    let permit = Permit { deadline, revocation };
     by.check()?;
     match door
         .peers
-        .ask(node, Question::Intervene(kernel, intervention, Some(deadline)), patience)
+        .ask(node, Question::Intervene(kernel, intervention, Some(permit)), patience)
         .await
     {
         Some(Response::Done) => Ok(Json(json!({"node": node, "kernel": kernel}))),

@@ -3,6 +3,7 @@
 //! It never speaks as that disk again. But an operator may have put it back on purpose, as an older copy
 //! or as the last one that holds some batch. So it may take the place anew, on the same terms as an empty
 //! disk: the node's address must lead to it. A peer that dials the node and reaches this process proves that.
+//! In a secure cluster the caller must be one that a running node would hear, since any node can dial any address.
 //! What it holds is still of use, but it can no more speak for the node's past than an empty disk can.
 
 use std::collections::BTreeMap;
@@ -11,18 +12,20 @@ use std::time::Duration;
 
 use crank_kernel::KernelId;
 use crank_node::SavedLog;
+use crank_node::Shard;
 use crank_storage::Log;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use super::Membership;
-use crate::StartError;
-use crate::control::Incarnation;
+use crate::control::{Control, Incarnation, Incarnations};
+use crate::inbox::Inbox;
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, within};
 use crate::trust::Trust;
+use crate::{Settings, StartError};
 
 /// How long a disk listens at another address than its successor's, in case the node has moved here since.
 const ELSEWHERE_PATIENCE: Duration = Duration::from_secs(5);
@@ -33,20 +36,30 @@ impl Membership {
     /// Returns at once, unless the disk knows of a successor. Then it waits to be dialled in its place.
     pub async fn come_back(
         &mut self,
+        settings: &Settings,
         (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
     ) -> Result<(), StartError> {
         let Some(mut successor) = self.successor.clone() else { return Ok(()) };
         let (me, address) = (self.me, self.profile.peer.clone());
         tracing::warn!("{}; this one waits for a peer to dial it", describe(me, &successor));
+        let witnesses =
+            trust.map(|trust| trust.witnesses_of(me, &self.control(settings), settings));
+        let hear = async |tcp| {
+            let opened =
+                within(HANDSHAKE_LIMIT, handshake::open(trust.map(Arc::as_ref), tcp)).await;
+            let Ok(Some((stream, Greeting::Peer(hello)))) = opened else { return None };
+            let Some(witnesses) = &witnesses else { return Some(hello) };
+            witnesses.admit(hello.node, hello.secret, stream.is_issuers()).await.then_some(hello)
+        };
         let (mut calls, mut patience) =
             (FuturesUnordered::new(), std::pin::pin!(sleep(ELSEWHERE_PATIENCE)));
         loop {
             tokio::select! {
                 (tcp, _) = accept(listener), if calls.len() < CALLS_MAX => {
-                    calls.push(within(HANDSHAKE_LIMIT, handshake::open(trust.map(Arc::as_ref), tcp)));
+                    calls.push(hear(tcp));
                 }
                 Some(call) = calls.next() => {
-                    let Ok(Some((_, Greeting::Peer(hello)))) = call else { continue };
+                    let Some(hello) = call else { continue };
                     if hello.charter == *self.map.charter() && hello.to == me {
                         successor = successor.max(hello.knows.unwrap_or_default());
                         if successor.address == address {
@@ -78,6 +91,14 @@ impl Membership {
         let marks: Vec<_> = saved.iter_mut().filter_map(|(&id, it)| it.mark_damaged(id)).collect();
         log.write(&marks).map_err(StartError::storage)?;
         Ok(self.save()?)
+    }
+
+    /// What the disk knows of the cluster, with no node behind it yet.
+    fn control(&self, settings: &Settings) -> Arc<Control> {
+        let inbox = Inbox::new(Shard::whole().shards).0;
+        let known =
+            Incarnations::new(self.me, self.own.clone(), self.latest.clone(), inbox.clone());
+        Arc::new(Control::new(self.map.clone(), known, inbox, settings.request_timeout))
     }
 }
 

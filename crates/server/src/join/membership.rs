@@ -27,7 +27,7 @@ pub struct Membership {
     /// The latest start of each node that the disk knows of.
     pub latest: Latest,
     /// What has taken this disk's place, as far as it knew when it started.
-    pub(super) successor: Option<Incarnation>,
+    pub(crate) successor: Option<Incarnation>,
     /// Holds all that.
     pub memo: Memo,
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_control::Profile;
-use crank_node::NodeId;
+use crank_node::sizes::encoded_bytes;
+use crank_node::{Message, NodeId};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
@@ -99,6 +100,26 @@ impl Peers {
                 control.incarnations.settle(teller, !is_out());
             });
         }
+    }
+
+    /// Holds back a reply of the control kernel until its sender is believed, since the map follows such
+    /// replies and any peer can pose as that kernel's leader. One that is dropped is asked for again.
+    pub(super) fn screen(self: &Arc<Self>, from: NodeId, message: Message) -> Option<Message> {
+        let Some(trust) = &self.trust else { return Some(message) };
+        let control = self.hello.charter.kernel.control();
+        if !message.is_reply_of(control) || trust.witnesses().believe_at_once(from) {
+            return Some(message);
+        }
+        let (peers, place) =
+            (Arc::clone(self), Arc::clone(&self.answering).try_acquire_owned().ok()?);
+        self.runtime.spawn(async move {
+            if peers.believes(from).await {
+                let bytes = encoded_bytes(&message);
+                peers.desk.inbox.deliver(from, vec![message], bytes).await;
+            }
+            drop(place);
+        });
+        None
     }
 
     /// The seconds that this node's certificate has left, if it should have been renewed long ago.

@@ -387,7 +387,7 @@ impl Peers {
         let mut messages = Vec::with_capacity(frames.len());
         for frame in frames {
             match frame {
-                Frame::Message(message) => messages.push(message),
+                Frame::Message(message) => messages.extend(self.screen(from, message)),
                 Frame::Ping | Frame::Goodbye => {}
                 Frame::Incarnations(news) => {
                     self.hear_news(from, news);

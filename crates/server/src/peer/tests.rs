@@ -22,6 +22,8 @@ pub struct Member {
     pub peers: Arc<Peers>,
     pub control: Arc<Control>,
     lost: mpsc::Receiver<NodeId>,
+    /// The messages that have reached the node.
+    pub heard: mpsc::Receiver<Message>,
     /// Stands in for the disk, and saves all at once.
     saving: tokio::task::JoinHandle<()>,
     pub runtime: tokio::runtime::Runtime,
@@ -106,6 +108,7 @@ impl Member {
             limits: settings.limits,
         };
         let ((inbox, mail), (lose, lost)) = (Inbox::new(shard.shards), mpsc::channel());
+        let (hear, heard) = mpsc::channel();
         std::thread::spawn(move || {
             let now = Now { steady: Default::default(), wall: Default::default() };
             let node = Node::new(config, BTreeMap::new(), now);
@@ -114,6 +117,9 @@ impl Member {
                 match letters.pop_front() {
                     Some(Mail::Inspect(look, _)) => look(&node),
                     Some(Mail::Event(Event::PeerLost(peer))) => drop(lose.send(peer)),
+                    Some(Mail::Messages(_, all, _)) => {
+                        all.into_iter().for_each(|it| drop(hear.send(it)))
+                    }
                     Some(_) => {}
                     None => mail[0].take(PATIENCE, false, &mut letters),
                 }
@@ -144,7 +150,7 @@ impl Member {
             let desk = Desk { me, allow_faults, inbox, compiler, control, surveyor, metrics };
             Peers::start(&settings, (listener, Handle::current(), trust), desk, Arc::default())
         });
-        Self { control: Arc::clone(&peers.desk.control), peers, lost, saving, runtime }
+        Self { control: Arc::clone(&peers.desk.control), peers, lost, heard, saving, runtime }
     }
 
     async fn asks(&self, other: u64) {

@@ -130,8 +130,17 @@ impl Trust {
 
     /// From now on it knows which nodes belong, and which tokens are revoked.
     pub fn follow(&self, me: NodeId, control: &Arc<Control>, settings: &Settings) {
-        let (control, tls) = (Arc::clone(control), Arc::clone(&self.tls.as_node));
-        let _ = self.witnesses.set(Arc::new(Witnesses::new(me, control, settings.clone(), tls)));
+        let _ = self.witnesses.set(Arc::new(self.witnesses_of(me, control, settings)));
+    }
+
+    /// Witnesses that go by some map, which need not be that of a running node.
+    pub fn witnesses_of(
+        &self,
+        me: NodeId,
+        control: &Arc<Control>,
+        settings: &Settings,
+    ) -> Witnesses {
+        Witnesses::new(me, Arc::clone(control), settings.clone(), Arc::clone(&self.tls.as_node))
     }
 
     /// Whom it asks about its peers and its map.

@@ -3,14 +3,18 @@
 use std::net::TcpListener;
 
 use crank_control::{Charter, Fact, Map, Member as Entry, Profile, Standing};
-use crank_kernel::Code;
+use crank_kernel::{Code, KernelId};
+use crank_node::{Intervention, Message};
 use crank_trust::{JOIN_SECRET_FILE, NewKey, Role, Terms, now_ms};
 use tempfile::TempDir;
 
 use super::issuing::Petition;
 use super::*;
 use crate::control::Incarnation;
-use crate::desk::Question;
+use crate::desk::{Permit, Question, Response};
+use crate::join::Membership;
+use crate::peer::Channel;
+use crate::peer::handshake::{self, Greeting, Hello};
 use crate::peer::tests::Member;
 
 const THIEF: u64 = 4;
@@ -74,6 +78,11 @@ impl Cluster {
     }
 
     fn start(&mut self, node: u64, map: Map) -> Node {
+        let (trust, port) = (self.trust(node), self.ports[node as usize - 1].take().unwrap());
+        Node { member: Member::start(NodeId(node), map, port, Some(Arc::clone(&trust))), trust }
+    }
+
+    fn trust(&self, node: u64) -> Arc<Trust> {
         let keys = self.folder.path().join("keys");
         let beside = if node == STALE { &keys } else { self.folder.path() };
         let security =
@@ -86,8 +95,7 @@ impl Cluster {
             chain => key.certified(chain.unwrap()),
         };
         trust.show(&identity.unwrap());
-        let port = self.ports[node as usize - 1].take().unwrap();
-        Node { member: Member::start(NodeId(node), map, port, Some(Arc::clone(&trust))), trust }
+        trust
     }
 
     /// A sixth node holds no replica of the control kernel, and has missed the removal too.
@@ -218,4 +226,99 @@ fn no_news_undoes_a_removal_or_a_revocation() {
         current.apply(current.propose(vec![fact]));
         assert_eq!((current.nodes().count(), &revoked(&current)), (4, &before));
     }
+}
+
+#[test]
+fn a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed() {
+    let reply = |kernel: KernelId| -> Message {
+        let slip = serde_json::json!({"boot": ([0; 8]), "shard": 0, "operation": 1, "number": 1});
+        let body =
+            serde_json::json!({"Return": {"slip": slip, "response": "NotTaken", "leading": 9}});
+        serde_json::from_value(serde_json::json!({"kernel": kernel, "body": body})).unwrap()
+    };
+    let mut cluster = Cluster::new();
+    cluster.add_sixth();
+    let [stale, _witness, poser] =
+        [STALE, 6, THIEF].map(|node| cluster.start(node, cluster.old.clone()));
+    let (of_control, other) = (reply(cluster.old.control()), reply(KernelId(0)));
+    let passes = |messages: &[&Message]| {
+        let peers = &poser.member.peers;
+        messages.iter().for_each(|&it| _ = peers.send(NodeId(STALE), it.clone()));
+        peers.flush(NodeId(STALE), Channel::Urgent);
+        stale.member.heard.recv_timeout(A_WHILE).ok()
+    };
+    wait_until(|| passes(&[&of_control, &other]).inspect(|it| assert_eq!(*it, other)).is_some());
+
+    let _others = [1, 2, 3].map(|node| cluster.start(node, cluster.old.clone()));
+    wait_until(|| passes(&[&of_control]).as_ref() == Some(&of_control));
+}
+
+#[test]
+fn an_order_from_a_door_that_has_missed_a_revocation_is_not_carried_out() {
+    let mut cluster = Cluster::new();
+    let (door, target) = (cluster.start(STALE, cluster.old.clone()), cluster.current.clone());
+    let _target = cluster.start(1, target);
+    let Member { peers, runtime, .. } = &door.member;
+    let order = |map: &Map| {
+        let deadline = crate::absence::Deadline::after(100 * A_WHILE);
+        let permit = Permit { deadline, revocation: map.last_revocation() };
+        let order = Question::Intervene(KernelId(0), Intervention::Vouch, Some(permit));
+        (0..20).find_map(|_| runtime.block_on(peers.ask(NodeId(1), order.clone(), A_WHILE)))
+    };
+    let _others = [2, 3].map(|node| cluster.start(node, cluster.current.clone()));
+    assert!(matches!(order(&cluster.old), Some(Response::TooLate)));
+    assert!(matches!(order(&cluster.current), Some(Response::Done)));
+}
+
+#[test]
+fn a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_removed_node() {
+    let mut cluster = Cluster::new();
+    let others = [1, 2, 3].map(|node| cluster.start(node, cluster.current.clone()));
+    let (me, map) = (NodeId(STALE), cluster.old.clone());
+    let (profile, charter) = (map.node(me).unwrap().profile.clone(), map.charter().clone());
+    let (own, trust) = (Incarnation::default().replaced(&profile.peer), cluster.trust(STALE));
+    let (address, successor) = (profile.peer.clone(), Some(own.replaced(&profile.peer)));
+    let memo = crank_storage::Claim::new(cluster.folder.path().join("disk")).unwrap().memo();
+    let mut disk = Membership { me, profile, map, own, latest: [].into(), successor, memo };
+    // Each caller tells of another successor, which shows whose call was taken.
+    let call = async |node, disk| {
+        let (incarnation, address) = (Incarnation::default(), address.clone());
+        let tcp = crate::peer::connect(&address).await.unwrap();
+        let knows = Some(Incarnation { disk, address, ..incarnation.clone() });
+        let (charter, node, channel) = (charter.clone(), NodeId(node), Channel::Urgent);
+        let hello = Hello {
+            charter,
+            node,
+            incarnation,
+            to: me,
+            knows,
+            secret: 0,
+            channel,
+            dismisses: false,
+        };
+        let Ok(mut stream) = super::call(Some(&cluster.trust(node.0)), tcp, me).await else {
+            return;
+        };
+        let _ = handshake::say(&mut stream, &Greeting::Peer(hello)).await;
+        let _ = handshake::hear::<()>(&mut stream, 1).await;
+    };
+    let port = cluster.ports[STALE as usize - 1].as_ref().unwrap().try_clone().unwrap();
+    port.set_nonblocking(true).unwrap();
+    others[0].member.runtime.block_on(async {
+        let (port, settings) =
+            (tokio::net::TcpListener::from_std(port), crate::peer::tests::settings());
+        let calls = async {
+            call(THIEF, 1 << 63).await;
+            loop {
+                call(1, 1 << 62).await;
+            }
+        };
+        let port = port.unwrap();
+        tokio::select! {
+            biased;
+            done = disk.come_back(&settings, (&port, Some(&trust))) => done.unwrap(),
+            () = calls => {}
+        }
+    });
+    assert_eq!(disk.own.disk, (1 << 62) + 1);
 }
