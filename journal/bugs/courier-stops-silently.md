@@ -22,3 +22,11 @@ kernel still waits until the segment is put back, and the disks keep all later h
 ## Cost
 
 None.
+
+## Independent check
+
+The reproduction no longer shows it (run). By reading, the silence is gone wherever the disk knows that the store once had the segment.
+
+## Still open
+
+Later history is not sent until the segment is put back, so the disks grow meanwhile. If the segment is lost on every disk before it was ever sent, archiving waits too, and only the warning about the lost history says why (read, not reproduced).

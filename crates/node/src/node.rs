@@ -191,6 +191,11 @@ impl Node {
         self.replicas.get(&kernel).map_or(Some(Vec::new()), Replica::tail)
     }
 
+    /// A replica's log as it is in memory, for mending the copy on the disk.
+    pub fn entries(&self, kernel: KernelId) -> Vec<crate::Entry> {
+        self.replicas.get(&kernel).map(Replica::entries).unwrap_or_default()
+    }
+
     fn keep_time(&mut self) {
         let now = self.cx.now.steady;
         if now >= self.next_tick {

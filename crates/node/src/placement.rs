@@ -38,12 +38,23 @@ impl Wanted {
 pub struct Placement {
     /// By kernel.
     groups: Vec<Wanted>,
+    /// The kernel that keeps the cluster map, if any does.
+    control: Option<KernelId>,
 }
 
 impl Placement {
     /// One for each kernel, in order.
     pub fn new(groups: Vec<Wanted>) -> Self {
-        Self { groups }
+        Self { groups, control: None }
+    }
+
+    /// The same, where this kernel keeps the cluster map.
+    pub fn with_control(self, control: KernelId) -> Self {
+        Self { control: Some(control), ..self }
+    }
+
+    pub(crate) fn is_control(&self, kernel: KernelId) -> bool {
+        self.control == Some(kernel)
     }
 
     /// A new cluster's: deals out `replicas` replicas of each kernel, so that both replicas and leaders
@@ -62,7 +73,7 @@ impl Placement {
             *leads.entry(members[0]).or_default() += 1;
             Wanted { members, ..Wanted::default() }
         });
-        Self { groups: groups.collect() }
+        Self::new(groups.collect())
     }
 
     /// Every kernel.

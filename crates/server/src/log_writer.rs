@@ -13,6 +13,7 @@ use crank_kernel::{BatchIndex, KernelId};
 use crank_node::sizes::LOG_WRITE_BYTES_MAX;
 use crank_node::{Event, Write};
 use crank_storage::{Log, LogError, Space};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::crash::fail;
@@ -24,6 +25,9 @@ const SPACE_PAUSE: Duration = Duration::from_millis(250);
 
 /// After so long without a write, the last is sealed.
 const SEAL_AFTER: Duration = Duration::from_millis(250);
+
+/// Between tries at freeing old files, while the disk is short of room.
+const FREEING_PAUSE: Duration = Duration::from_secs(5);
 
 /// Hands work to the log's thread.
 #[derive(Clone)]
@@ -54,7 +58,10 @@ impl LogWriter {
         let (sender, jobs) = mpsc::channel();
         let writer =
             Writer { log, space, inbox, metrics, pending: Vec::new(), unsealed: None, full: false };
-        std::thread::Builder::new().name("log".to_owned()).spawn(move || writer.run(&jobs))?;
+        let runtime = Handle::current();
+        std::thread::Builder::new()
+            .name("log".to_owned())
+            .spawn(move || writer.run(&jobs, &runtime))?;
         Ok(Self(sender))
     }
 
@@ -77,7 +84,8 @@ impl LogWriter {
 }
 
 impl Writer {
-    fn run(mut self, jobs: &mpsc::Receiver<Job>) {
+    fn run(mut self, jobs: &mpsc::Receiver<Job>, runtime: &Handle) {
+        let mut freed = Instant::now();
         let (mut short, mut looked) = (self.space.is_short(), Instant::now());
         loop {
             for job in jobs.recv_timeout(SPACE_PAUSE).into_iter().chain(jobs.try_iter()) {
@@ -96,6 +104,16 @@ impl Writer {
                 (short, looked) = (self.space.is_short(), Instant::now());
             }
             self.report_space(stuck || short);
+            if short && freed.elapsed() >= FREEING_PAUSE {
+                self.log.free_files();
+                freed = Instant::now();
+            }
+            let inbox = &self.inbox;
+            let in_memory =
+                |kernel| runtime.block_on(inbox.inspect(kernel, move |node| node.entries(kernel)));
+            if let Err(error) = self.log.mend(in_memory) {
+                fail(format_args!("the log cannot be written: {error}"));
+            }
             if stuck {
                 std::thread::sleep(SPACE_PAUSE);
             } else if !short

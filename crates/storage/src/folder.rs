@@ -203,7 +203,7 @@ fn open_store(folder: &Path, kernel: KernelId) -> Result<ObjectStore, StoreError
     let path = folder.join(KERNELS).join(kernel.to_string());
     let store = ObjectStore::create(&path)?;
     sweep(&path).map_err(|error| StoreError::Failed(format!("{}: {error}", path.display())))?;
-    Ok(store)
+    Ok(store.own())
 }
 
 /// The log is made before the identity, so a folder with an identity and no log has lost it.

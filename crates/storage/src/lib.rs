@@ -43,5 +43,5 @@ pub use reader::{Inventory, ReadError, Reader};
 pub use shared::SharedStore;
 pub use signing::{PublicKey, Signature, Signer, Statement};
 pub use space::Space;
-pub use store::{MemoryStore, ObjectStore, Store, StoreError};
+pub use store::{MemoryStore, ObjectStore, Store, StoreError, UNREADABLE};
 pub use summary::{Moment, Summary};

@@ -26,7 +26,8 @@ fn a_full_disk_loses_nothing_and_recovers() {
     }
     let disk = tempfile::tempdir().unwrap();
     let on_small_disk = |command: &str| {
-        let script = format!("mount -t tmpfs -o size=32m none \"${DISK}\" && {command}");
+        let script =
+            format!("mount -t tmpfs -o size=32m,nr_inodes=200 none \"${DISK}\" && {command}");
         let mut unshare = Command::new("unshare");
         // A user namespace lets an ordinary user mount a tmpfs.
         unshare.args(["-Urm", "sh", "-c", &script]).arg(std::env::current_exe().unwrap());
@@ -88,4 +89,13 @@ fn fill_and_free(disk: &Path) {
         store.put("pieces/a", Bytes::from("a")).unwrap();
     }
     assert_eq!(contents(folder.open_log(&KERNELS, OnDamage::Refuse).unwrap().1), model.logs);
+
+    // A kernel comes to the node when there is no room even for its folder.
+    let hogs = (0..10_000).map(|count| disk.join(format!("hog-{count}")));
+    let hogs: Vec<_> = hogs.take_while(|hog| fs::create_dir(hog).is_ok()).collect();
+    let store = folder.store_on_demand(KernelId(1));
+    assert_eq!((store.list("history"), store.get("manifest")), (Ok(Vec::new()), Ok(None)));
+    assert_eq!(store.put("pieces/a", Bytes::from("a")), Err(StoreError::Full));
+    hogs.iter().for_each(|hog| fs::remove_dir(hog).unwrap());
+    store.put("pieces/a", Bytes::from("a")).unwrap();
 }

@@ -1,6 +1,8 @@
-//! Disks that fail under a running node: a write that tears, a sync that fails, no room.
+//! Disks that fail under a running node: a write that tears, a sync or a read that fails, no room.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crank_client::api::Outcome;
 use crank_harness::Cluster;
@@ -94,5 +96,27 @@ fn full_disks_refuse_input_and_recover_when_there_is_room() {
     trading.finish();
     assert!(!is_open(&cluster, &refused));
     cluster.send(&actors::open_firm(&refused, 1, &BTreeMap::new())).unwrap();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs() {
+    let mut cluster = start(3, 1);
+    let mishaps = Mishaps::of(&mut cluster, 3);
+    let trading = Trading::begin(&mut cluster);
+    let history = cluster.node(3).data_dir.join("kernels/0/history");
+    let oldest = |_: &Cluster| {
+        let paths = fs::read_dir(&history).ok()?.flatten().map(|entry| entry.path());
+        paths.filter(|path| !path.to_string_lossy().contains('#')).min()
+    };
+    let path = cluster.wait_for("a segment", oldest).unwrap();
+    trading.finish();
+    // While it is open, no other file gets its inode.
+    let file = fs::File::open(&path).unwrap();
+    let inode = file.metadata().unwrap().ino();
+    mishaps.set(Mishap::BadInode, inode.cast_signed());
+    let is_new = |_: &Cluster| fs::metadata(&path).ok().filter(|it| it.ino() != inode);
+    cluster.wait_for("a peer's copy", is_new).unwrap();
+    cluster.wait_until_serving().unwrap();
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }

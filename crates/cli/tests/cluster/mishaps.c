@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 // A file that the test writes to while the node runs.
-static volatile struct { int64_t clock_ahead_s, disk_full, sync_fails, write_tears, steady_behind_s; } *mishaps;
+static volatile struct { int64_t clock_ahead_s, disk_full, sync_fails, write_tears, steady_behind_s, bad_inode; } *mishaps;
 static dev_t disk;
 
 #define REAL(name) ({ static typeof(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
@@ -48,6 +48,19 @@ int fsync(int fd) {
 int fdatasync(int fd) {
     FAIL_IF(sync_fails, fd, EIO);
     return REAL(fdatasync)(fd);
+}
+
+static int is_bad(int fd) {
+    struct stat file;
+    return mishaps && mishaps->bad_inode && is_on_disk(fd) && fstat(fd, &file) == 0 && file.st_ino == mishaps->bad_inode;
+}
+
+ssize_t read(int fd, void *bytes, size_t count) {
+    return is_bad(fd) ? (errno = EIO, -1) : REAL(read)(fd, bytes, count);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t count, off64_t at) {
+    return is_bad(fd) ? (errno = EIO, -1) : REAL(pread64)(fd, bytes, count, at);
 }
 
 ssize_t write(int fd, const void *bytes, size_t count) {

@@ -16,6 +16,8 @@ pub enum Mishap {
     WriteTears,
     /// As after a suspension, during which the steady clock stood still.
     SteadyClockBehindSeconds,
+    /// The file with this inode cannot be read.
+    BadInode,
 }
 
 pub struct Mishaps(File);

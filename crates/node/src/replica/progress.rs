@@ -40,12 +40,14 @@ impl Replica {
         let lead = self.lead.as_ref()?;
         let with_us =
             |test: fn(&Juror) -> bool| self.members.is_quorum(|it| lead.has(cx, it, test));
+        // The map takes little room, and no room can be freed until it names the shared store.
+        let needs_room = writes && !cx.config.placement.is_control(self.id);
         if !self.executor.has_kernel() || !with_us(|juror| !juror.said.halted) {
             Some(Obstacle::NotRunning)
         } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
             let is_saved = self.consensus.committed() > self.gate.released();
             Some(if is_saved { Obstacle::NotAgreed } else { Obstacle::NotSaved })
-        } else if writes && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
+        } else if needs_room && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
             Some(Obstacle::DisksFull)
         } else {
             None

@@ -149,6 +149,14 @@ impl Replica {
         }
     }
 
+    /// The log as it is in memory, unchecked.
+    pub fn entries(&self) -> Vec<Entry> {
+        self.consensus
+            .entries(self.consensus.base(), self.consensus.last().index)
+            .cloned()
+            .collect()
+    }
+
     /// All history leaves the replica through here. A majority agreed on these batches when they ran, and
     /// their checksums show that they are still the same.
     fn recorded(&self, after: BatchIndex, through: BatchIndex) -> Option<Vec<Recorded>> {

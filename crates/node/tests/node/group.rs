@@ -33,6 +33,8 @@ pub struct Group {
     pub unloadable: Option<NodeId>,
     /// One message of each kind and size that was sent, encoded.
     pub samples: BTreeMap<(u8, usize), Vec<u8>>,
+    /// From their next start, the nodes take the kernel for the one that keeps the cluster map.
+    pub is_control: bool,
     pub replies: Vec<Reply>,
     /// How many runs have been performed.
     pub runs: usize,
@@ -64,6 +66,7 @@ impl Group {
             kept: Vec::new(),
             unloadable: None,
             samples: BTreeMap::new(),
+            is_control: false,
             replies: Vec::new(),
             runs: 0,
             remarks: Vec::new(),
@@ -84,10 +87,11 @@ impl Group {
     /// Starts a node, or starts it again, with what its disk holds.
     pub fn boot(&mut self, me: NodeId) {
         self.boots += 1;
+        let placement = Placement::spread(&NODES, 1, 3);
         let config = Config {
             me,
             boot: self.boots,
-            placement: Placement::spread(&NODES, 1, 3),
+            placement: if self.is_control { placement.with_control(KERNEL) } else { placement },
             shard: Shard::whole(),
             timing: Timing::default(),
             limits: self.limits,

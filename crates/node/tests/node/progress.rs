@@ -42,3 +42,16 @@ fn a_leader_whose_kernel_does_not_run_steps_down() {
     group.ask(NODES[0], command());
     is_reported_and_gives_way(group, "has agreed on its last batch", "steps down");
 }
+
+#[test]
+fn only_the_map_changes_while_disks_are_short_of_room() {
+    for is_control in [false, true] {
+        let mut group = Group::start();
+        group.is_control = is_control;
+        NODES.into_iter().for_each(|node| group.boot(node));
+        group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+        NODES.into_iter().for_each(|node| group.post(node, crank_node::Event::DiskFull(true)));
+        let reply = group.perform(NODES[2], command());
+        assert_eq!(matches!(reply, Reply::Done(_)), is_control, "{reply:?}");
+    }
+}

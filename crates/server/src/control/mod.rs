@@ -297,6 +297,7 @@ impl Control {
 /// What the node needs of a map.
 pub fn placement(map: &Map) -> Placement {
     Placement::new(map.groups().map(|(kernel, _)| wanted(map, kernel)).collect())
+        .with_control(map.control())
 }
 
 fn wanted(map: &Map, kernel: KernelId) -> Wanted {

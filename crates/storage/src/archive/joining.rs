@@ -70,23 +70,29 @@ impl Archive {
     pub(super) fn set_aside(&mut self, spans: &[Span]) -> Result<bool> {
         for &span in spans {
             let digest = self.read_segment(span)?.map(|(_, it)| it.digest().to_string());
-            let name = span.name().replace(segment::FOLDER, GIVEN_UP);
-            let name = format!("{name}-{}", digest.as_deref().unwrap_or("damaged"));
-            match self.store.copy(&span.name(), &name) {
-                Err(StoreError::Full) => {
-                    // Even one that is damaged is still in the way.
-                    self.history.insert(span);
-                    self.remark(Remark::DiskFull);
-                    return Ok(false);
-                }
-                copied => copied?,
-            };
+            if !self.copy_aside(span, digest.as_deref().unwrap_or("damaged"))? {
+                // Even one that is damaged is still in the way.
+                self.history.insert(span);
+                return Ok(false);
+            }
             self.store.delete(&landmark::name(span.last))?;
             self.store.delete(&span.name())?;
             self.history.remove(span);
             self.remark(Remark::SetAside(span.name()));
         }
         Ok(true)
+    }
+
+    /// Gives a segment a second name, outside the history. Says whether there was room.
+    pub(super) fn copy_aside(&mut self, span: Span, mark: &str) -> Result<bool> {
+        let name = span.name().replace(segment::FOLDER, GIVEN_UP);
+        match self.store.copy(&span.name(), &format!("{name}-{mark}")) {
+            Err(StoreError::Full) => {
+                self.remark(Remark::DiskFull);
+                Ok(false)
+            }
+            copied => Ok(copied.map(|_| true)?),
+        }
     }
 
     /// The segments that overlap a span, or that do not lead to its start.

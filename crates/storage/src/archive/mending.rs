@@ -14,6 +14,7 @@ use super::message::{Chunk, File};
 use super::{Archive, Handled, Phase, Remark, Result};
 use crate::checkpoint::{MANIFEST, PieceId};
 use crate::segment::{Segment, Span};
+use crate::store::UNREADABLE;
 
 #[derive(Default)]
 pub(super) struct Mending {
@@ -64,14 +65,19 @@ impl Archive {
 
     /// A segment and its file, if it is intact. Finding out otherwise has it mended.
     pub(super) fn read_segment(&mut self, span: Span) -> Result<Option<(Bytes, Segment)>> {
-        let found = self.store.get(&span.name())?.and_then(|file| {
+        let file = self.store.get(&span.name())?;
+        let is_unreadable = file == Some(UNREADABLE);
+        let found = file.and_then(|file| {
             let segment = Segment::decode_as(self.config.kernel, span, &file).ok()?;
             Some((file, segment))
         });
         if found.is_none() {
             self.history.remove(span);
             self.remark(Remark::Damaged(span.name()));
-            if span.last <= self.history.stored() {
+            // One that cannot be read now may be whole, so it only moves out of the way.
+            if span.last <= self.history.stored()
+                && (!is_unreadable || self.copy_aside(span, "unreadable")?)
+            {
                 self.store.delete(&span.name())?;
             }
         }

@@ -288,7 +288,9 @@ impl Archive {
     fn scrub_evidence(&mut self) -> Result {
         const TICKS_BETWEEN: u64 = 8;
         if self.ticks.is_multiple_of(TICKS_BETWEEN)
-            && self.store.get(evidence::FILE)?.is_some_and(|file| evidence::decode(&file).is_err())
+            && let Some(file) = self.store.get(evidence::FILE)?
+            && file != crate::store::UNREADABLE
+            && evidence::decode(&file).is_err()
         {
             self.remark(Remark::Damaged(evidence::FILE.into()));
             self.store.delete(evidence::FILE)?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use crank_kernel::KernelId;
+use crank_node::sizes::LOG_WRITE_BYTES_MAX;
 use crank_node::{Entry, Write};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -79,6 +80,22 @@ impl Ledger {
         Change { kernel, clean: false, compact_to: None, entries: Vec::new(), head, rewinds: false }
     }
 
+    /// A change that writes a whole log again, if these are its very entries and one write can hold them.
+    pub fn repeat(&self, kernel: KernelId, head: &Head, entries: Vec<Entry>) -> Option<Change> {
+        let (account, bytes) = (self.0.get(&kernel)?, entries.iter().map(|it| it.batch.len()));
+        let head = postcard::to_allocvec(head).expect("a head encodes");
+        let is_same = entries.iter().map(checksum).eq(account.entry_checksums.iter().copied())
+            && xxh3_64_with_seed(&head, 0) == account.head_checksum;
+        (is_same && bytes.sum::<usize>() <= LOG_WRITE_BYTES_MAX).then_some(Change {
+            kernel,
+            clean: true,
+            compact_to: None,
+            entries,
+            head,
+            rewinds: true,
+        })
+    }
+
     /// Takes in a log as it was found. Its entries are contiguous from `head.first`.
     pub fn recover(&mut self, kernel: KernelId, head: &Head, entries: &[Entry]) {
         let mut account = Account { first: head.first, ..Account::default() };
@@ -104,7 +121,7 @@ impl Account {
     fn push(&mut self, entry: &Entry) {
         let index = entry.position.index.0;
         assert_eq!(index, self.end(), "a log has no gaps");
-        let checksum = xxh3_64_with_seed(&entry.batch, index ^ entry.position.term.rotate_left(40));
+        let checksum = checksum(entry);
         self.in_step = true;
         self.entry_checksums.push_back(checksum);
         self.entries_sum = self.entries_sum.wrapping_add(checksum);
@@ -135,4 +152,8 @@ impl Account {
         self.head_checksum = xxh3_64_with_seed(&bytes, 0);
         bytes
     }
+}
+
+fn checksum(entry: &Entry) -> u64 {
+    xxh3_64_with_seed(&entry.batch, entry.position.index.0 ^ entry.position.term.rotate_left(40))
 }

@@ -12,6 +12,7 @@ mod purger;
 mod recovery;
 mod stamp;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -108,6 +109,43 @@ impl Log {
         engine::guard(|| engine::entry(&self.engine, kernel, index.0)).ok()?.ok()
     }
 
+    /// Frees what files it can, in the background. This is for a node that takes no input for lack of room,
+    /// and so writes nothing that would bring that on.
+    pub fn free_files(&mut self) {
+        self.purger.press();
+    }
+
+    /// If an entry has rotted and keeps the old files from being freed, writes its kernel's log anew.
+    ///
+    /// `in_memory` gives a kernel's entries as the node has them. Only those are used whose checksums are of
+    /// what was written, so the log's contents never change.
+    pub fn mend(&mut self, in_memory: impl Fn(KernelId) -> Vec<Entry>) -> Result<(), LogError> {
+        if !self.unwritten.is_empty() || !self.purger.take_is_stuck() {
+            return Ok(());
+        }
+        for (kernel, head) in engine::heads(&self.engine) {
+            let indexes = (head.first..head.first + head.count).map(BatchIndex);
+            if indexes.clone().all(|index| self.read(kernel, index).is_some()) {
+                continue;
+            }
+            let by_index = |entry: Entry| (entry.position.index, entry);
+            let mut spares: BTreeMap<_, _> = in_memory(kernel).into_iter().map(by_index).collect();
+            let find = |index| self.read(kernel, index).or_else(|| spares.remove(&index));
+            if let Some(change) =
+                self.ledger.repeat(kernel, &head, indexes.filter_map(find).collect())
+            {
+                tracing::warn!(%kernel, "an entry of its log has rotted, so that log is written anew");
+                self.unwritten.push(change);
+                self.seal()?;
+                // If there was no room, no other write is to wait behind it.
+                self.unwritten.clear();
+                self.purger.press();
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Closes the log, and seals it.
     pub fn close(mut self) -> Result<(), LogError> {
         self.seal()
@@ -145,7 +183,7 @@ impl Log {
                 // Dropping the engine would sync again, and panic when that fails.
                 std::mem::forget(self.engine.clone());
             }
-            Err(_) => self.purger.wake(),
+            Err(_) => self.purger.press(),
         }
         result
     }

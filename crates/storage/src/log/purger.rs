@@ -3,17 +3,26 @@
 //! It is woken by writes and not by a clock, so an idle node does nothing.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use raft_engine::Engine;
 
-use super::engine;
+use super::{LogError, engine};
+
+/// The engine moves a long log out of an old file only in the tenth purge that finds it there.
+const PURGES_TO_MOVE_ALL: usize = 10;
 
 pub(super) struct Purger {
     thread: Option<(SyncSender<()>, JoinHandle<()>)>,
     failure: Arc<OnceLock<String>>,
+    /// The next purge is not to wait for long logs to be cut. So it is after a start, since the engine's
+    /// count of purges does not outlive the process.
+    is_pressed: Arc<AtomicBool>,
+    /// The last purge could not move an entry.
+    is_stuck: Arc<AtomicBool>,
     /// Held during a purge.
     turn: Arc<Mutex<()>>,
     every_bytes: u64,
@@ -26,21 +35,43 @@ impl Purger {
         let failure = Arc::new(OnceLock::new());
         let turn = Arc::new(Mutex::new(()));
         let (report, my_turn) = (failure.clone(), turn.clone());
+        let (is_pressed, is_stuck) =
+            (Arc::new(AtomicBool::new(true)), Arc::<AtomicBool>::default());
+        let (pressed, stuck) = (is_pressed.clone(), is_stuck.clone());
         let thread = thread::Builder::new().name("log-purger".into()).spawn(move || {
             for () in wakes {
-                let _turn = my_turn.lock();
-                match engine::guard(|| engine.purge_expired_files()) {
-                    Ok(Ok(_)) => {}
-                    // No room, or an entry that cannot be read: the files stay until it is cut.
-                    Ok(Err(error)) => tracing::warn!(%error, "cannot free old log files"),
-                    Err(failure) => {
-                        report.get_or_init(|| failure.to_string());
-                        return std::mem::forget(engine);
+                let purges = if pressed.swap(false, Relaxed) { PURGES_TO_MOVE_ALL } else { 1 };
+                for _ in 0..purges {
+                    let _turn = my_turn.lock();
+                    match engine::guard(|| engine.purge_expired_files()) {
+                        Ok(Ok(long_logs)) if long_logs.is_empty() => break,
+                        Ok(Ok(_)) => {}
+                        Ok(Err(error)) => {
+                            tracing::warn!(%error, "cannot free old log files");
+                            stuck.store(!matches!(error.into(), LogError::Full), Relaxed);
+                            break;
+                        }
+                        Err(failure) => {
+                            report.get_or_init(|| failure.to_string());
+                            return std::mem::forget(engine);
+                        }
                     }
                 }
             }
         })?;
-        Ok(Self { thread: Some((waker, thread)), failure, turn, every_bytes, written_bytes: 0 })
+        let thread = Some((waker, thread));
+        Ok(Self { thread, failure, is_pressed, is_stuck, turn, every_bytes, written_bytes: 0 })
+    }
+
+    /// Frees all that can be freed, even if that means moving entries which are about to be cut.
+    pub fn press(&mut self) {
+        self.is_pressed.store(true, Relaxed);
+        self.wake();
+    }
+
+    /// Whether a purge has met an entry that it cannot read, since the last call.
+    pub fn take_is_stuck(&self) -> bool {
+        self.is_stuck.swap(false, Relaxed)
     }
 
     /// Takes note of a write.
@@ -51,7 +82,7 @@ impl Purger {
         }
     }
 
-    pub fn wake(&mut self) {
+    fn wake(&mut self) {
         self.written_bytes = 0;
         if let Some((waker, _)) = &self.thread {
             // If the channel is full, a purge is already due.

@@ -12,6 +12,10 @@ pub use memory::MemoryStore;
 pub use object::ObjectStore;
 pub(crate) use on_demand::OnDemand;
 
+/// What a node's own store gives for a file that its disk cannot read. No check passes it, so that file is
+/// mended like one that has rotted.
+pub const UNREADABLE: Bytes = Bytes::from_static(b"The disk cannot read this file.");
+
 /// Whole files by name. Every call blocks.
 pub trait Store: Send + Sync {
     /// Writes or replaces a file: all of it or none, and durably before it returns.

@@ -11,8 +11,9 @@ use futures::executor::block_on;
 use futures::stream::BoxStream;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode, UpdateVersion};
+use rustix::io::Errno;
 
-use super::{OnDemand, Store, StoreError, s3, swap};
+use super::{OnDemand, Store, StoreError, UNREADABLE, s3, swap};
 
 /// How often a file is judged again, because another writer has replaced it meanwhile.
 const REPLACE_TRIES: usize = 4;
@@ -26,6 +27,8 @@ pub struct ObjectStore {
     store: Arc<dyn object_store::ObjectStore>,
     /// None for a bucket.
     folder: Option<PathBuf>,
+    /// Whether it is part of a node's data folder, whose files the peers can replace.
+    is_own: bool,
 }
 
 impl ObjectStore {
@@ -33,14 +36,14 @@ impl ObjectStore {
     pub fn open(location: impl AsRef<Path>) -> Result<Self, StoreError> {
         let folder = location.as_ref();
         if let Some(path) = in_bucket(folder)? {
-            return Ok(Self { store: s3::connect(path)?, folder: None });
+            return Ok(Self { store: s3::connect(path)?, folder: None, is_own: false });
         }
         if !folder.is_dir() {
             return Err(StoreError::Failed(format!("{} is not a folder", folder.display())));
         }
         let folder = folder.canonicalize()?;
         let store = Arc::new(LocalFileSystem::new_with_prefix(&folder)?.with_fsync(true));
-        Ok(Self { store, folder: Some(folder) })
+        Ok(Self { store, folder: Some(folder), is_own: false })
     }
 
     /// The store at a location. A folder is made if need be; a bucket is not.
@@ -48,7 +51,12 @@ impl ObjectStore {
         let folder = location.as_ref();
         if in_bucket(folder)?.is_none() {
             crate::folder::create_durably(folder).map_err(|error| {
-                StoreError::Failed(format!("cannot create {}: {error}", folder.display()))
+                match crate::space::is_full(&error) && matches!(folder.try_exists(), Ok(false)) {
+                    true => StoreError::Full,
+                    false => {
+                        StoreError::Failed(format!("cannot create {}: {error}", folder.display()))
+                    }
+                }
             })?;
         }
         Self::open(folder)
@@ -61,6 +69,11 @@ impl ObjectStore {
             Some(_) => Arc::new(Self::open(location)?),
             None => Arc::new(OnDemand::new(move || Self::open(&location))),
         })
+    }
+
+    /// The same store, but one that gives [`UNREADABLE`] for a file on a bad sector.
+    pub(crate) fn own(self) -> Self {
+        Self { is_own: true, ..self }
     }
 
     /// Replaces a file if it is still the one that was read, and says whether it did.
@@ -146,7 +159,12 @@ impl Store for ObjectStore {
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        unless_absent(self.wait(async { self.store.get(&name.into()).await?.bytes().await }))
+        match self.wait(async { self.store.get(&name.into()).await?.bytes().await }) {
+            Err(error) if self.is_own && io_causes(&error).any(is_bad_sector) => {
+                Ok(Some(UNREADABLE))
+            }
+            other => unless_absent(other),
+        }
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
@@ -169,6 +187,16 @@ fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, StoreE
     }
 }
 
+fn io_causes(error: &object_store::Error) -> impl Iterator<Item = &io::Error> {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    causes.filter_map(|cause| cause.downcast_ref())
+}
+
+/// A lack of memory or of file descriptors says nothing about the file.
+fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         if crate::space::is_full(&error) { Self::Full } else { Self::Failed(error.to_string()) }
@@ -177,9 +205,7 @@ impl From<io::Error> for StoreError {
 
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
-        let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-        if causes.any(|cause| cause.downcast_ref::<io::Error>().is_some_and(crate::space::is_full))
-        {
+        if io_causes(&error).any(crate::space::is_full) {
             return Self::Full;
         }
         Self::Failed(error.to_string())
@@ -194,7 +220,7 @@ mod tests {
     fn a_write_that_arrives_late_replaces_nothing_newer_in_a_bucket_or_a_folder() {
         let folder = tempfile::tempdir().unwrap();
         let bucket = Arc::new(object_store::memory::InMemory::new());
-        let bucket = ObjectStore { store: bucket, folder: None };
+        let bucket = ObjectStore { store: bucket, folder: None, is_own: false };
         for store in [bucket, ObjectStore::open(folder.path()).unwrap()] {
             store.replace_if("a/tail", "1".into(), &|_| true).unwrap();
             let is_outdated = |found: &[u8]| {

@@ -25,6 +25,17 @@ impl<F: Fn() -> Opened> OnDemand<F> {
         let store = opened.take().map_or_else(&self.open, Ok)?;
         Ok(opened.insert(store).clone())
     }
+
+    /// A store whose folder there is no room to make holds nothing.
+    fn unless_unmade<T: Default>(
+        &self,
+        act: impl FnOnce(ObjectStore) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        match self.store() {
+            Err(StoreError::Full) => Ok(T::default()),
+            store => act(store?),
+        }
+    }
 }
 
 impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
@@ -50,18 +61,18 @@ impl<F: Fn() -> Opened + Send + Sync> Store for OnDemand<F> {
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        self.store()?.get(name)
+        self.unless_unmade(|store| store.get(name))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        self.store()?.list(folder)
+        self.unless_unmade(|store| store.list(folder))
     }
 
     fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
-        self.store()?.list_after(folder, after)
+        self.unless_unmade(|store| store.list_after(folder, after))
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {
-        self.store()?.delete(name)
+        self.unless_unmade(|store| store.delete(name))
     }
 }

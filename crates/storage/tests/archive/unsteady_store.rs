@@ -188,3 +188,25 @@ fn a_replica_that_is_erased_keeps_the_segments_that_it_cannot_read_back() {
     depot.group.order(0, Order::Erase);
     assert_eq!(depot.group.files(0, "given-up").len(), 2);
 }
+
+#[test]
+fn a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(60);
+    let disk = depot.group.members[0].disk.clone();
+    disk.faults.lock().unwrap().fills_after = Some(0);
+    depot.round(0, true).unwrap();
+    assert_eq!(depot.group.files(0, "history").len(), 15);
+    disk.faults.lock().unwrap().fills_after = None;
+    depot.round(0, true).unwrap();
+    assert!(depot.couriers[0].has_compared(), "only then is its archive told again");
+    assert_eq!(depot.group.files(0, "history").len(), 2);
+}
+
+#[test]
+fn a_stored_segment_that_cannot_be_read_is_set_aside_and_not_deleted() {
+    let (mut depot, name) = stored_but_not_yet_pruned();
+    depot.group.members[0].disk.put(&name, crank_storage::UNREADABLE).unwrap();
+    depot.group.until(|group| !group.files(0, "history").contains(&name));
+    assert_eq!(depot.group.files(0, "given-up").len(), 1);
+}

@@ -4,6 +4,7 @@ mod folder;
 mod leftovers;
 mod log;
 mod model;
+mod old_files;
 mod store;
 
 use std::collections::BTreeMap;

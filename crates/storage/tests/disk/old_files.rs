@@ -1,0 +1,78 @@
+//! The log's old files are freed, whatever a quiet kernel has left in them.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use crank_kernel::{BatchIndex, KernelId};
+use crank_node::{Entry, Position, Write, WriteId};
+use crank_storage::Log;
+
+use crate::log::open_log;
+
+const QUIET: KernelId = KernelId(1);
+const FIRST_FILE: &str = "log/0000000000000001.raftlog";
+
+fn entry(index: u64, batch: Vec<u8>) -> Entry {
+    Entry { position: Position { term: 1, index: BatchIndex(index) }, batch: batch.into() }
+}
+
+fn write(log: &mut Log, kernel: KernelId, entries: Vec<Entry>) {
+    let (id, label) = (WriteId(0), "label".into());
+    log.write(&[Write { id, kernel, clear: true, cut: None, entries, label }]).unwrap();
+}
+
+/// Another kernel writes about so many files full, all of it garbage.
+fn fill_files(log: &mut Log, count: usize) {
+    (0..4 * count).for_each(|_| write(log, KernelId(0), vec![entry(1, vec![7; 1000])]));
+}
+
+/// The quiet kernel has so many entries that the engine would rather wait for a cut than move them.
+fn begin(root: &Path) -> (Log, Vec<Entry>) {
+    let (mut log, _) = open_log(root).unwrap();
+    let entries: Vec<_> = (1..=40).map(|index| entry(index, b"quiet".into())).collect();
+    write(&mut log, QUIET, entries.clone());
+    (log, entries)
+}
+
+fn until_freed(root: &Path, mut act: impl FnMut()) {
+    let began = Instant::now();
+    while root.join(FIRST_FILE).exists() {
+        assert!(began.elapsed() < Duration::from_secs(60), "the first file is never freed");
+        act();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_node_that_restarts_often_frees_its_files() {
+    let root = tempfile::tempdir().unwrap();
+    let (log, entries) = begin(root.path());
+    drop(log);
+    (0..6).for_each(|_| fill_files(&mut open_log(root.path()).unwrap().0, 3));
+    assert!(!root.path().join(FIRST_FILE).exists());
+    assert_eq!(open_log(root.path()).unwrap().1[&QUIET].1, entries);
+}
+
+#[test]
+fn a_rotten_entry_is_written_anew_from_memory_but_only_as_it_was() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut log, entries) = begin(root.path());
+    let path = root.path().join(FIRST_FILE);
+    let at = fs::read(&path).unwrap().windows(5).position(|it| it == b"quiet").unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"Q", at as u64).unwrap();
+    fill_files(&mut log, 20);
+
+    let mut flipped = entries.clone();
+    flipped[9] = entry(10, b"quieT".into());
+    let asked = std::cell::Cell::new(0);
+    let in_memory =
+        |_| if asked.replace(asked.get() + 1) == 0 { flipped.clone() } else { entries.clone() };
+    until_freed(root.path(), || {
+        fill_files(&mut log, 1);
+        log.mend(in_memory).unwrap();
+    });
+    log.close().unwrap();
+    assert_eq!(open_log(root.path()).unwrap().1[&QUIET].1, entries);
+}

@@ -1,0 +1,30 @@
+# One unreadable file made a node exit at every start
+
+Reproduction: `bad-sector-crash-loop`
+
+## How it showed
+
+An old segment gave a read error. The scrub met it and the node exited, after every start, although both peers had that file.
+
+## Cause
+
+Every failure of the store but a full disk stopped the node, reads included.
+
+## Fix
+
+A node's own store gives a fixed content, which passes no check, for a file that fails with `EIO` or `EBADMSG`. That file is then mended like one that has rotted. Other errors, such as a lack of file
+descriptors, say nothing about the file and still stop the node, as does any failed write.
+
+A read error may pass, so such a file is not deleted where a rotten one would be. A segment that the shared store has moves to `given-up/`, and evidence stays where it is.
+
+## Test
+
+`a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs` and `a_stored_segment_that_cannot_be_read_is_set_aside_and_not_deleted`.
+
+## Cost
+
+None.
+
+## Still open
+
+This covers checkpoints and history. A read error in the log at a start, or in the listing of a folder, still stops the node (read, not reproduced).

@@ -1,0 +1,31 @@
+# A disk that was quite full was not pruned when the shared store returned
+
+Reproduction: `full-disk-never-pruned`
+
+## How it showed
+
+All history was sent and none deleted, and the node refused input although there was room to prune again.
+
+## Cause
+
+Pruning first writes how far the store has come. If that found no room, the archive was not told again until there was a new segment.
+
+A second cause came with the fix of [shared-folder-away](shared-folder-away.md). Nothing is pruned until the map names the store, and a store that has been away since the founding is not named yet.
+The control kernel refused that change like any input, since the disk was short of room.
+
+## Fix
+
+The fix of [pruned-on-old-comparison](pruned-on-old-comparison.md) removed the first: the courier tells its archive in every round in which some segment is due.
+The reproduction still showed. Now the control kernel takes input while disks are short of room, as long as they take its writes.
+
+## Test
+
+`only_the_map_changes_while_disks_are_short_of_room`. `a_disk_that_was_too_full_to_prune_is_pruned_once_it_has_room` guards the first cause, and was not run against the code from before.
+
+## Cost
+
+On disks that take no write at all, a change of the map may at first end as `unknown`, where it was `refused`.
+
+## Still open
+
+While not one block is free, nothing is pruned. A node stops taking input long before that, so only another program can bring it about.

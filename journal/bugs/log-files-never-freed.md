@@ -1,0 +1,23 @@
+# A node that restarted often never freed a log file
+
+Reproduction: `log-files-never-freed`
+
+## How it showed
+
+Dead log files filled the disk. The node then took no input, so it wrote nothing and never freed them.
+
+## Cause
+
+The engine moves a quiet kernel's long log out of an old file only in the tenth purge that finds it there, and counts them in memory. Only writes brought on a purge.
+
+## Fix
+
+The first purge after a start is repeated until such logs have moved. So is one after a write that found no room, and one every five seconds while the disk is short of room.
+
+## Test
+
+`a_node_that_restarts_often_frees_its_files`. The timer for a disk that is short has no test.
+
+## Cost
+
+At those times, entries that were about to be cut may be written twice.

@@ -1,0 +1,28 @@
+# One rotten entry kept all later log files from being freed
+
+Reproduction: `rotten-entry-pins-log`
+
+## How it showed
+
+A bit rotted in a quiet kernel's entry, and the log grew by all input from then on.
+
+## Cause
+
+A purge stops at an entry that it cannot move, and nothing mended that entry.
+
+## Fix
+
+After such a purge, the log writes that kernel's entries anew in one write, and takes those that it cannot read from the node's memory. It does so only if each has the checksum of what was first
+written, so a flip in memory cannot reach the disk this way. Stopping the node would have been simpler, but a lone node would then have lost its only intact copy.
+
+## Test
+
+`a_rotten_entry_is_written_anew_from_memory_but_only_as_it_was`.
+
+## Cost
+
+Writes wait while all logs are read back, after each purge that has failed.
+
+## Still open
+
+A log of over 256 MiB is not written anew, nor is one whose entry is damaged in memory too. Its files stay until it is cut.
