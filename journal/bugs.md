@@ -260,8 +260,8 @@ compiles on a pool of its own, whoever calls it, and receipts are checked in the
 - A true receipt was called false if an operator had decided its request's outcome.
 - A receipt's result was compared after integers of more than 64 bits had been rounded.
 
-The documents did not say that receipts hold the earlier batches only in a replay from the first. These were suspected from reading, and no test
-was written for them: `changes` and `what-if` may give the keys of a retired map in hex; a trace may list as pending a timeout that was cancelled
+The documents did not say that receipts hold the earlier batches only in a replay from the first. These were suspected from reading, and have since
+been reproduced and [fixed](bugs/README.md): `changes` and `what-if` may give the keys of a retired map in hex; a trace may list as pending a timeout that was cancelled
 while overdue behind a backlog of alarms; and without `--keys` nothing compares a checkpoint's summary with its history before a restore.
 These were suspected and proved unfounded on reading further: repeated records that cancel in a root, forged packet headers, and a wiped founder
 that restores again.

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Answer, Delivery, Kernel, Query};
+use crank_abi::Manifest;
+use crank_kernel::{Delivery, Kernel};
 use serde_json::Value;
 
 use crate::Json;
@@ -15,14 +16,22 @@ use crate::Json;
 pub(crate) struct Legend(BTreeMap<String, BTreeMap<String, Value>>);
 
 impl Legend {
-    /// For the apps that are active on a kernel. No upgrade can change a map's keys.
+    /// For every map that a kernel has had, retired ones too. No upgrade can change a map's keys.
     pub fn of(kernel: &Kernel) -> Self {
-        let Ok(Answer::Apps(apps)) = kernel.query(&Query::Apps) else { return Self::default() };
-        let schema = |map: crank_abi::Map| {
-            (map.name, serde_json::from_str(&map.key_schema).unwrap_or_default())
-        };
-        let types = apps.into_iter().flat_map(|app| app.manifest.types);
-        Self(types.map(|it| (it.name, it.maps.into_iter().map(schema).collect())).collect())
+        let mut legend = Self::default();
+        kernel.manifests().for_each(|manifest| legend.read(manifest));
+        legend
+    }
+
+    /// Adds the maps that a module declares, unless they are known.
+    pub fn read(&mut self, manifest: &Manifest) {
+        for actor_type in &manifest.types {
+            let maps = self.0.entry(actor_type.name.clone()).or_default();
+            for map in &actor_type.maps {
+                let schema = || serde_json::from_str(&map.key_schema).unwrap_or_default();
+                maps.entry(map.name.clone()).or_insert_with(schema);
+            }
+        }
     }
 
     /// Learns the maps that a delivery wrote to, if they are new, from the kernel that ran it.

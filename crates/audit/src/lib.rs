@@ -82,4 +82,4 @@ pub use view::{
     AlarmView, CallView, Change, DeliveryView, EventView, FetchView, Json, LogView, MessageView,
     OutcomeView, SentView, WriteView,
 };
-pub use what_if::{ConductView, Difference, WhatIf};
+pub use what_if::{ConductView, Difference, TimerView, WhatIf};

@@ -26,7 +26,7 @@ pub struct DeliveryView {
     pub batch: BatchIndex,
     /// That batch's time.
     pub time_ms: Time,
-    /// The delivery that sent its message or set its alarm. None if a client did.
+    /// The delivery that sent its message, set its alarm, or opened the incident that it mends. None if a client did.
     pub cause: Option<String>,
     /// The request that it admitted, if it is the first crank of one.
     pub request: Option<String>,

@@ -2,7 +2,7 @@
 //!
 //! The kernel's [`Candidate`] explains how one delivery is tried. Here they all are, leg by leg.
 
-use crank_kernel::{Candidate, Conduct, Delivery, Ending, KernelId, Trial};
+use crank_kernel::{Candidate, Conduct, Delivery, Ending, KernelId, Time, Trial};
 use serde::Serialize;
 
 use crate::legend::Legend;
@@ -44,7 +44,7 @@ pub struct ConductView {
     pub writes: Vec<WriteView>,
     pub sends: Vec<SentView>,
     pub alarms: Vec<AlarmView>,
-    pub cancelled: usize,
+    pub cancelled: Vec<TimerView>,
     pub events: Vec<EventView>,
     pub fetches: Vec<crate::Json>,
     pub undos: Vec<CallView>,
@@ -52,6 +52,14 @@ pub struct ConductView {
     pub outcome: Option<OutcomeView>,
     pub forward: Option<CallView>,
     pub waits: bool,
+}
+
+/// A timer that was cancelled.
+#[derive(Debug, Clone, Serialize)]
+#[allow(missing_docs, reason = "as in `Alarm`")]
+pub struct TimerView {
+    pub due_ms: Time,
+    pub number: u64,
 }
 
 /// What one stint found. A task that outlives its stint is played on by that stint's candidate, while
@@ -118,7 +126,8 @@ impl Auditor<'_> {
         while cursor.batch() < last && cursor.kernel.retire_candidate() > 0 {
             cursor.step(Some(&mut |it| count(&mut report, it)))?;
         }
-        let legend = Legend::of(&cursor.kernel);
+        let mut legend = Legend::of(&cursor.kernel);
+        legend.read(candidate.manifest());
         let differences =
             differing.into_iter().filter_map(|it| Difference::of(it, &legend)).collect();
         let overtime = report.same + report.different - played;
@@ -130,11 +139,12 @@ impl Difference {
     fn of(mut delivery: Delivery, legend: &Legend) -> Option<Self> {
         let Trial::Differs { recorded, candidate } = delivery.trial.take()? else { return None };
         let actor = delivery.handler.as_ref().map(|handler| &handler.actor);
+        let timer = |&(due_ms, number): &(Time, u64)| TimerView { due_ms, number };
         let view = |conduct: &Conduct| ConductView {
             writes: conduct.writes.iter().map(|it| WriteView::of(it, actor, legend)).collect(),
             sends: conduct.sends.iter().map(Into::into).collect(),
             alarms: conduct.alarms.iter().map(Into::into).collect(),
-            cancelled: conduct.cancelled,
+            cancelled: conduct.cancelled.iter().map(timer).collect(),
             events: conduct.events.iter().map(Into::into).collect(),
             fetches: conduct.fetches.iter().map(|request| crate::Json::of(request)).collect(),
             undos: conduct.undos.iter().map(Into::into).collect(),

@@ -21,6 +21,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crank_abi::Manifest;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
@@ -246,6 +247,11 @@ impl Apps {
         let mut apps: Vec<_> = active.map(app).collect();
         apps.sort_by(|one, other| one.manifest.name.cmp(&other.manifest.name));
         apps
+    }
+
+    /// Those of the released modules that are kept, with each app's latest first.
+    pub fn manifests(&self) -> impl DoubleEndedIterator<Item = &Manifest> {
+        self.kept.iter().filter(|kept| kept.career.release > 0).map(|kept| &kept.program.manifest)
     }
 
     /// App by app, with the latest release first.

@@ -170,12 +170,25 @@ impl State {
 
     /// Sends one of the escrow library's messages to a part on this kernel, in that part's own name.
     pub fn tell_part(&mut self, to: Address<'_>, argument: &[u8], at: Attempt, work: &mut Work) {
-        let Ok(target) = self.apps.resolve(None, to, ESCROW) else { return };
+        if let Some(message) = self.message_to_part(to, argument, Source::Request(at), work) {
+            self.mail.post(message);
+        }
+    }
+
+    /// Such a message, unless the type has no escrow.
+    pub fn message_to_part(
+        &self,
+        to: Address<'_>,
+        argument: &[u8],
+        source: Source,
+        work: &mut Work,
+    ) -> Option<Message> {
+        let target = self.apps.resolve(None, to, ESCROW).ok()?;
         let envelope = Envelope { to, method: ESCROW, argument };
         let start = Start::new(Caller::Actor(to), envelope, Manner::OneWay);
-        let letter = Letter { source: Source::Request(at), body: Body::Start(start) };
+        let letter = Letter { source, body: Body::Start(start) };
         let lane = Lane { to: target.vat, from: Sender::Clock };
-        self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+        Some(Message::new(lane, &letter, &mut work.scratch))
     }
 
     /// Runs a view of an actor's branch on this kernel, with that actor as the caller.

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, Cause, Failure, FailureKind};
+use crank_abi::{Address, Ask, Cause, Failure, FailureKind, Manifest};
 use crank_sandbox::{Image, Sandbox};
 
 use crate::actors::ActorName;
@@ -20,10 +20,11 @@ use crate::apps::Program;
 use crate::crank::Crank;
 use crate::encoding::decode;
 use crate::id::TaskId;
+use crate::message::{Manner, Start};
 use crate::shape::Lens;
-use crate::task::{Phase, Task};
+use crate::task::{Phase, Task, open_start};
 use crate::writer::Writer;
-use crate::{Alarm, Event, Fault, Invocation, Kernel, Sent, Write};
+use crate::{Alarm, Event, Fault, Invocation, Kernel, Sent, Time, Write};
 
 /// A module to be tried on the deliveries to the actor types that it declares.
 #[derive(Clone)]
@@ -60,8 +61,8 @@ pub struct Conduct {
     pub sends: Vec<Sent>,
     /// The alarms that it set.
     pub alarms: Vec<Alarm>,
-    /// How many timers it cancelled.
-    pub cancelled: usize,
+    /// The timers that it cancelled: when each was due, and its [number](Alarm::number), in that order.
+    pub cancelled: Vec<(Time, u64)>,
     /// Its events.
     pub events: Vec<Event>,
     /// Its requests to the world outside.
@@ -98,6 +99,11 @@ impl Candidate {
     pub fn load(sandbox: &Sandbox, wasm: &[u8]) -> Result<Self, String> {
         let program = Arc::new(Program::load(sandbox, wasm).map_err(|fault| fault.to_string())??);
         Ok(Self { program, images: BTreeMap::new(), retiring: false })
+    }
+
+    /// What it says of itself.
+    pub fn manifest(&self) -> &Manifest {
+        &self.program.manifest
     }
 
     fn plays(&self, actor: Address<'_>) -> bool {
@@ -140,8 +146,15 @@ impl Crank<'_> {
         }
         // With the same next number, its timers and timeouts get the names that the real ones will.
         let before = (self.trace.take(), self.fuel, self.state.head.number);
+        let refusal = match task.phase {
+            Phase::New => self.refusal(program, &open_start(&task.start)?),
+            _ => None,
+        };
         let writer = Writer { crank: self, task, program, actor, name };
-        let end = writer.run(cause, image.as_ref())?;
+        let end = match refusal {
+            Some(failure) => Err(failure),
+            None => writer.run(cause, image.as_ref())?,
+        };
         let conduct = self.conduct(&end)?;
         self.roll_back();
         (self.trace, self.fuel, self.state.head.number) = before;
@@ -168,22 +181,34 @@ impl Crank<'_> {
     #[cold]
     pub fn try_view(
         &mut self,
-        actor: Address<'_>,
+        start: &Start<'_>,
         name: &ActorName,
-        cause: Cause<'_>,
         recorded: &Result<Vec<u8>, Failure>,
     ) -> Result<(), Fault> {
-        let Some(candidate) = self.state.candidate.as_ref().filter(|it| it.plays(actor)) else {
+        let actor = start.envelope.to;
+        let candidate = self.state.candidate.as_ref();
+        let Some(candidate) = candidate.filter(|it| it.plays(actor) && !it.retiring) else {
             return Ok(());
         };
         let lens = Lens { state: self.state, program: &candidate.program, actor, name };
-        let (_, result) = lens.view(&mut self.work.entry, cause, None, None)?;
+        let result = match self.refusal(&candidate.program, start) {
+            Some(failure) => Err(failure),
+            None => lens.view(&mut self.work.entry, start.cause(), None, None)?.1,
+        };
         let [recorded, candidate] = [recorded.clone(), result].map(|result| {
             let ending = result.map_or_else(Ending::Failed, |it| Ending::Returned(it.into()));
             Conduct { ending: Some(ending), ..Conduct::default() }
         });
         self.observe(|trace| trace.trial = Some(Trial::of(recorded, candidate)));
         Ok(())
+    }
+
+    /// Why the kernel would not let a message start on the candidate, were that active.
+    fn refusal(&self, candidate: &Program, start: &Start<'_>) -> Option<Failure> {
+        let (Manifest { name: app, .. }, to) = (&candidate.manifest, start.envelope.to);
+        let method = candidate.manifest.actor_type(to.actor_type)?.method(start.envelope.method)?;
+        let caller = (!matches!(start.manner, Manner::Timer(_))).then_some(start.caller)?;
+        self.state.apps.check_access(caller, app, to, method).err()
     }
 
     fn conduct(&self, end: &Result<Option<Image>, Failure>) -> Result<Conduct, Fault> {
@@ -202,9 +227,10 @@ impl Crank<'_> {
         for (due, message) in &effects.alarms {
             match message {
                 Some(message) => conduct.alarms.push(Alarm::of(*due, message)?),
-                None => conduct.cancelled += 1,
+                None => conduct.cancelled.push(*due),
             }
         }
+        conduct.cancelled.sort_unstable();
         conduct.fetches.extend(effects.fetches.iter().map(|(fetch, _)| fetch.request.clone()));
         for undo in &effects.undos {
             conduct.undos.push(undo.envelope()?.into());

@@ -14,7 +14,7 @@ use crate::message::Waiter;
 use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
 use crate::usage::{Origin, Usage};
-use crate::{ActorId, DeliveryId, Fault, OpenHold, Outcome, RequestId, Time};
+use crate::{ActorId, Attempt, DeliveryId, Fault, OpenHold, Outcome, RequestId, Source, Time};
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
 const LISTED_MAX: usize = 100;
@@ -73,6 +73,8 @@ pub struct Incident {
     /// How many dead letters were dropped for lack of room, if this is the one that stays to say so.
     pub dropped: u64,
     pub(crate) origin: Origin,
+    /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
+    pub(crate) has_delivery: bool,
     pub(crate) owner: Owner,
     /// From where repairs are sent.
     pub(crate) vat: VatId,
@@ -94,6 +96,11 @@ impl Incident {
         let holds = self.holds.iter().map(|hold| hold.row.len());
         let parts = calls.chain(outcomes).chain(holds).chain([self.failure.message.len()]);
         parts.map(|bytes| INCIDENT_ENTRY_BYTES + bytes as u64).sum()
+    }
+
+    /// What a message is put down to that a remedy sends, so that a request's trace has its repairs.
+    pub(crate) fn source(&self, remedy: Attempt) -> Source {
+        if self.has_delivery { Source::Delivery(self.delivery) } else { Source::Request(remedy) }
     }
 
     /// The module that a repair's call was written for. One that an operator has written is for the active one.

@@ -1,7 +1,7 @@
 //! What an auditor may ask of a kernel between two batches, without running any of its actors.
 
 use bytes::Bytes;
-use crank_abi::VatId;
+use crank_abi::{Manifest, VatId};
 
 use crate::actors::{ActorName, Place};
 use crate::shape::bare;
@@ -59,7 +59,12 @@ impl Kernel {
         self.state.apps.versions(&self.state.tasks)
     }
 
-    /// The file of one of those.
+    /// The manifests of those that were released, the earliest first. Every map that can have rows is in one.
+    pub fn manifests(&self) -> impl Iterator<Item = &Manifest> {
+        self.state.apps.manifests().rev()
+    }
+
+    /// The file of a module that it keeps.
     pub fn module(&self, module: Hash) -> Result<Option<Bytes>, Fault> {
         Ok(self.state.apps.file(module)?.map(Bytes::copy_from_slice))
     }

@@ -7,8 +7,9 @@ use crate::crank::Crank;
 use crate::message::Message;
 use crate::shape::bare;
 use crate::state::State;
+use crate::task::Due;
 use crate::work::Work;
-use crate::{Attempt, Delivery, DeliveryId, Fault, Packet, Source};
+use crate::{Attempt, Cancelled, Delivery, DeliveryId, Fault, Packet, Sent, Source};
 
 /// Is told what a batch does. It cannot change that.
 ///
@@ -24,6 +25,9 @@ pub trait Observer {
 
     /// The kernel has taken in those of a packet's frames whose numbers come after the given one.
     fn taken(&mut self, _packet: &Packet, _after: u64) {}
+
+    /// An operator's remedy for the incident with this number has sent a message.
+    fn remedy(&mut self, _incident: u64, _sent: Sent) {}
 }
 
 impl<F: FnMut(Delivery)> Observer for F {
@@ -76,5 +80,24 @@ impl Crank<'_> {
         let root = self.state.actors.root(actor)?.map(bare);
         self.observe(|trace| trace.root = root);
         Ok(())
+    }
+
+    /// Tells the observer of an alarm that is about to be removed.
+    pub fn note_cancelled(&mut self, due: Due) {
+        if let Some(trace) = &mut self.trace {
+            let has_rung = !self.state.alarms.contains(&due);
+            trace.cancelled.push(Cancelled { number: due.1, has_rung });
+        }
+    }
+
+    /// The same for the timers that the handler has cancelled, unless it has only just set them.
+    #[cold]
+    pub fn note_cancelled_timers(&mut self) {
+        let alarms = self.work.effects.alarms.iter();
+        let (cancelled, set): (Vec<_>, Vec<_>) =
+            alarms.map(|(due, message)| (*due, message.is_none())).partition(|it| it.1);
+        for (due, _) in cancelled.into_iter().filter(|(due, _)| !set.contains(&(*due, false))) {
+            self.note_cancelled(due);
+        }
     }
 }

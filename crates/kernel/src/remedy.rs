@@ -17,7 +17,7 @@ use crate::state::State;
 use crate::work::Work;
 use crate::{
     ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
-    REMEDY_BYTES_MAX, Repair, Source,
+    REMEDY_BYTES_MAX, Repair,
 };
 
 /// A further repair is refused once an incident has had this many.
@@ -100,9 +100,11 @@ impl State {
             let lineage = Lineage::fresh(work.seed, attempt, incident.repairs.len() as u64);
             let origin = incident.origin.undoing();
             let body = Body::Start(Start { lineage, origin, written_for, ..start });
-            let letter = Letter { source: Source::Request(attempt), body };
+            let letter = Letter { source: incident.source(attempt), body };
             let lane = Lane { to, from: Sender::Vat(incident.vat) };
-            self.mail.post(Message::new(lane, &letter, &mut work.scratch));
+            let message = Message::new(lane, &letter, &mut work.scratch);
+            work.remedies.push((number, message.clone()));
+            self.mail.post(message);
             if kind == Kind::DeadLetter && invocation.argument.len() > REMEDY_BYTES_MAX {
                 invocation.argument = Default::default();
             }

@@ -36,9 +36,9 @@ pub struct DeliveryId {
 /// What caused a delivery.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Source {
-    /// A client's request or an operator's repair, in the log of the same kernel.
+    /// A client's request or a command, in a kernel's log.
     Request(Attempt),
-    /// The crank that sent the message, or set the timer or timeout.
+    /// The crank that sent the message, set the timer or timeout, or opened the incident that it is to mend.
     Delivery(DeliveryId),
 }
 
@@ -73,6 +73,15 @@ pub struct Alarm {
     pub number: u64,
     /// What is delivered then, unless it is cancelled.
     pub content: Content,
+}
+
+/// An alarm that a crank cancelled.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Cancelled {
+    /// Its [number](Alarm::number).
+    pub number: u64,
+    /// Whether it was in its lane already, from where it is still delivered, to no effect.
+    pub has_rung: bool,
 }
 
 /// One change to an actor's state.
@@ -115,6 +124,10 @@ pub struct Delivery {
     pub sends: Vec<Sent>,
     /// The alarms that were set.
     pub alarms: Vec<Alarm>,
+    /// The alarms that were cancelled.
+    pub cancelled: Vec<Cancelled>,
+    /// The numbers of the incidents that it opened.
+    pub incidents: Vec<u64>,
     /// The events that were emitted.
     pub events: Vec<Event>,
     /// The calls that were made to the world outside.
@@ -164,6 +177,8 @@ impl Delivery {
             writes: Vec::new(),
             sends: Vec::new(),
             alarms: Vec::new(),
+            cancelled: Vec::new(),
+            incidents: Vec::new(),
             events: Vec::new(),
             fetches: Vec::new(),
             logs: Vec::new(),

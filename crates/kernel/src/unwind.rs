@@ -138,9 +138,13 @@ impl Crank<'_> {
             }
             _ => None,
         };
+        let number = self.state.head.next_number();
+        self.observe(|trace| trace.incidents.push(number));
         Ok(Incident {
-            number: self.state.head.next_number(),
+            number,
             delivery: self.id,
+            // Every delivery costs fuel.
+            has_delivery: self.fuel > 0,
             time: self.state.head.time,
             invocation: start.map(|start| start.envelope.into()),
             failure,

@@ -1,10 +1,11 @@
 //! Every delivery that one request caused, across kernels.
 //!
 //! A message names the delivery that sent it, but nothing records where it was delivered. So a trace
-//! works outwards. Each delivery that it finds gives *leads*, one for each message sent and alarm set,
+//! works outwards. Each delivery that it finds gives *leads*, one for each message, alarm and incident,
 //! and a [`Scout`] on the receiving kernel follows each to its delivery, replaying from the last
 //! checkpoint that can come before it.
 
+mod lead;
 mod lineage;
 mod scout;
 
@@ -15,7 +16,8 @@ use std::str::FromStr;
 use crank_kernel::{Content, Delivery, DeliveryId, KernelId, RequestId, Source};
 use serde::Serialize;
 
-use self::scout::{Found, Lead, Scout, Wait};
+use self::lead::Lead;
+use self::scout::{Found, Scout, Wait};
 use crate::legend::Legend;
 use crate::sweep::side_by_side;
 use crate::view::text;
@@ -176,10 +178,12 @@ impl Search<'_> {
                         self.found.push(delivery);
                         self.leads.extend(leads);
                     }
+                    Wait::Led(leads) => self.leads.extend(leads),
                     Wait::Cancelled => {}
                     Wait::Pending => {
-                        let (cause, kernel, message) = (lead.cause, lead.kernel, lead.message());
-                        self.pending.push(Pending { cause, kernel, message });
+                        let (cause, kernel) = (lead.cause, lead.kernel);
+                        let pending = |message| Pending { cause, kernel, message };
+                        self.pending.extend(lead.message().map(pending));
                     }
                 }
             }

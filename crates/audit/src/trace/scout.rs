@@ -7,46 +7,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crank_abi::VatId;
 use crank_kernel::{
-    Alarm, Batch, BatchIndex, Content, Delivery, DeliveryId, Fetch, FetchKey, Input, Kernel,
-    KernelId, Outcome, Source, StreamPosition, Time,
+    Batch, BatchIndex, Content, Delivery, DeliveryId, Fetch, Glimpse, KernelId, Observer, Outcome,
+    Sent, Source, Time,
 };
 
+use super::lead::{Awaited, Lead, Place, Way, answer_in, resolves};
 use crate::cursor::Cursor;
 use crate::legend::Legend;
-use crate::{Auditor, Finding, MessageView, Outline};
+use crate::{Auditor, Finding, Outline};
 
 /// A window that holds more deliveries than this, some tens of megabytes, is opened afresh.
 const WINDOW_DELIVERIES_MAX: usize = 20_000;
-
-/// A message or an alarm whose delivery is wanted.
-pub(super) struct Lead {
-    pub cause: DeliveryId,
-    pub kernel: KernelId,
-    awaited: Awaited,
-    vat: VatId,
-    way: Way,
-}
-
-enum Awaited {
-    Message(Content),
-    /// What it says is known only from the input that brings it.
-    Answer(Fetch),
-}
-
-enum Way {
-    /// It is delivered in this batch or a later one.
-    Local(BatchIndex),
-    /// It was sent at about this time, and its number in the stream comes after this one.
-    Stream { from: KernelId, after: u64, time: Time },
-    /// It was set in this batch.
-    Alarm(BatchIndex, Alarm),
-    /// It was asked for in this batch, and comes as an input.
-    Outside(BatchIndex, FetchKey),
-    /// Something may be sent from this time on.
-    Rumour(Time),
-}
 
 pub(super) struct Found {
     pub delivery: Delivery,
@@ -56,6 +28,8 @@ pub(super) struct Found {
 /// How a lead ended.
 pub(super) enum Wait {
     Delivered(Box<Found>),
+    /// It has no delivery of its own, and gives these leads.
+    Led(Vec<Lead>),
     Cancelled,
     Pending,
 }
@@ -79,13 +53,14 @@ struct Window {
     /// By their source.
     deliveries: BTreeMap<Source, Vec<Found>>,
     count: usize,
+    /// By its number, whether each alarm that was cancelled had rung.
+    cancelled: BTreeMap<u64, bool>,
 }
 
-/// Where a kernel stands between two batches.
-struct Place {
-    batch: BatchIndex,
-    time: Time,
-    streams: Vec<StreamPosition>,
+/// Keeps what a batch sends to mend one incident.
+struct Remedies {
+    incident: u64,
+    sent: Vec<Sent>,
 }
 
 impl<'a> Scout<'a> {
@@ -133,6 +108,7 @@ impl<'a> Scout<'a> {
         let content = match &lead.awaited {
             Awaited::Message(content) => content,
             Awaited::Answer(fetch) => return self.follow_answer(lead, fetch),
+            Awaited::Remedies(incident) => return self.follow_remedies(lead.cause, *incident),
         };
         let is_it = |it: &Delivery| it.vat == lead.vat && it.content == *content;
         // One crank's wakes all look alike, so an alarm is first seen to be still set when it is due.
@@ -144,13 +120,47 @@ impl<'a> Scout<'a> {
         if !self.approach(&lead.way)? {
             return Ok(Wait::Cancelled);
         }
+        let mut end = Wait::Pending;
         while self.watch()? {
+            // Behind a backlog, an alarm can be cancelled after it is due.
+            if let (Way::Alarm(_, alarm), Some(window)) = (&lead.way, &self.window) {
+                match window.cancelled.get(&alarm.number) {
+                    Some(false) => return Ok(Wait::Cancelled),
+                    Some(true) => end = Wait::Cancelled,
+                    None => {}
+                }
+            }
             if let Some(found) = self.claim(source, is_it) {
                 return Ok(Wait::Delivered(found.into()));
             }
             self.window.take_if(|window| window.count > WINDOW_DELIVERIES_MAX);
         }
-        Ok(Wait::Pending)
+        Ok(end)
+    }
+
+    /// Reads the rest of the history for commands about an incident, and runs only their batches.
+    fn follow_remedies(&mut self, cause: DeliveryId, incident: u64) -> Result<Wait, Finding> {
+        let (outline, mut leads) = (self.auditor.history.outline(self.kernel)?, Vec::new());
+        for &span in outline.spans.iter().filter(|span| span.last > cause.batch) {
+            let kernel = self.kernel;
+            let damaged = |it: String| Finding::in_file(kernel, span.first, &span.name(), it);
+            let segment = self.auditor.history.segment(self.kernel, span)?;
+            for recorded in segment.batches().map_err(|it| damaged(it.to_string()))? {
+                let batch = Batch::decode(&recorded.batch).map_err(|it| damaged(it.to_string()))?;
+                if recorded.index <= cause.batch || !resolves(&batch, incident) {
+                    continue;
+                }
+                self.drop_kernel();
+                let before = BatchIndex(recorded.index.0 - 1);
+                let mut cursor = self.auditor.cursor_after(self.kernel, before)?;
+                let before = Place::of(&cursor.kernel);
+                let mut remedies = Remedies { incident, sent: Vec::new() };
+                cursor.step(Some(&mut remedies))?;
+                let lead = |sent| Lead::sent(cause, sent, &before, batch.time);
+                leads.extend(remedies.sent.into_iter().map(lead));
+            }
+        }
+        Ok(Wait::Led(leads))
     }
 
     /// Runs up to the input that answers a call, and follows the reply that the kernel makes of it.
@@ -177,10 +187,12 @@ impl<'a> Scout<'a> {
     /// Runs one batch into the window. Says whether there was one.
     fn watch(&mut self) -> Result<bool, Finding> {
         let cursor = self.cursor.as_mut().expect("it has approached");
-        let open = || Window { opened: Place::of(&cursor.kernel), deliveries: [].into(), count: 0 };
+        let (deliveries, count, cancelled) = Default::default();
+        let open = || Window { opened: Place::of(&cursor.kernel), deliveries, count, cancelled };
         let (window, before) = (self.window.get_or_insert_with(open), Place::of(&cursor.kernel));
         let outputs = cursor.step(Some(&mut |delivery: Delivery| {
             let leads = Lead::all_of(&delivery, &before);
+            window.cancelled.extend(delivery.cancelled.iter().map(|it| (it.number, it.has_rung)));
             window.deliveries.entry(delivery.source).or_default().push(Found { delivery, leads });
             window.count += 1;
         }))?;
@@ -259,102 +271,12 @@ impl<'a> Scout<'a> {
     }
 }
 
-impl Lead {
-    /// When it falls due, if it is an alarm.
-    pub fn due(&self) -> Option<Time> {
-        match &self.way {
-            Way::Alarm(_, alarm) => Some(alarm.due),
-            _ => None,
-        }
+impl Observer for Remedies {
+    fn wants(&mut self, _: &Glimpse<'_>) -> bool {
+        false
     }
 
-    pub fn message(&self) -> MessageView {
-        match &self.awaited {
-            Awaited::Message(content) => content.into(),
-            Awaited::Answer(fetch) => MessageView::Fetch(fetch.into()),
-        }
-    }
-
-    fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
-        let cause @ DeliveryId { kernel: from, batch, .. } = delivery.id;
-        let messages = delivery.sends.iter().map(|sent| {
-            let after = before.stream(sent.kernel).map_or(0, |stream| stream.sent);
-            let way = match sent.kernel == from {
-                true => Way::Local(batch),
-                false => Way::Stream { from, after, time: delivery.time },
-            };
-            let awaited = Awaited::Message(sent.content.clone());
-            Self { cause, kernel: sent.kernel, vat: sent.vat, awaited, way }
-        });
-        let alarms = delivery.alarms.iter().map(|alarm| {
-            let (awaited, way) =
-                (Awaited::Message(alarm.content.clone()), Way::Alarm(batch, alarm.clone()));
-            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
-        });
-        let answers = delivery.fetches.iter().map(|fetch| {
-            let (awaited, way) = (Awaited::Answer(fetch.clone()), Way::Outside(batch, fetch.key));
-            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
-        });
-        // A message that was held back is still to be delivered, and keeps its cause.
-        let again = match delivery.source {
-            Source::Delivery(cause) if delivery.is_held_back => {
-                let (awaited, way) =
-                    (Awaited::Message(delivery.content.clone()), Way::Local(batch.next()));
-                Some(Self { cause, kernel: from, vat: delivery.vat, awaited, way })
-            }
-            _ => None,
-        };
-        messages.chain(alarms).chain(answers).chain(again).collect()
-    }
-}
-
-impl Way {
-    /// Whether it certainly had not been delivered by then.
-    fn lies_after(&self, place: &Place) -> bool {
-        match self {
-            Self::Local(batch) => place.batch < *batch,
-            Self::Stream { from, after, .. } => {
-                place.stream(*from).is_none_or(|stream| stream.received <= *after)
-            }
-            Self::Alarm(set, alarm) => place.batch <= *set || place.time < alarm.due,
-            Self::Outside(asked, _) => place.batch <= *asked,
-            Self::Rumour(_) => true,
-        }
-    }
-
-    /// Whether the next batch, of a kernel that has reached the given time, could deliver it.
-    fn may_end_in(&self, index: BatchIndex, time: Time, next: &Batch) -> bool {
-        match self {
-            Self::Local(batch) => index >= *batch,
-            Self::Stream { from, after, .. } => next.inputs.iter().any(|input| {
-                matches!(input, Input::Packet(packet) if packet.from == *from
-                    && packet.first.saturating_add(packet.count.into()) > after + 1)
-            }),
-            Self::Alarm(set, alarm) => index > *set && time.max(next.time) >= alarm.due,
-            Self::Outside(_, key) => answer_in(next, *key).is_some(),
-            Self::Rumour(from) => next.time >= *from,
-        }
-    }
-
-    fn was_cancelled(&self, kernel: &Kernel) -> bool {
-        let Self::Alarm(set, alarm) = self else { return false };
-        kernel.batch() >= *set && self.lies_after(&Place::of(kernel)) && !kernel.awaits(alarm)
-    }
-}
-
-fn answer_in(batch: &Batch, key: FetchKey) -> Option<&bytes::Bytes> {
-    batch.inputs.iter().find_map(|input| match input {
-        Input::Fetched(fetched) if fetched.key == key => Some(&fetched.answer),
-        _ => None,
-    })
-}
-
-impl Place {
-    fn of(kernel: &Kernel) -> Self {
-        Self { batch: kernel.batch(), time: kernel.pressure().time, streams: kernel.streams() }
-    }
-
-    fn stream(&self, peer: KernelId) -> Option<&StreamPosition> {
-        self.streams.iter().find(|stream| stream.peer == peer)
+    fn remedy(&mut self, incident: u64, sent: Sent) {
+        self.sent.extend((incident == self.incident).then_some(sent));
     }
 }

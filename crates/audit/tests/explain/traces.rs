@@ -3,12 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
-use crank_audit::{AuditError, OutcomeView, Subject};
-use crank_kernel::{BatchIndex, DeliveryId, KernelId, Notice, Outcome, Settings, Source};
-use probe_actors::Step::{Add, Call, Join, Within};
+use crank_audit::{AuditError, OutcomeView, Subject, Trace};
+use crank_kernel::{
+    Answer, BatchIndex, Command, DeliveryId, Input, KernelId, Notice, Outcome, Query, Remedy,
+    Settings, Source,
+};
+use probe_actors::Step::{Add, After, Call, Cancel, Join, Panic, Send, Sleep, Undo, Within};
 
 use crate::cluster::{Cluster, cramped};
+use crate::fate::Fate;
 use crate::network::Weather;
+use crate::puppets::stage;
 use crate::record::{Record, SEGMENT, logs, tangle};
 
 /// Each delivery that descends from the given one, with its depth.
@@ -92,5 +97,67 @@ fn a_trace_replays_only_what_it_needs_and_does_not_wait_for_a_cancelled_timeout(
         let id = DeliveryId { kernel: KernelId(kernel), batch: BatchIndex(batch), position };
         let absent = record.auditor(4).trace(Subject::Delivery(id), 100);
         assert!(matches!(absent, Err(AuditError::Absent(_))), "{id}: {absent:?}");
+    }
+}
+
+fn trace_first(cluster: &Cluster) -> Trace {
+    let record = Record::of(cluster);
+    let admitted = record.deliveries.iter().filter_map(|it| Some((it.time, it.admitted?)));
+    record.auditor(1).trace(Subject::Request(admitted.min().unwrap().1), 100).unwrap()
+}
+
+#[test]
+fn a_timer_that_is_cancelled_while_overdue_behind_a_backlog_is_not_pending() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    cluster.tell("a", &[After(4000, vec![Cancel]), After(8000, vec![Add(1)])]);
+    for other in 0..10 {
+        cluster.tell(&format!("b{other}"), &vec![After(4100, vec![]); 1000]);
+    }
+    cluster.pass_time(9000);
+    cluster.drain();
+    assert_eq!(cluster.count("a"), 0);
+    let trace = trace_first(&cluster);
+    assert!(trace.pending.is_empty(), "{:?}", trace.pending);
+}
+
+#[test]
+fn a_trace_has_what_an_operator_sent_to_mend_its_dead_letters_and_stalled_tasks() {
+    // It fails while the count is above zero.
+    let fragile = || vec![Add(i64::MAX), Add(-i64::MAX), Add(-1)];
+    for stalls in [false, true] {
+        let (mut cluster, [a, b, _]) = stage(Weather::Calm, 0);
+        let script = match stalls {
+            true => [Undo(b.clone(), fragile()), Sleep(1), Panic].to_vec(),
+            false => [Send(b.clone(), fragile())].to_vec(),
+        };
+        cluster.perform(&a, &[vec![Call(b.clone(), vec![Add(1)])], script].concat());
+        cluster.drain();
+        let before = trace_first(&cluster).deliveries.len();
+
+        let kernel = usize::from(!stalls);
+        let query = [Query::DeadLetters { after: 0 }, Query::Stalled { after: 0 }];
+        let (Answer::DeadLetters(open) | Answer::Stalled(open)) =
+            cluster.query(kernel, &query[usize::from(stalls)])
+        else {
+            panic!("not incidents")
+        };
+        // The first retry fails again.
+        for key in 0..2 {
+            (0..10 * SEGMENT).for_each(|_| cluster.step());
+            let retry = Command::Resolve { incident: open[0].number, key, remedy: Remedy::Retry };
+            let ticket = cluster.submit_to(kernel, Input::Command(retry));
+            assert_eq!(cluster.wait(ticket), Fate::Done);
+            cluster.drain();
+            cluster.tell(&b, &[Add(-1)]);
+        }
+        assert_eq!(cluster.count(&b), -2);
+
+        let trace = trace_first(&cluster);
+        assert_eq!((trace.deliveries.len(), trace.pending.len()), (before + 4, 0));
+        let record = Record::of(&cluster);
+        for branch in &trace.deliveries {
+            let back = record.auditor(1).trace(Subject::Delivery(branch.delivery.id), 1).unwrap();
+            assert_eq!(back.request, trace.request);
+        }
     }
 }

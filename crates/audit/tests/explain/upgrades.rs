@@ -2,21 +2,25 @@
 
 use std::fs::{self, File};
 
-use crank_audit::{Period, Subject};
+use crank_audit::{Paging, Period, Subject};
 use crank_kernel::{Candidate, Command, Hash, Input, KernelId};
 use parquet::file::reader::SerializedFileReader;
 use probe_actors::Step::{Blind, Sleep};
 
-use crate::cluster::{Cluster, SANDBOX};
+use crate::cluster::{Cluster, SANDBOX, actor};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::record::{Record, SEGMENT};
 
 /// One version of the app `purses`.
 fn version(number: u8) -> Vec<u8> {
+    variant(b'0' + number)
+}
+
+fn variant(name: u8) -> Vec<u8> {
     let mut wasm = crank_forge::app("purses");
     let mark = wasm.windows(16).position(|text| text == b"purses version ?").unwrap();
-    wasm[mark + 15] = b'0' + number;
+    wasm[mark + 15] = name;
     wasm
 }
 
@@ -116,4 +120,65 @@ fn a_candidate_that_differs_only_after_a_long_sleep_is_caught_on_any_number_of_t
     };
     assert_eq!(tried(1), (1, 1, 0));
     (0..10).for_each(|_| assert_eq!(tried(16), (1, 1, 0)));
+}
+
+/// A cluster in which the variant `booking` of the purses has taken one order.
+fn booked(method: &str) -> Cluster {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&variant(b'p')).unwrap();
+    cluster.call("purse/p", method, &()).bytes();
+    cluster.drain();
+    cluster
+}
+
+fn differences(cluster: &Cluster, candidate: u8) -> Vec<String> {
+    let candidate = Candidate::load(&SANDBOX, &variant(candidate)).unwrap();
+    let tried = Record::of(cluster).auditor(1).what_if(&candidate, None, Period::default(), 9);
+    tried.unwrap().differences.iter().map(|it| serde_json::to_string(it).unwrap()).collect()
+}
+
+#[test]
+fn a_candidate_differs_where_it_forbids_a_call_or_a_view() {
+    let cluster = booked("buy");
+    assert_eq!(differences(&cluster, b'p'), [""; 0]);
+    let found = differences(&cluster, b'q');
+    assert!(found.len() == 2 && found.iter().all(|it| it.contains("may not be")), "{found:#?}");
+}
+
+#[test]
+fn a_candidate_differs_where_it_cancels_another_timer() {
+    assert_eq!(differences(&booked("order"), b'q').len(), 1);
+}
+
+#[test]
+fn the_keys_of_a_retired_map_and_of_a_candidates_new_one_are_read() {
+    let mut cluster = booked("note");
+    cluster.deploy(&variant(b'q')).unwrap();
+    cluster.drain();
+    let (record, purse) = (Record::of(&cluster), actor("purse/p"));
+    let paging = Paging { period: Period::default(), limit: 9, latest: false };
+    let changes = serde_json::to_string(&record.auditor(1).changes(&purse, paging).unwrap());
+    let state = serde_json::to_string(&record.auditor(1).state(&purse, None, 9).unwrap());
+    let [tried, untried] = [&cluster, &booked("note")].map(|it| differences(it, b'q').concat());
+    for text in [changes.unwrap(), state.unwrap(), tried, untried] {
+        assert!(text.contains(r#""key":7"#) && !text.contains("$hex"), "{text}");
+    }
+}
+
+#[test]
+fn a_view_is_tried_once_though_a_task_of_an_earlier_leg_still_waits() {
+    let mut cluster = booked("note");
+    let ticket = cluster.start("purse/p", "linger", &(100 * SEGMENT));
+    for _ in 0..20 {
+        (0..SEGMENT).for_each(|_| cluster.step());
+        cluster.call("purse/p", "buy", &()).bytes();
+    }
+    cluster.wait(ticket).bytes();
+    let (record, candidate) = (Record::of(&cluster), Candidate::load(&SANDBOX, &variant(b'p')));
+    let candidate = candidate.unwrap();
+    let tried = |jobs| {
+        let it = record.auditor(jobs).what_if(&candidate, None, Period::default(), 1).unwrap();
+        (it.same, it.different, it.skipped)
+    };
+    (0..10).for_each(|_| assert_eq!(tried(16), tried(1)));
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
-use crank_audit::{ConductView, Difference, WhatIf};
+use crank_audit::{ConductView, Difference, TimerView, WhatIf};
 use crank_kernel::{Candidate, KernelId};
 
 use super::source::{Batches, Source};
@@ -82,7 +82,9 @@ fn conduct(conduct: &ConductView) -> Vec<String> {
     let mut lines: Vec<_> = conduct.writes.iter().flat_map(words::write).collect();
     lines.extend(conduct.sends.iter().map(words::sent));
     lines.extend(conduct.alarms.iter().map(words::alarm));
-    lines.extend((conduct.cancelled > 0).then(|| format!("cancels {} timers", conduct.cancelled)));
+    for TimerView { due_ms, number } in &conduct.cancelled {
+        lines.push(format!("cancels timer {number}, set for {}", words::time(*due_ms)));
+    }
     lines.extend(conduct.events.iter().map(words::event));
     lines.extend(conduct.fetches.iter().map(|request| format!("fetches {request}")));
     lines.extend(conduct.undos.iter().map(|undo| format!("undo    {}", words::call(undo))));

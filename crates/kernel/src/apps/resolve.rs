@@ -153,12 +153,21 @@ impl Apps {
                 Failure::new(FailureKind::UnknownMethod, message)
             })?;
 
-        match caller.and_then(|caller| self.objection(caller, &entry.app, method)) {
-            Some(why) => {
-                Err(Failure::new(FailureKind::Forbidden, format!("`{actor_type}.{name}` {why}")))
-            }
-            None => Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor.id) }),
-        }
+        caller.map_or(Ok(()), |caller| self.check_access(caller, &entry.app, actor, method))?;
+        Ok(Target { program, kind: method.kind, vat: entry.vats.vat_of(actor.id) })
+    }
+
+    /// Fails unless a caller may run a method of one of an app's actors.
+    pub fn check_access(
+        &self,
+        caller: Caller<'_>,
+        app: &str,
+        actor: Address<'_>,
+        method: &Method,
+    ) -> Result<(), Failure> {
+        let Some(why) = self.objection(caller, app, method) else { return Ok(()) };
+        let message = format!("`{}.{}` {why}", actor.actor_type, method.name);
+        Err(Failure::new(FailureKind::Forbidden, message))
     }
 
     fn objection(&self, caller: Caller<'_>, app: &str, method: &Method) -> Option<String> {

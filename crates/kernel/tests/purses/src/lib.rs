@@ -2,6 +2,7 @@
 //!
 //! They share a module, to be built once. A test picks one by changing a byte of the file.
 
+mod booking;
 mod fees;
 mod first;
 mod others;
@@ -51,6 +52,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'i' => ("text", Registered::of::<fees::text::Purse>()),
         b'j' => ("host", Registered::of::<fees::host::Purse>()),
         b'k' => ("socket", Registered::of::<fees::socket::Purse>()),
+        b'p' => ("booking", Registered::of::<booking::open::Purse>()),
+        b'q' => ("closed_booking", Registered::of::<booking::closed::Purse>()),
         b'v' => ("word", Registered::of::<fees::word::Purse>()),
         b'w' => ("pooled", Registered::of::<fees::pooled::Purse>()),
         b'x' => ("short", Registered::of::<pages::short::Purse>()),

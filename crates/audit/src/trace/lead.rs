@@ -1,0 +1,167 @@
+//! What a trace looks for: a message, an alarm or a remedy that some delivery has given cause for.
+
+use crank_abi::VatId;
+use crank_kernel::{
+    Alarm, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch, FetchKey, Input,
+    Kernel, KernelId, Sent, Source, StreamPosition, Time,
+};
+
+use crate::MessageView;
+
+/// A message or an alarm whose delivery is wanted.
+pub(super) struct Lead {
+    pub cause: DeliveryId,
+    pub kernel: KernelId,
+    pub awaited: Awaited,
+    pub vat: VatId,
+    pub way: Way,
+}
+
+pub(super) enum Awaited {
+    Message(Content),
+    /// What it says is known only from the input that brings it.
+    Answer(Fetch),
+    /// Whatever operators send to mend the incident with this number.
+    Remedies(u64),
+}
+
+pub(super) enum Way {
+    /// It is delivered in this batch or a later one.
+    Local(BatchIndex),
+    /// It was sent at about this time, and its number in the stream comes after this one.
+    Stream { from: KernelId, after: u64, time: Time },
+    /// It was set in this batch.
+    Alarm(BatchIndex, Alarm),
+    /// It was asked for in this batch, and comes as an input.
+    Outside(BatchIndex, FetchKey),
+    /// Something may be sent from this time on.
+    Rumour(Time),
+}
+
+/// Where a kernel stands between two batches.
+pub(super) struct Place {
+    batch: BatchIndex,
+    time: Time,
+    streams: Vec<StreamPosition>,
+}
+
+impl Lead {
+    /// When it falls due, if it is an alarm.
+    pub fn due(&self) -> Option<Time> {
+        match &self.way {
+            Way::Alarm(_, alarm) => Some(alarm.due),
+            _ => None,
+        }
+    }
+
+    /// What is on its way, if anything is.
+    pub fn message(&self) -> Option<MessageView> {
+        match &self.awaited {
+            Awaited::Message(content) => Some(content.into()),
+            Awaited::Answer(fetch) => Some(MessageView::Fetch(fetch.into())),
+            Awaited::Remedies(_) => None,
+        }
+    }
+
+    /// A message that the kernel of its cause sent at that time, in the batch after the given place.
+    pub fn sent(cause: DeliveryId, sent: Sent, before: &Place, time: Time) -> Self {
+        let after = before.stream(sent.kernel).map_or(0, |stream| stream.sent);
+        let way = match sent.kernel == cause.kernel {
+            true => Way::Local(before.batch.next()),
+            false => Way::Stream { from: cause.kernel, after, time },
+        };
+        let awaited = Awaited::Message(sent.content);
+        Self { cause, kernel: sent.kernel, vat: sent.vat, awaited, way }
+    }
+
+    pub fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
+        let cause @ DeliveryId { kernel: from, batch, .. } = delivery.id;
+        let messages =
+            delivery.sends.iter().map(|it| Self::sent(cause, it.clone(), before, delivery.time));
+        let remedies = delivery.incidents.iter().map(|&number| {
+            let (awaited, way) = (Awaited::Remedies(number), Way::Local(batch.next()));
+            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+        });
+        let alarms = delivery.alarms.iter().map(|alarm| {
+            let (awaited, way) =
+                (Awaited::Message(alarm.content.clone()), Way::Alarm(batch, alarm.clone()));
+            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+        });
+        let answers = delivery.fetches.iter().map(|fetch| {
+            let (awaited, way) = (Awaited::Answer(fetch.clone()), Way::Outside(batch, fetch.key));
+            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+        });
+        // A message that was held back is still to be delivered, and keeps its cause.
+        let again = match delivery.source {
+            Source::Delivery(cause) if delivery.is_held_back => {
+                let (awaited, way) =
+                    (Awaited::Message(delivery.content.clone()), Way::Local(batch.next()));
+                Some(Self { cause, kernel: from, vat: delivery.vat, awaited, way })
+            }
+            _ => None,
+        };
+        messages.chain(alarms).chain(answers).chain(remedies).chain(again).collect()
+    }
+}
+
+impl Way {
+    /// Whether it certainly had not been delivered by then.
+    pub fn lies_after(&self, place: &Place) -> bool {
+        match self {
+            Self::Local(batch) => place.batch < *batch,
+            Self::Stream { from, after, .. } => {
+                place.stream(*from).is_none_or(|stream| stream.received <= *after)
+            }
+            Self::Alarm(set, alarm) => place.batch <= *set || place.time < alarm.due,
+            Self::Outside(asked, _) => place.batch <= *asked,
+            Self::Rumour(_) => true,
+        }
+    }
+
+    /// Whether the next batch, of a kernel that has reached the given time, could deliver it.
+    pub fn may_end_in(&self, index: BatchIndex, time: Time, next: &Batch) -> bool {
+        match self {
+            Self::Local(batch) => index >= *batch,
+            Self::Stream { from, after, .. } => next.inputs.iter().any(|input| {
+                matches!(input, Input::Packet(packet) if packet.from == *from
+                    && packet.first.saturating_add(packet.count.into()) > after + 1)
+            }),
+            Self::Alarm(set, alarm) => index > *set && time.max(next.time) >= alarm.due,
+            Self::Outside(_, key) => answer_in(next, *key).is_some(),
+            Self::Rumour(from) => next.time >= *from,
+        }
+    }
+
+    pub fn was_cancelled(&self, kernel: &Kernel) -> bool {
+        let Self::Alarm(set, alarm) = self else { return false };
+        kernel.batch() >= *set && self.lies_after(&Place::of(kernel)) && !kernel.awaits(alarm)
+    }
+}
+
+pub(super) fn answer_in(batch: &Batch, key: FetchKey) -> Option<&bytes::Bytes> {
+    batch.inputs.iter().find_map(|input| match input {
+        Input::Fetched(fetched) if fetched.key == key => Some(&fetched.answer),
+        _ => None,
+    })
+}
+
+/// Whether a batch has a command to do something about an incident.
+pub(super) fn resolves(batch: &Batch, number: u64) -> bool {
+    let is_it =
+        |it: &Command| matches!(it, Command::Resolve { incident, .. } if *incident == number);
+    batch.inputs.iter().any(|input| match input {
+        Input::Command(command) => is_it(command),
+        Input::Directive(directive) => is_it(&directive.command),
+        _ => false,
+    })
+}
+
+impl Place {
+    pub fn of(kernel: &Kernel) -> Self {
+        Self { batch: kernel.batch(), time: kernel.pressure().time, streams: kernel.streams() }
+    }
+
+    fn stream(&self, peer: KernelId) -> Option<&StreamPosition> {
+        self.streams.iter().find(|stream| stream.peer == peer)
+    }
+}
