@@ -387,3 +387,10 @@ Checked by reading, by someone who did not write the change.
 | Change | Verdict |
 |---|---|
 | `verify` in `audit/tests/tampering.rs` gives its keyring both groups of the honest history | *As strict.* No forgery, signer or assertion changed, and both groups are trusted without a date, so the new check excuses nothing. The group of one in `one_stolen_key_cannot_sign_for_a_group_of_one` is now refused on two grounds, so that test no longer shows by itself that `replicas` is heeded |
+
+## False summaries, and the last write of a log
+
+`a_checkpoint_with_a_false_summary_is_not_passed_and_then_restored` was expected to fail. It now requires that both kinds of replay refuse the export, that the forged kernel is not restored, and that the other is. That is stricter.
+The record in `audit/tests/explain` now gives its manifests their true summaries, and no assertion changed. Both were checked by someone who did not write them.
+
+`damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail` keeps its case of one node as it was, and has gained one of three.

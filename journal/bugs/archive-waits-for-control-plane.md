@@ -25,3 +25,7 @@ have narrowed the race.
 ## Cost
 
 A node that is cut off with a map from before the claim, while its mount is away too, leaves copies of its history under the mount point.
+
+## Independent check
+
+The server's part was read, and nothing was found. Nothing new was run.

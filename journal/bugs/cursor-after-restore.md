@@ -25,3 +25,7 @@ It failed with the fix taken out.
 
 Formats: there is a new command, and the feed's record has a new field. A restored kernel has one batch more. After a reopening or a restore, a cursor that never existed
 may get 410 where it got 400.
+
+## Independent check
+
+The code was read with a restore of a restored cluster, a reopening on either side, and a cursor beyond the new end in mind. Nothing was found, and nothing new was run.

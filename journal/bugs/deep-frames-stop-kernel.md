@@ -26,3 +26,8 @@ The reproduction builds its module by hand, and needs the new [mark of the guest
 ## Cost
 
 The depth at which such a function traps has changed, which is a change of results.
+
+## Independent check
+
+The reproduction, which differs from the original by the mark alone, no longer shows it. Eleven more recursive modules all met our limit first. Six had 1,000 locals live through up to 95 loops that set none of them, in a row, skipped or nested.
+Five had a wide computation that the optimiser repeats in up to 300 branches.

@@ -23,3 +23,7 @@ Each compilation has four threads, which end with it. The trial has the same fou
 ## Cost
 
 On a machine with many cores, a module takes longer to compile, at a deploy and at each start.
+
+## Independent check
+
+The code was read, and nothing was found. Nothing new was run.

@@ -22,3 +22,7 @@ It failed with the fix taken out.
 ## Cost
 
 An erasure waits for the store, until its first failure. One during an outage leaves about `--local-batches` of history on the disk until an operator removes it.
+
+## Independent check
+
+The code was read, and no way was found to delete an intact segment that had not been read back. Nothing new was run.

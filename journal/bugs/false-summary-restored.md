@@ -23,3 +23,7 @@ Both failed with the fix taken out.
 ## Cost
 
 A replay reads the segments that it runs a second time, and both it and a restore unpack every segment. This was not measured.
+
+## Independent check
+
+The code was read, and nothing was found. The changed tests are [as strict as before](../replaced-tests.md).

@@ -22,7 +22,9 @@ The log's thread writes that stamp once it has had nothing to write for 250 ms, 
 
 A node syncs once more each time that it falls idle. A lone replica with such damage now refuses to start, as it does for any other.
 
-## Still open
+## Independent check
 
-The last write before a crash, if that comes within half a second of it, or on a disk that is short of room. To close that window every answer would have to wait for a second sync.
-It loses data only where no peer has the batch.
+The last write before a crash still lacked its stamp, and a lone replica lost a confirmed request that way without a word. A write for a kernel with one voter now gets its stamp before it counts as
+saved, so each such write takes two syncs. That was not measured. `bad_disks::damage_to_what_a_lone_replica_confirmed_just_before_a_crash_is_noticed` failed without that.
+
+Other kernels have the batch on a peer too. The stamp is left out only if the log has no room for it even in its reserve.

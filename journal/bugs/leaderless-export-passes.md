@@ -22,3 +22,7 @@ It failed with the fix taken out.
 ## Cost
 
 Formats: an inventory has a new field.
+
+## Independent check
+
+The code was read. If every replica of a kernel stalls for over 4 s, a whole export is called short too. That errs on the safe side, and the export can be made again, so it was left.

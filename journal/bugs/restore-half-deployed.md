@@ -24,3 +24,7 @@ It failed with the fix taken out.
 ## Cost
 
 Each founder loads every kernel once, and not only its own. An export that has no checkpoints is replayed whole for that.
+
+## Independent check
+
+The code was read with a rollback, a kernel that lacks the app, and several releases at once in mind. Nothing was found, and nothing new was run.

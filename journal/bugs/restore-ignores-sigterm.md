@@ -22,3 +22,7 @@ It hung with the fix taken out.
 ## Cost
 
 None.
+
+## Independent check
+
+The code was read and its test was run. Nothing was found.

@@ -24,3 +24,8 @@ The first failed with the fix taken out.
 
 A restored cluster serves only once its history is in the store. Each replica reads all of it back. Nothing from before the restore stays on the disks, whatever
 `--local-batches` says, so keep the export until another has been made.
+
+## Independent check
+
+The code was read with a second try and a store that fails midway in mind, and nothing was found there. A founder that was wiped restored again over what it had confirmed: see
+[wiped-founder-begins-again](wiped-founder-begins-again.md).

@@ -27,7 +27,12 @@ Both failed with the fix taken out.
 
 Formats: each message that starts a method is 8 bytes longer and takes one short hash, and a task is about 11 bytes longer. This was not measured.
 
-## Still open
+## What no fix can reach
 
 The kernel cannot know that two calls are the same if the second future makes them differently: with other bytes, or after another number of messages. Nor can it tell a lost
 request with a text key from a later use of that key. Those get new keys, unless the actor sets its own.
+
+## Independent check
+
+The lineages were read, and no two calls of one history were found to share a key. A key from the text key alone was considered. It would give a later use of that key the first use's key, and a server could then
+drop a new charge. The kernel has the same state in both cases, so it cannot be right in both, and the README says so.

@@ -24,3 +24,7 @@ The reproduction needs the new [mark of the guest ABI](old-format-not-refused.md
 ## Cost
 
 Which schemas are too intricate has changed, and that refusal no longer names a place within the schema.
+
+## Independent check
+
+The reproduction, which differs from the original by the mark alone, no longer shows it. The work outside the schemas was not bounded: see [long-manifest-stops-kernel](long-manifest-stops-kernel.md).

@@ -27,3 +27,7 @@ node's clock must show a time before the previous vouch.
 ## Cost
 
 Task, timer and incident numbers after a reopening differ from before, so results changed.
+
+## Independent check
+
+The code was read. The greatest era leaves three quarters of the numbers unused, and nothing was found. Nothing new was run.

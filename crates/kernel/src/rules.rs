@@ -120,3 +120,6 @@ pub(crate) const OVERTAKING_MS: u64 = 100;
 pub const NOTE_BYTES_MAX: usize = 1024;
 /// The largest argument or result that an operator can give, and that the record of a repair keeps.
 pub const REMEDY_BYTES_MAX: usize = 16 << 10;
+
+/// The longest list of types, methods, maps or other names in a manifest.
+pub(crate) const MANIFEST_LIST_MAX: usize = 512;

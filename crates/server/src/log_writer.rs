@@ -9,12 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use crank_control::Map;
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::sizes::LOG_WRITE_BYTES_MAX;
 use crank_node::{Event, Write};
 use crank_storage::{Log, LogError, Space};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::crash::fail;
 use crate::inbox::Inbox;
@@ -44,6 +45,7 @@ struct Writer {
     space: Space,
     inbox: Inbox,
     metrics: Arc<Metrics>,
+    maps: watch::Receiver<Arc<Map>>,
     /// Taken from the queue, and not yet synced.
     pending: Vec<Write>,
     /// When the last write was synced, unless it has been sealed.
@@ -54,10 +56,15 @@ struct Writer {
 
 impl LogWriter {
     /// Starts the thread.
-    pub fn start(log: Log, space: Space, inbox: Inbox, metrics: Arc<Metrics>) -> io::Result<Self> {
+    pub fn start(
+        (log, space): (Log, Space),
+        maps: watch::Receiver<Arc<Map>>,
+        inbox: Inbox,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
         let (sender, jobs) = mpsc::channel();
-        let writer =
-            Writer { log, space, inbox, metrics, pending: Vec::new(), unsealed: None, full: false };
+        let (pending, unsealed, full) = Default::default();
+        let writer = Writer { log, space, inbox, metrics, maps, pending, unsealed, full };
         let runtime = Handle::current();
         std::thread::Builder::new()
             .name("log".to_owned())
@@ -137,7 +144,10 @@ impl Writer {
 
     fn sync_first(&mut self, count: usize) -> bool {
         let (began, writes) = (Instant::now(), &self.pending[..count]);
-        match self.log.write(writes) {
+        // Where no peer has a write, damage to it must never pass for a torn tail once it is confirmed.
+        let map = Arc::clone(&self.maps.borrow());
+        let is_lone = writes.iter().any(|write| has_one_voter(&map, write.kernel));
+        match self.log.write(writes).and_then(|()| if is_lone { self.log.seal() } else { Ok(()) }) {
             Ok(()) => self.inbox.written(writes),
             Err(LogError::Full) => return false,
             // After a failed sync the system may drop the pages and report the next one as good.
@@ -146,7 +156,7 @@ impl Writer {
         self.metrics.log_syncs.count(began.elapsed(), 1);
         self.metrics.log_writes.add(count as u64);
         self.pending.drain(..count);
-        self.unsealed = Some(Instant::now());
+        self.unsealed = (!is_lone).then(Instant::now);
         true
     }
 
@@ -169,6 +179,10 @@ impl Writer {
         }
         let _ = done.send(());
     }
+}
+
+fn has_one_voter(map: &Map, kernel: KernelId) -> bool {
+    map.group(kernel).is_some_and(|group| group.wanted.len() <= group.joining.len() + 1)
 }
 
 /// How many of these go into the next sync. Later writes never make it fewer, as the log requires of a second try.

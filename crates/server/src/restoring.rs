@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
+use crate::control::Incarnation;
 use crate::custody::{Custody, claim_store};
 use crate::trust::Revoked;
 use crate::{Settings, StartError};
@@ -45,7 +46,7 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
 
 /// Restores the replicas here whose groups are yet to be founded, and that have saved nothing.
 pub fn restore(
-    (settings, map): (&Settings, &Map),
+    (settings, map, own): (&Settings, &Map, &Incarnation),
     (folder, custody): (&Folder, &Custody),
     sandbox: &Sandbox,
     saved: &mut BTreeMap<KernelId, SavedLog>,
@@ -55,7 +56,9 @@ pub fn restore(
         let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(&custody.node);
         is_founder && kernel != map.control() && log.label.is_none() && !log.damaged
     };
-    let due: Vec<_> = saved.iter_mut().filter(is_due).collect();
+    let mut due: Vec<_> = saved.iter_mut().filter(is_due).collect();
+    // The map learns only later that a kernel has run, so an earlier disk may have confirmed requests.
+    due.iter_mut().for_each(|(_, log)| log.damaged = own.is_replacement);
     let (origin, given) = (map.note(NOTE), settings.archiving.restore.as_ref());
     let origin: Origin = match origin.and_then(|note| serde_json::from_slice(note).ok()) {
         _ if due.is_empty() => return Ok(()),
@@ -86,7 +89,7 @@ pub fn restore(
         let (era, batch) =
             restored.and_then(|it| it.begin(&sequel)).map_err(StartError::storage)?;
         tracing::info!("kernel {kernel}: restored up to batch {batch} from {location}");
-        *log = SavedLog::beginning_after(era, batch, founders(kernel));
+        log.label = SavedLog::beginning_after(era, batch, founders(kernel)).label;
         Ok(())
     })
 }

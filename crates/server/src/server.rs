@@ -200,15 +200,20 @@ fn start(
     let (inbox, mail) = Inbox::new(shards.clone());
     let metrics = Arc::new(Metrics::default());
     let custody = Custody::open(&settings, me, &map)?;
-    restore((&settings, &map), (folder, &custody), &sandbox, &mut saved)?;
+    restore((&settings, &map, &own), (folder, &custody), &sandbox, &mut saved)?;
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
-    let log = LogWriter::start(log, folder.space(), inbox.clone(), Arc::clone(&metrics))?;
     let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;
     let saved_version = map.version();
     let incarnations = Incarnations::new(me, own, latest, inbox.clone());
     let control =
         Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
+    let log = LogWriter::start(
+        (log, folder.space()),
+        control.watch(),
+        inbox.clone(),
+        Arc::clone(&metrics),
+    )?;
     tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
     tokio::spawn(Arc::clone(&control).announce_revocations());
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));

@@ -161,32 +161,37 @@ fn a_damaged_or_missing_history_segment_heals() {
 
 #[test]
 fn damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail() {
+    for nodes in [1, 3] {
+        let mut cluster = setup(nodes, 1).shape(nodes, 1, nodes).start().unwrap();
+        let firm = open_firm_on(&cluster, 0);
+        cluster.wait_for("the damage to be noticed", |it| notices_damage(it, &firm)).unwrap();
+    }
+}
+
+#[test]
+fn damage_to_what_a_lone_replica_confirmed_just_before_a_crash_is_noticed() {
     let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
     let firm = open_firm_on(&cluster, 0);
-    let (disk, copy) = (cluster.node(1).data_dir.clone(), cluster.folder().join("copy"));
-    let is_noticed = |_: &Cluster| {
-        // The copy is what a crash would leave.
-        let _ = fs::remove_dir_all(&copy);
-        Command::new("cp")
-            .arg("-a")
-            .arg(&disk)
-            .arg(&copy)
-            .status()
-            .unwrap()
-            .success()
-            .then_some(())?;
-        let mut logs = files(&copy.join("log"));
-        logs.retain(|file| file.extension().is_some_and(|it| it == "raftlog"));
-        let mut bytes = fs::read(logs.last()?).unwrap();
-        let at = bytes.windows(firm.len()).rposition(|it| it == firm.as_bytes())?;
-        bytes[at] ^= 4;
-        fs::write(logs.last()?, bytes).unwrap();
+    cluster.kill(&[1]).unwrap();
+    assert!(notices_damage(&cluster, &firm).is_some());
+}
 
-        let identity = fs::read(copy.join("identity.json")).unwrap();
-        let identity = envelope::unwrap_json::<Value>(&identity).unwrap()["identity"].take();
-        let folder = Folder::open(&copy, &serde_json::from_value(identity).unwrap()).unwrap();
-        let opened = folder.open_log(&[KernelId(0)], OnDamage::Refuse);
-        matches!(opened, Err(LogError::Damaged(..))).then_some(())
-    };
-    cluster.wait_for("the damage to be noticed", is_noticed).unwrap();
+/// Damages the last mention of a firm in a copy of the first node's log, and opens that.
+fn notices_damage(cluster: &Cluster, firm: &str) -> Option<()> {
+    let (disk, copy) = (cluster.node(1).data_dir.clone(), cluster.folder().join("copy"));
+    // The copy is what a crash would leave.
+    let _ = fs::remove_dir_all(&copy);
+    Command::new("cp").arg("-a").arg(&disk).arg(&copy).status().unwrap().success().then_some(())?;
+    let mut logs = files(&copy.join("log"));
+    logs.retain(|file| file.extension().is_some_and(|it| it == "raftlog"));
+    let mut bytes = fs::read(logs.last()?).unwrap();
+    let at = bytes.windows(firm.len()).rposition(|it| it == firm.as_bytes())?;
+    bytes[at] ^= 4;
+    fs::write(logs.last()?, bytes).unwrap();
+
+    let identity = fs::read(copy.join("identity.json")).unwrap();
+    let identity = envelope::unwrap_json::<Value>(&identity).unwrap()["identity"].take();
+    let folder = Folder::open(&copy, &serde_json::from_value(identity).unwrap()).unwrap();
+    let opened = folder.open_log(&[KernelId(0)], OnDamage::Refuse);
+    matches!(opened, Err(LogError::Damaged(..))).then_some(())
 }

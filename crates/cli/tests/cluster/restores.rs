@@ -5,12 +5,13 @@ use std::process::Command;
 use std::sync::Arc;
 
 use crank_audit::{Export, ObjectStore, SharedStore};
+use crank_client::Method;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
 use crate::archive::{passes, path};
 use crate::events::{frames, perform, puppets};
-use crate::stage::{body, crank, fresh_id, setup};
+use crate::stage::{body, crank, fresh_id, replica, setup};
 
 fn emit(cluster: &Cluster, topics: &[&str]) {
     let script: Value = topics.iter().map(|topic| json!({"Emit": topic})).collect();
@@ -90,15 +91,49 @@ fn a_node_that_is_restoring_stops_when_it_is_told_to() {
     let export = path(&old, "export");
     passes(&old, &["history", "export", &export]);
     old.kill(&[1]).and_then(|()| old.wipe(1)).unwrap();
-    // Whoever opens a pipe waits for the other end.
-    let mut segments = fs::read_dir(format!("{export}/kernels/0/history")).unwrap();
-    let pipe = segments.next().unwrap().unwrap().path();
-    fs::remove_file(&pipe).unwrap();
-    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    block_a_segment(&export);
 
     old.set_flag(1, "--restore", &export).and_then(|()| old.restart(&[1])).unwrap();
     let has_begun = |old: &Cluster| old.log(1).ok()?.contains("restoring").then_some(());
     old.wait_for("the restore to begin", has_begun).unwrap();
     old.terminate(&[1]).unwrap();
     assert!(old.log(1).unwrap().contains("stopped before the restore was done"));
+}
+
+/// The third node never ends its restore, so there is no control plane to note that a kernel has run.
+#[test]
+fn a_founder_that_is_wiped_does_not_restore_again_over_what_it_has_confirmed() {
+    let mut cluster = puppets(3, 3).shape(3, 3, 1).start().unwrap();
+    let [export, stuck] = ["export", "stuck"].map(|name| path(&cluster, name));
+    let kernel = (0..3).find(|&kernel| cluster.leader(kernel).unwrap() == 2).unwrap();
+    let call = format!("/v1/actors/puppet/{}/perform", fresh_id(&cluster, kernel, "puppet"));
+    passes(&cluster, &["history", "export", &export]);
+    assert!(Command::new("cp").args(["-r", &export, &stuck]).status().unwrap().success());
+    block_a_segment(&stuck);
+    cluster.kill(&[1, 2, 3]).unwrap();
+    for (node, export) in [(1, &export), (2, &export), (3, &stuck)] {
+        cluster.wipe(node).and_then(|()| cluster.set_flag(node, "--restore", export)).unwrap();
+    }
+    cluster.restart(&[1, 2, 3]).unwrap();
+    let add = |cluster: &Cluster, node| {
+        let response = cluster.http(node, (Method::POST, &call), &[], r#"[{"Add":1},"Count"]"#);
+        Some(body(&response.ok().filter(|it| it.status == 200)?, 200)["result"].take())
+    };
+    cluster.wait_for("a confirmed request", |it| add(it, 1)).unwrap();
+
+    cluster.kill(&[2]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.restart(&[2])).unwrap();
+    let is_shut = |cluster: &Cluster| {
+        let reason = replica(cluster, kernel, 2)?.reason.unwrap_or_default();
+        assert_eq!(add(cluster, 2), None, "it serves without what it had confirmed");
+        reason.starts_with("shut").then_some(())
+    };
+    cluster.wait_for("the kernel to say that it is shut", is_shut).unwrap();
+}
+
+/// Whoever opens a pipe waits for the other end.
+fn block_a_segment(export: &str) {
+    let mut segments = fs::read_dir(format!("{export}/kernels/0/history")).unwrap();
+    let pipe = segments.next().unwrap().unwrap().path();
+    fs::remove_file(&pipe).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
 }

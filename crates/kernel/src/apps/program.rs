@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use crank_abi::{ActorType, Manifest, VERSION, split_version};
+use crank_abi::{Access, ActorType, Manifest, Method, VERSION, split_version};
 use crank_sandbox::{LoadError, Module, Sandbox};
 
 use crate::encoding::decode;
 use crate::reader::describe;
+use crate::rules::MANIFEST_LIST_MAX;
 use crate::shape::Shape;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
 
@@ -77,6 +78,7 @@ fn read_manifest(description: &[u8]) -> Result<Manifest, String> {
 }
 
 fn check_names(manifest: Manifest) -> Result<Manifest, String> {
+    check_lengths(&manifest)?;
     check_distinct("app", [&manifest.name])?;
     check_distinct("type", manifest.types.iter().map(|actor_type| &actor_type.name))?;
     for actor_type in &manifest.types {
@@ -93,6 +95,25 @@ fn check_names(manifest: Manifest) -> Result<Manifest, String> {
         }
     }
     Ok(manifest)
+}
+
+/// Names are found by going through a list, for each entry of another at a deploy, and at every delivery.
+fn check_lengths(manifest: &Manifest) -> Result<(), String> {
+    let check = |what, count| match count > MANIFEST_LIST_MAX {
+        true => Err(format!("there may be at most {MANIFEST_LIST_MAX} {what}")),
+        false => Ok(()),
+    };
+    check("types in an app", manifest.types.len())?;
+    for ActorType { methods, maps, retired, .. } in &manifest.types {
+        check("methods and views in a type", methods.len())?;
+        check("maps in a type", maps.len())?;
+        check("retired names in a type", retired.len())?;
+        for Method { access, grants, .. } in methods {
+            let callers = if let Access::Only(types) = access { types.len() } else { 0 };
+            check("callers and grants of a method", callers + grants.len())?;
+        }
+    }
+    Ok(())
 }
 
 fn check_distinct<'a>(

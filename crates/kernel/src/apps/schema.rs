@@ -72,8 +72,10 @@ pub(super) enum Demand {
 /// Each way in which `new` falls short, as ` at .a.b: was .., is now ..`.
 pub(super) fn differences(old: &str, new: &str, demand: Demand) -> impl Iterator<Item = String> {
     let (mut found, steps_left) = (BTreeSet::new(), STEPS_PER_BYTE * (old.len() + new.len()));
+    if old == new {
+        return found.into_iter();
+    }
     match [old, new].map(serde_json::from_str::<Value>) {
-        _ if old == new => {}
         [Ok(old), Ok(new)] => {
             let directions: &[bool] = match demand {
                 Demand::NoNarrower => &[true],

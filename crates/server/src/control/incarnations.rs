@@ -44,6 +44,8 @@ pub struct Incarnation {
     pub boot: u64,
     /// Where its peers dial it.
     pub address: String,
+    /// Whether another disk is known to have been this node before.
+    pub is_replacement: bool,
 }
 
 /// The latest incarnation of some nodes.
@@ -71,12 +73,16 @@ impl Incarnation {
     /// The next start of the same disk.
     pub fn restarted(&self, address: &str) -> Self {
         let (start, address) = (later_than(self.start), address.to_owned());
-        Self { disk: self.disk, start, boot: rand::random(), address }
+        Self { start, boot: rand::random(), address, ..*self }
     }
 
     /// The first start of a disk that takes this one's place.
     pub fn replaced(&self, address: &str) -> Self {
-        Self { disk: later_than(self.disk), ..self.restarted(address) }
+        Self {
+            disk: later_than(self.disk),
+            is_replacement: self.disk > 0,
+            ..self.restarted(address)
+        }
     }
 }
 

@@ -53,8 +53,8 @@ pub struct Member {
 /// What it is told.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reception {
-    /// It is this node of this cluster.
-    Welcome(NodeId, Box<Map>),
+    /// It is this node of this cluster. The flag says whether another disk has been that node.
+    Welcome(NodeId, Box<Map>, bool),
     /// Its call is noted. If it has moved, it is told where all the others are.
     Noted(Latest),
     /// The other had no cluster when it came, and may have now.
@@ -135,7 +135,9 @@ pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &K
         };
     }
     match incarnations.node_at(&map, &profile.peer) {
-        Some(node) => Reception::Welcome(node, Box::new(Map::clone(&map))),
+        Some(node) => {
+            Reception::Welcome(node, Box::new(Map::clone(&map)), incarnations.of(node).is_some())
+        }
         None => Reception::Later(
             "the node at that address has just left it, or been removed".to_owned(),
         ),

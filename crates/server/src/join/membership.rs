@@ -92,8 +92,9 @@ impl Membership {
             None => {
                 let (shape, own) = (settings.shape(), profile.clone());
                 let knock = Knock { shape, profile: own, is_blank, member: None, clock_ms: 0 };
-                let (me, map) = super::join(settings, knock, port).await?;
-                (me, map, Incarnation::default().replaced(&profile.peer), Latest::new())
+                let (me, map, is_replacement) = super::join(settings, knock, port).await?;
+                let first = Incarnation::default().replaced(&profile.peer);
+                (me, map, Incarnation { is_replacement, ..first }, Latest::new())
             }
         };
         let foreign = |why| FolderError::Foreign(path.clone(), format!("cannot be used: {why}"));

@@ -44,12 +44,13 @@ const WARNING_PAUSE: Duration = Duration::from_secs(60);
 /// Members that are knocked at besides the seeds.
 const CALLERS_MAX: usize = 8;
 
-/// Returns once this node has a number and a map, or every seed has refused it.
+/// Returns once this node has a number and a map, or every seed has refused it. Says too whether
+/// another disk has had that number.
 async fn join(
     settings: &Settings,
     ours: Knock,
     (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
-) -> Result<(NodeId, Map), StartError> {
+) -> Result<(NodeId, Map, bool), StartError> {
     let others = settings.seeds.iter().filter(|seed| **seed != ours.profile.peer);
     let seeds: Vec<_> = others.cloned().collect();
     let lobby = Arc::new(Lobby::new(ours.clone(), trust.cloned()));
@@ -78,7 +79,7 @@ async fn join(
     loop {
         tokio::select! {
             never = &mut hosting => match never {},
-            (map, now_ms) = &mut founding => return Ok((NodeId(1), note_origin(settings, map, now_ms)?)),
+            (map, now_ms) = &mut founding => return Ok((NodeId(1), note_origin(settings, map, now_ms)?, false)),
             address = lobby.caller(callers) => {
                 callers += 1;
                 if !seeds.contains(&address) {
@@ -88,7 +89,7 @@ async fn join(
             Some((reception, pause, address)) = knocks.next() => {
                 let longer = (pause * 2).clamp(PAUSE_MIN, PAUSE_MAX);
                 let (said, is_refusal, pause) = match reception {
-                    Ok(Reception::Welcome(node, map)) => return Ok((node, *map)),
+                    Ok(Reception::Welcome(node, map, is_known)) => return Ok((node, *map, is_known)),
                     Ok(Reception::Again | Reception::Noted(_)) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
                     Ok(Reception::Later(why)) => (why, false, longer),
                     Ok(Reception::Refused(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),

@@ -1,0 +1,29 @@
+//! What a manifest may declare.
+
+use crank_abi::{Access, ActorType, Map, Method};
+use crank_kernel::Code;
+
+use crate::cluster::Cluster;
+use crate::mimic::{manifest, module, postcard};
+use crate::network::Weather::Calm;
+
+#[test]
+fn a_manifest_with_a_list_too_long_to_search_is_refused() {
+    for (list, count) in (0..6).flat_map(|list| [(list, 512), (list, 513)]) {
+        let (mut app, names) = (manifest("long"), (0..count).map(|number| format!("n{number}")));
+        let (of, method) = (app.types[0].clone(), app.types[0].methods[0].clone());
+        let map = |name| Map { name, key_schema: "true".into(), value_schema: "true".into() };
+        match list {
+            0 => app.types = names.map(|name| ActorType { name, ..of.clone() }).collect(),
+            1 => {
+                app.types[0].methods = names.map(|name| Method { name, ..method.clone() }).collect()
+            }
+            2 => app.types[0].maps = names.map(map).collect(),
+            3 => app.types[0].retired = names.collect(),
+            4 => app.types[0].methods[0].access = Access::Only(names.collect()),
+            _ => app.types[0].methods[0].grants = names.collect(),
+        }
+        let deployed = Cluster::new(1, &[], Calm, 0).deploy(&module(&postcard(&app), "", ""));
+        assert_eq!(deployed.err().map(|it| it.code), (count > 512).then_some(Code::BadModule));
+    }
+}

@@ -1,0 +1,28 @@
+# A manifest with very many methods stopped a kernel at each deploy
+
+Reproduction: none but the test. It is a sibling of `schema-hangs-kernel`.
+
+## How it showed
+
+An app declared 100,000 methods. Its second deploy stopped a kernel for 31 s, and its third for 38 s.
+
+## Cause
+
+Each method of one version is looked for in the list of another's. The same holds for types, maps, retired names, callers and grants.
+
+## Fix
+
+Each of those lists may have 512 entries at most. Two schemas that are the same text are no longer parsed.
+
+## Test
+
+`manifests::a_manifest_with_a_list_too_long_to_search_is_refused`. It failed with the fix taken out.
+
+## Cost
+
+A module with a longer list is refused, which is a change of results.
+
+## Still open
+
+Each deploy compares every kept version with every other, and nothing bounds how many are kept. With eight of a megabyte each, a deploy took 10 s on a busy machine
+(`kept-versions-slow-deploys`). To remember each pair's result would make that linear, but still not bounded. No fix was built.
