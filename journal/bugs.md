@@ -149,7 +149,7 @@ model check of rejoining.
 **A leader that was hemmed in refused for ever.** In a group of five it could reach two followers, one of them with a full disk.
 That was a majority for keeping its office and none for writing, while three healthy replicas could all reach each other. It now
 hands over when it is blocked and some followers are out of its hearing. If it is the preferred leader it gets the office back,
-so for as long as both faults last the kernel serves only part of the time. Found by the siege (seeds 5010455 and 5015053, two of
+so for as long as both faults last the kernel serves only part of the time ([since made rarer](bugs/leaders-never-stay.md)). Found by the siege (seeds 5010455 and 5015053, two of
 30,000).
 
 **Four in the log, and one in filling in history**, found by the storage crate's own tests and by reading raft-engine: see

@@ -114,7 +114,7 @@ pub(crate) struct Testimony {
     /// It could lead at once.
     pub fit: bool,
     pub lag: Lag,
-    /// It has lately given up leading for being too slow.
+    /// It has lately given up leading for being too slow, stuck or hemmed in.
     pub reluctant: bool,
     /// A read waits at its gate, so it wants the verdict now and not with the next heartbeat.
     pub eager: bool,

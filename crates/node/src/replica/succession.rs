@@ -4,6 +4,7 @@ use rand_core::Rng;
 
 use super::Replica;
 use super::jury::Juror;
+use super::lead::Lead;
 use crate::context::Context;
 use crate::{Instant, NodeId, Remark};
 
@@ -14,6 +15,9 @@ const NEAR_ENOUGH: u64 = 16;
 /// and for how long it then stays away. A handover costs its clients a few round trips.
 const SLOW_FOR: u32 = 1;
 pub const RELUCTANT_FOR: u32 = 30;
+
+/// In election timeouts: for how long a leader that is hemmed in waits for followers that load or catch up.
+const AWAITED_FOR: u32 = 30;
 
 #[derive(Default)]
 pub struct Succession {
@@ -55,7 +59,18 @@ impl Replica {
             cx.since(lead.elected) > cx.config.timing.election * 2
                 && self.members.halves().flatten().any(|&voter| !lead.has(cx, voter, |_| true))
                 && self.obstacle(cx, true).is_some()
+                && !self.awaits_followers(cx, lead)
         })
+    }
+
+    /// Whether it hears a sound majority, of which some are only not ready yet, as after their restart.
+    fn awaits_followers(&self, cx: &Context, lead: &Lead) -> bool {
+        let is_sound = |juror: &Juror| !juror.said.halted && !juror.said.disk_full;
+        let is_coming = |juror: &Juror| is_sound(juror) && !juror.said.fit;
+        let mut followers = self.members.halves().flatten().filter(|&&it| it != cx.config.me);
+        cx.since(lead.progressed) < cx.config.timing.election * AWAITED_FOR
+            && self.members.is_quorum(|it| lead.has(cx, it, is_sound))
+            && followers.any(|&it| lead.has(cx, it, is_coming))
     }
 
     pub(super) fn arrange_succession(&mut self, cx: &mut Context) {
@@ -105,6 +120,10 @@ impl Replica {
             } else {
                 // Any of them, so that one node does not inherit them all.
                 let ready: Vec<_> = ready.collect();
+                if has_kernel && is_hemmed_in && !ready.is_empty() {
+                    // Or, as the preferred leader, it would get the lead back and be hemmed in again.
+                    self.reluctant_until = now + timing.election * RELUCTANT_FOR;
+                }
                 (cx.random.next_u32() as usize).checked_rem(ready.len()).map(|pick| ready[pick])
             };
             succession.handover =

@@ -10,7 +10,7 @@ use crank_node::archive::{Checkpoint, Order, Recorded, Report};
 use crank_node::sizes::FRAME_BYTES_MAX;
 use crank_node::{
     Config, Effect, Event, Instant, Limits, Node, NodeId, Now, Operation, Placement, Remark,
-    ReplicaState, ReplicaStatus, Reply, Run, SavedLog, Shard, Ticket, Timing, Until,
+    ReplicaState, ReplicaStatus, Reply, SavedLog, Shard, Ticket, Timing, Until,
 };
 
 pub const KERNEL: KernelId = KernelId(0);
@@ -24,7 +24,11 @@ pub struct Group {
     pub frozen: Option<NodeId>,
     /// This node's runs wait in `waiting` for as long as it is named here.
     pub slow: Option<NodeId>,
-    waiting: Vec<(NodeId, Run)>,
+    /// These nodes' loads wait there likewise.
+    pub loading: Vec<NodeId>,
+    waiting: Vec<(NodeId, Effect)>,
+    /// These two nodes hear nothing from each other.
+    pub cut: Option<[NodeId; 2]>,
     /// Each node's archive says this of its history when it seals a checkpoint, and zeros if it is not named.
     pub histories: BTreeMap<NodeId, Hash>,
     /// The checkpoints that archives were told to keep.
@@ -41,6 +45,7 @@ pub struct Group {
     pub remarks: Vec<(NodeId, Remark)>,
     pub disks: BTreeMap<NodeId, SavedLog>,
     limits: Limits,
+    members: Vec<NodeId>,
     boots: u64,
     nodes: BTreeMap<NodeId, Node>,
     events: VecDeque<(NodeId, Event)>,
@@ -56,12 +61,18 @@ impl Group {
     }
 
     pub fn with_limits(limits: Limits) -> Self {
+        Self::of(&NODES, limits)
+    }
+
+    pub fn of(members: &[NodeId], limits: Limits) -> Self {
         let mut group = Self {
             frame_bytes: FRAME_BYTES_MAX,
             largest_message_bytes: 0,
             frozen: None,
             slow: None,
+            loading: Vec::new(),
             waiting: Vec::new(),
+            cut: None,
             histories: BTreeMap::new(),
             kept: Vec::new(),
             unloadable: None,
@@ -72,6 +83,7 @@ impl Group {
             remarks: Vec::new(),
             disks: BTreeMap::new(),
             limits,
+            members: members.to_vec(),
             boots: 0,
             nodes: BTreeMap::new(),
             events: VecDeque::new(),
@@ -79,7 +91,7 @@ impl Group {
             elapsed: Duration::ZERO,
             tickets: 0,
         };
-        NODES.into_iter().for_each(|node| group.boot(node));
+        members.iter().for_each(|&node| group.boot(node));
         group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
         group
     }
@@ -87,7 +99,7 @@ impl Group {
     /// Starts a node, or starts it again, with what its disk holds.
     pub fn boot(&mut self, me: NodeId) {
         self.boots += 1;
-        let placement = Placement::spread(&NODES, 1, 3);
+        let placement = Placement::spread(&self.members, 1, self.members.len());
         let config = Config {
             me,
             boot: self.boots,
@@ -110,7 +122,7 @@ impl Group {
 
     /// Whether every replica serves under this leader.
     pub fn is_served_by(&self, leader: NodeId) -> bool {
-        let mut statuses = NODES.into_iter().map(|node| self.status(node));
+        let mut statuses = self.members.iter().map(|&node| self.status(node));
         statuses.all(|it| (it.state, it.leader) == (ReplicaState::Serving, Some(leader)))
     }
 
@@ -139,7 +151,7 @@ impl Group {
     pub fn wait_until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
         let end = self.elapsed + Duration::from_secs(60);
         while !is_so(self) {
-            let statuses = || NODES.map(|node| self.status(node));
+            let statuses = || Vec::from_iter(self.members.iter().map(|&node| self.status(node)));
             assert!(self.elapsed < end, "it never came true that {what}: {:#?}", statuses());
             self.elapsed += Duration::from_millis(10);
             self.settle();
@@ -158,14 +170,14 @@ impl Group {
 
     fn settle(&mut self) {
         let now = self.now();
-        for (node, run) in std::mem::take(&mut self.waiting) {
-            self.carry_out(node, Effect::Run(run));
+        for (node, effect) in std::mem::take(&mut self.waiting) {
+            self.carry_out(node, effect);
         }
         loop {
             for (node, event) in self.events.drain(..) {
                 self.nodes.get_mut(&node).unwrap().handle(now, event);
             }
-            for node in NODES {
+            for node in self.members.clone() {
                 let mut effects = Vec::new();
                 self.nodes.get_mut(&node).unwrap().poll(now, &mut effects);
                 effects.into_iter().for_each(|effect| self.carry_out(node, effect));
@@ -178,6 +190,8 @@ impl Group {
 
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
+            Effect::Send(to, _) if self.cut == Some([node, to]) || self.cut == Some([to, node]) => {
+            }
             Effect::Send(to, message) => {
                 let encoded = postcard::to_allocvec(&message).unwrap();
                 let bytes = encoded.len();
@@ -201,7 +215,10 @@ impl Group {
                 let entry = self.disks[&node].entries[index.0 as usize - 1].clone();
                 self.post(node, Event::Read(KERNEL, entry));
             }
-            Effect::Run(run) if self.slow == Some(node) => self.waiting.push((node, run)),
+            Effect::Run(_) if self.slow == Some(node) => self.waiting.push((node, effect)),
+            Effect::Archive(_, Order::Load { .. }) if self.loading.contains(&node) => {
+                self.waiting.push((node, effect));
+            }
             Effect::Run(run) if self.frozen != Some(node) => {
                 self.runs += 1;
                 self.post(node, Event::Ran(run.perform()));

@@ -1,4 +1,4 @@
-//! Three nodes and one kernel, for what needs a frame limit, a kernel or an archive that a test controls.
+//! A few nodes and one kernel, for what needs a frame limit, a kernel or an archive that a test controls.
 
 mod flips;
 mod group;
@@ -7,4 +7,5 @@ mod panics;
 mod progress;
 mod revocations;
 mod sizes;
+mod succession;
 mod views;
