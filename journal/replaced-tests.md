@@ -337,6 +337,7 @@ Checked by reading, by someone who wrote neither change.
 |---|---|
 | `upgrades::old_tasks_finish_on_their_own_code_and_drop_nothing_that_new_code_has_written` no longer demands that the first module is dropped | *The test was wrong, and the pair is as strict.* That module alone has retired methods, which a timer may still name. The three demands that went (draining where a task waits, gone elsewhere, gone when the task ends) are all in the new `a_module_that_a_later_one_can_stand_in_for_is_dropped_when_its_last_task_ends`. The checks of state are unchanged |
 | `apps::schema::tests` no longer lists `int64` to a float, or a lost property, as widenings | *Stricter.* Both lose part of a value, and a new test demands that they are refused. `int32` to a float takes the first one's place |
+| `upgrades::an_old_task_that_takes_a_row_and_puts_it_back_drops_nothing_that_new_code_has_written` passes a third argument, 0 | *As strict.* It is the key at which the row is put back, which was a constant 0. No assertion has changed |
 
 ## The samples of the hottest vats
 

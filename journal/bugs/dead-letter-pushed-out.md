@@ -25,3 +25,9 @@ To refuse a principal's requests until its letters are closed was rejected. One 
 
 An incident's record has changed, and a listing has the new member `dropped`. Making room looks at every letter, once for each 2 MiB of new ones. A principal that fills the room
 with many requests from many senders loses its own newest letters, since nothing tells them from the flood.
+
+## Independent check
+
+Many requests of one principal, each with its own sender, pushed out a payer's earlier letters if theirs were smaller. On a cluster without tokens anybody can make those.
+Senders and requests with up to 256 KiB of letters now rank by age alone (`quotas::smaller_letters_from_many_senders_and_requests_push_no_earlier_one_out`, which failed first).
+A letter of that principal that comes after such a flood has filled the room can still be dropped with the flood's newest, and is counted with them.

@@ -22,3 +22,7 @@ A page takes no further incident once it has 2 MiB, and the server keeps argumen
 ## Cost
 
 A page can have fewer than 100 incidents though more follow. `crank incidents list` already asked until a page was empty.
+
+## Independent check
+
+The kernel's paging and its count of stalled tasks were read, and no fault was found.

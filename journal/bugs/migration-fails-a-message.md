@@ -24,3 +24,7 @@ Rows that a migration shrinks still come in more pages than they would in the ne
 ## Cost
 
 Results differ in apps that have migrations. A crank or view that converts can last five times as long as one that does not.
+
+## Independent check
+
+The budget of conversions was read. A start, a view, a timer and a resume that exceed it are all held back, and no fault was found.

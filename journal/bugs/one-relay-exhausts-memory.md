@@ -29,4 +29,16 @@ In `quotas`: `a_request_whose_tasks_take_too_much_fails_cleanly_and_its_neighbou
 
 Each message that starts a method, each task and each incident is 9 bytes longer. A task that waits or resumes updates two hash tables, which was not measured. One request can no longer keep more than
 its share waiting, so a job that fans out very widely must go in steps. The limits are for each kernel, and cannot be set: a node that runs many kernels can hold about 1 GiB for each.
-A request that is admitted on one kernel can fail on another, if its own principal has filled that one.
+
+## Independent check
+
+A Tidewater trade failed on a firm's kernel that 1,400 growing requests of the same principal had filled, as anybody can on a cluster without tokens. Requests that hold up to
+64 KiB now have 192 MiB of room that larger ones cannot take (`quotas::a_trade_settles_on_a_kernel_that_other_requests_of_its_principal_have_filled`, which failed first).
+
+Savina's Fibonacci of 25 ran on 1, 16 and 64 kernels. The counts were read: each changes only as its table does, and the kernel's tests compare them with a restored kernel's, after
+reopenings too. A flood of one-way messages is not counted here at all.
+
+## Still open
+
+A request can still fail midway for other requests of its own principal: a small one if some 13,000 small ones have grown to 64 KiB each after they were admitted, and a larger one if 640 MiB are held.
+Within one principal nothing tells such a request from the flood, and to fail neither would leave memory without a bound.

@@ -23,3 +23,10 @@ The calls that wait count against [their request's quota](one-relay-exhausts-mem
 ## Cost
 
 Checkpoints have a new section, and a call names the batch that opened it. A call's timeout does not count the time that it waits for room. Twice as many calls can be open.
+
+## Independent check
+
+A large call that waited for room never got it while new requests made small calls, since those took each bit as it came free. No call now passes those that wait ahead of it
+(`fetches::a_large_call_that_waits_for_room_is_not_overtaken_for_ever_by_new_requests`, which failed first). So a new request's first call is `unsent` whenever any call waits.
+
+The keys were read. A call that waits keeps the key of its lineage, and is checked against the open ones as it is opened.

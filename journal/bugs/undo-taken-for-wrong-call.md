@@ -46,8 +46,4 @@ In `b.add(1).await; b.add(5).send(); undo(X); undo(Y); fail`, X and Y are only b
 leaves -4 in one of them. To send the message and both undos would leave nothing, but would carry out a payment from a crank that has failed. With `undo_with` on the call, both programs fail cleanly.
 An undo by way of a third actor stalls for the same reason: it cannot be told from one that is for something else.
 
-## Still open
-
-A one-way message whose handler waits, and fails only after its undo has run, still leaves that undo's effect behind a `failed`. The message is then a dead letter, whose retry evens the books.
-To have the undo wait for that handler was considered and rejected, since an undo that cancels a long job would then wait for the job.
-`undo::the_undo_of_a_message_that_fails_only_later_leaves_nothing` shows it, and is expected to fail.
+The check left one bug open, [undo-overtakes-slow-message](undo-overtakes-slow-message.md). Its fix has replaced the receiver's refusal and that byte.

@@ -4,53 +4,34 @@
 //! senders and requests. So a flood of failures costs only its own letters. Nor do those go in silence. For each
 //! principal, one letter stays to say how many were dropped, until an operator discards it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::Address;
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::rules::DEAD_LETTER_BYTES_MAX;
 use crate::table::Table;
-use crate::undo::Receiver;
-use crate::usage::{Account, Origin};
 use crate::{Fault, Incident};
 
 /// Room is made for many letters at once, since that takes a look at them all.
 const BYTES_AFTER_DROP: u64 = DEAD_LETTER_BYTES_MAX / 8 * 7;
+/// Senders and requests that have no more than this rank by age alone. Or a flood of smaller letters, each from another
+/// sender, would push out the ones that were there before it.
+const MODEST_BYTES: u64 = DEAD_LETTER_BYTES_MAX / 64;
 
 pub(crate) struct DeadLetters {
     table: Table<u64, Arc<Incident>>,
     /// Of those that may be dropped. It follows from them, so it is not saved.
     bytes: u64,
-    /// The letters' numbers, by request, sender and receiver. It follows from them too.
-    routes: BTreeSet<(Route, u64)>,
-}
-
-type Route = (Account, Receiver, Receiver);
-
-fn route(origin: Origin, from: Address<'_>, to: Address<'_>) -> Route {
-    (origin.account, Receiver::new(to, from), Receiver::new(from, to))
-}
-
-fn entry(letter: &Incident) -> Option<(Route, u64)> {
-    let (from, to) = (letter.sender.as_ref()?, &letter.invocation.as_ref()?.actor);
-    Some((route(letter.origin, from.address(), to.address()), letter.number))
 }
 
 impl DeadLetters {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = Table::<u64, Arc<Incident>>::restore(Section::DeadLetters, saved)?;
-        let letters = || table.range(..).map(|(_, letter)| &**letter);
-        let (bytes, routes) = (letters().map(weight).sum(), letters().filter_map(entry).collect());
-        Ok(Self { table, bytes, routes })
-    }
-
-    pub fn of_route(&self, origin: Origin, from: Address<'_>, to: Address<'_>) -> Option<u64> {
-        let route = route(origin, from, to);
-        self.routes.range((route, 0)..=(route, u64::MAX)).next().map(|(_, number)| *number)
+        let bytes = table.range(..).map(|(_, letter)| weight(letter)).sum();
+        Ok(Self { table, bytes })
     }
 
     pub fn add(&mut self, letter: Incident) {
@@ -63,12 +44,9 @@ impl DeadLetters {
     /// Replaces a letter or, with nothing, closes it.
     pub fn set(&mut self, number: u64, letter: Option<Incident>) {
         self.bytes += letter.as_ref().map_or(0, weight);
-        let new = letter.as_ref().and_then(entry);
         if let Some(old) = self.table.set(&number, letter.map(Arc::new)) {
             self.bytes -= weight(&old);
-            entry(&old).iter().for_each(|old| _ = self.routes.remove(old));
         }
-        self.routes.extend(new);
     }
 
     #[cold]
@@ -107,7 +85,8 @@ impl DeadLetters {
             .map(|letter| {
                 let account = letter.origin.account;
                 let of_sender = add(&mut senders, (account.principal, &letter.sender), letter);
-                (of_sender.max(add(&mut requests, account, letter)), letter)
+                let of_request = add(&mut requests, account, letter);
+                (of_sender.max(of_request).max(MODEST_BYTES), letter)
             })
             .collect();
         letters.sort_by_key(|(depth, _)| *depth);
@@ -137,8 +116,7 @@ impl Part for DeadLetters {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, bytes, routes } = self;
-        listing.unsaved("DeadLetters::routes", || routes);
+        let Self { table, bytes } = self;
         table.list(listing);
         listing.unsaved("DeadLetters::bytes", || bytes);
     }

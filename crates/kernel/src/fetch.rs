@@ -16,7 +16,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::crank::Crank;
 use crate::encoding::{Word, decode_own, encode};
 use crate::message::{Body, Handle, Lane, Letter, Message, Sender, Verdict, Waiter};
-use crate::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX};
+use crate::rules::{FETCH_ENTRY_BYTES, OPEN_FETCH_BYTES_MAX, SMALL_REQUEST_BYTES};
 use crate::state::State;
 use crate::stored::Stored;
 use crate::table::Table;
@@ -24,9 +24,6 @@ use crate::task::{Phase, Task};
 use crate::usage::{Origin, Usage};
 use crate::work::Work;
 use crate::{BatchIndex, DeliveryId, Fault, Source};
-
-/// The calls of requests that hold less than this take their turns in the order in which they came.
-const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 
 /// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
 /// from its task's lineage.
@@ -164,7 +161,10 @@ impl Crank<'_> {
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
         let origin = task.origin;
-        if self.state.fetches.has_room_for(origin, &call) {
+        // A large call would wait for ever if small ones could take each bit of room as it comes free.
+        let first = self.state.fetches.waiting.first();
+        let is_next = first.is_none_or(|first| first.is_ordinary && origin.is_undo);
+        if is_next && self.state.fetches.has_room_for(origin, &call) {
             self.observe(|trace| trace.fetches.push(fetch.clone()));
             self.state.fetches.open(fetch, call, self.work);
             return Ok(());
@@ -182,7 +182,7 @@ impl Crank<'_> {
         let fetches = &mut self.state.fetches;
         fetches.usage.add(origin, call.len() as u64);
         fetches.waiting.insert(Turn { is_ordinary: !origin.is_undo, size, number }, (origin, call));
-        Ok(())
+        fetches.open_waiting(self.id.batch, self.work)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Address, Envelope, Failure, VatId};
+use crank_abi::{Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::apps::ModuleTag;
@@ -60,7 +60,7 @@ pub struct Incident {
     pub failure: Failure,
     /// The undo calls of a stalled task. One that is attached to a call that stalled was not sent.
     pub undos: Vec<Invocation>,
-    /// Those of them that failed and left no effect, each time that they were made.
+    /// Those of them that failed and left no effect each time that they were made, or that were withheld for a dead letter.
     pub failed_undos: Vec<Invocation>,
     /// The actor that sent what failed, unless a client did.
     pub sender: Option<ActorId>,
@@ -154,16 +154,6 @@ impl Incidents {
     pub fn add_dead_letter(&mut self, mut incident: Incident) {
         (incident.undos, incident.undos_written_for) = Default::default();
         self.dead_letters.add(incident);
-    }
-
-    /// The number of a dead letter that one request has caused between two actors.
-    pub fn dead_letter_of(
-        &self,
-        origin: Origin,
-        from: Address<'_>,
-        to: Address<'_>,
-    ) -> Option<u64> {
-        self.dead_letters.of_route(origin, from, to)
     }
 
     /// Drops the arguments of some dead letters, which can then no longer be retried.

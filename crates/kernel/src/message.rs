@@ -87,8 +87,6 @@ pub(crate) struct Start<'a> {
     pub lineage: Lineage,
     /// It was forwarded by a handler that left effects, so it can no longer fail cleanly.
     pub after_effects: bool,
-    /// It is an undo, perhaps of a one-way message, which has not said whether it had an effect.
-    pub may_undo_send: bool,
     /// The module whose method its sender had in mind.
     pub written_for: ModuleTag,
     pub origin: Origin,
@@ -98,16 +96,7 @@ impl<'a> Start<'a> {
     /// A message for the active module, which comes after no effects and from no request.
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
         let (lineage, written_for, origin) = Default::default();
-        Self {
-            caller,
-            envelope,
-            manner,
-            after_effects: false,
-            may_undo_send: false,
-            lineage,
-            written_for,
-            origin,
-        }
+        Self { caller, envelope, manner, after_effects: false, lineage, written_for, origin }
     }
 }
 
@@ -135,6 +124,14 @@ pub(crate) enum Waiter {
     Task(TaskId, CallId),
     /// An incident, by its number, and which of its repairs.
     Repair(u64, u32),
+    /// A task that has an undo for a one-way message. Only its kernel hears how that has ended.
+    Receipt(TaskId, CallId),
+}
+
+impl Handle {
+    pub fn is_for_receipt(self) -> bool {
+        matches!(self.waiter, Waiter::Receipt(..))
+    }
 }
 
 /// How a method ended.

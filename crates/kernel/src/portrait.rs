@@ -9,7 +9,7 @@ use crate::encoding::decode_own;
 use crate::obey::{Objection, require};
 use crate::shape::unmark;
 use crate::state::State;
-use crate::task::{Due, Phase, Task, Wait, open_start};
+use crate::task::{Due, Phase, Task, open_start};
 use crate::{ActorId, Code, Fault, Hash, Invocation, NAME_BYTES_MAX, Problem, Time, Vat};
 
 /// No further map is shown once the rows so far have this many bytes.
@@ -135,7 +135,7 @@ fn waiting(task: &Task) -> Result<WaitingTask, Fault> {
     Ok(WaitingTask {
         invocation: brief(open_start(&task.start)?.envelope),
         module: if let Phase::Waiting { module, .. } = task.phase { Some(module) } else { None },
-        calls: task.calls.iter().filter(|call| call.wait != Wait::Sleep).count() as u64,
+        calls: task.calls.iter().filter(|call| call.wait.is_for_call()).count() as u64,
         wakes: task.calls.iter().filter_map(|call| Some(call.alarm?.0)).min(),
         undos: task.undos.list().len() as u64,
     })

@@ -64,8 +64,12 @@ impl State {
         missing.extend(self.incidents.open_repairs());
         let mut handles = self.fetches.handles()?;
         for (&id, task) in self.tasks.sorted() {
-            let calls = task.calls.iter().filter(|call| call.wait != Wait::Sleep);
-            missing.extend(calls.map(|call| (Waiter::Task(id, call.id), task.start.lane.to)));
+            let waiters = task.calls.iter().filter_map(|call| match call.wait {
+                Wait::Sleep => None,
+                Wait::Reply | Wait::LateReply => Some(Waiter::Task(id, call.id)),
+                Wait::Receipt => Some(Waiter::Receipt(id, call.id)),
+            });
+            missing.extend(waiters.map(|waiter| (waiter, task.start.lane.to)));
             handles.extend(task.handle);
         }
         for message in self.mail.waiting() {

@@ -97,6 +97,9 @@ pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
 pub(crate) const ADMITTED_BYTES_MAX: u64 = 512 << 20;
 pub(crate) const HELD_BYTES_MAX: u64 = 640 << 20;
 pub(crate) const UNDOING_BYTES_MAX: u64 = 768 << 20;
+/// A request that holds no more than this is small, and small ones together have so much more room.
+pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
+pub(crate) const KEPT_FOR_SMALL_BYTES: u64 = 192 << 20;
 /// How much of that one request may have. The upper end is divided among a cluster's kernels.
 pub(crate) const REQUEST_BYTES: RangeInclusive<u64> = 16 << 20..=256 << 20;
 /// What a task weighs besides its bytes, and what a timer, an open call or an undo does.

@@ -9,14 +9,18 @@
 //! - An undo to another actor covers one message to that actor: a call that has just returned, or else a
 //!   one-way message or a call of its own crank. To such a call it is then attached.
 //! - An undo to the task's own actor covers all of its crank's own changes. If the crank has none, it
-//!   covers one call: one that has just returned, or else one that the crank makes.
+//!   covers one call: one that has just returned, or else one that the crank makes, to which it is then attached.
+//!
+//! A one-way message that an undo may be for gets a *receipt*: a reply that only the kernel hears. So the undo neither
+//! overtakes that message, nor is sent if it has failed.
 //!
 //! The escrow library ends a crank in the middle of a change if the actor is split, and not if it is whole. Two
 //! asks make a failure come out the same either way. An *interlude* keeps an undo waiting for the crank that
 //! makes the change. A *revert* takes back the home's part of a change whose crank at the branch is rolled back.
 //! If an interlude has changes of its own and also an undo that may be for the change to come, a failure stalls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crank_abi::{Address, CallId, Envelope, home_id};
 use serde::{Deserialize, Serialize};
@@ -59,8 +63,8 @@ pub(crate) struct Undo {
     pub written_for: ModuleTag,
     pub to: Receiver,
     pub condition: Condition,
-    /// Its crank has sent a one-way message to its receiver.
-    pub may_be_for_send: bool,
+    /// The ids of the receipts of the one-way messages that it may be for.
+    pub sends: Range<u32>,
 }
 
 /// What must yet happen before an undo would be sent.
@@ -72,6 +76,8 @@ pub(crate) enum Condition {
     EffectOf(CallId),
     /// The crank after an interlude must be committed.
     NextCommit,
+    /// An operator must retry it, since a message that it may be for is a dead letter.
+    Retry,
 }
 
 impl Undo {
@@ -121,8 +127,8 @@ impl Undos {
     }
 
     /// Takes the undos of a crank that is being committed, and marks which of its calls they cover.
-    /// `has_changes` says whether it wrote, set a timer or emitted.
-    pub fn commit(&mut self, crank: &mut Effects, mut has_changes: bool) {
+    /// `has_changes` says whether it wrote, set a timer or emitted. Returns the place of the first.
+    pub fn commit(&mut self, crank: &mut Effects, mut has_changes: bool) -> usize {
         has_changes |= crank.revert.is_some() && self.cover_resuming_call(crank);
         let waiting = self.list.extract_if(.., |undo| undo.condition == Condition::NextCommit);
         let waiting: Vec<_> =
@@ -133,21 +139,96 @@ impl Undos {
 
         has_changes |= !crank.sent_one_way.is_empty();
         self.is_in_doubt = crank.is_interlude && (self.is_in_doubt || has_changes && is_any_ahead);
-        let own = crank.undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own));
-        let mut own = own.peekable();
-        self.is_beyond_undo |= has_changes && own.peek().is_none();
-        for undo in own {
+        let own = crank.undos.iter().filter(|undo| undo.is_plain_to(Receiver::Own)).count();
+        self.is_beyond_undo |= has_changes && own == 0;
+        for undo in crank.undos.iter_mut().filter(|undo| undo.is_plain_to(Receiver::Own)) {
             if crank.is_interlude && (self.is_in_doubt || !has_changes) {
                 undo.condition = Condition::NextCommit;
-            } else if !has_changes && !self.cover_returned(|_| true) {
-                cover_call(&mut crank.calls, |_| true);
+            } else if !has_changes
+                && !self.cover_returned(|_| true)
+                && let Some(call) = cover_call(&mut crank.calls, |_| true)
+            {
+                match own == 1 && crank.calls.iter().all(|call| call.covered) {
+                    true => undo.condition = Condition::EffectOf(call),
+                    false => self.must_have_effects.push(call),
+                }
             }
         }
+        let first = self.list.len();
         self.list.append(&mut crank.undos);
         if !crank.calls.is_empty() {
             self.is_beyond_undo |= !self.just_returned.is_empty();
             self.just_returned.clear();
         }
+        first
+    }
+
+    /// Notes which one-way messages of a crank each of its undos may be for. Those undos begin at `first`. Returns the
+    /// messages' places, in the order of their receipts' ids. If there is no room for those, nothing can be known.
+    pub fn watch_sends(
+        &mut self,
+        crank: &Effects,
+        first: usize,
+        id: u32,
+        room: usize,
+    ) -> Vec<usize> {
+        let undos = self.list[first..].iter_mut();
+        let undos: Vec<_> =
+            undos.filter(|undo| !matches!(undo.condition, Condition::EffectOf(_))).collect();
+        if undos.is_empty() {
+            return Vec::new();
+        }
+        let receivers: BTreeSet<_> = undos.iter().map(|undo| undo.to).collect();
+        // An undo to the task's own actor is for what the others have left. Those messages come first.
+        let mut left = BTreeSet::new();
+        if receivers.contains(&Receiver::Own) {
+            left.extend(crank.sent_one_way.iter().copied());
+        }
+        let rank = |to| (!left.contains(&to), to);
+        let sends =
+            crank.fallible.iter().filter(|(to, _)| receivers.contains(to) || left.contains(to));
+        let mut sends: Vec<_> = sends.map(|&(to, place)| (rank(to), place)).collect();
+        if sends.len() > room {
+            self.is_beyond_undo = true;
+            return Vec::new();
+        }
+        sends.sort_unstable();
+        let id_of = |is_before: &dyn Fn((bool, Receiver)) -> bool| {
+            id + sends.partition_point(|(rank, _)| is_before(*rank)) as u32
+        };
+        for undo in undos {
+            let new = match undo.to {
+                Receiver::Own => id..id_of(&|(is_paired, _)| !is_paired),
+                to => id_of(&|it| it < rank(to))..id_of(&|it| it <= rank(to)),
+            };
+            // One that has waited through an interlude may be for earlier messages too.
+            undo.sends = if undo.sends.is_empty() { new } else { undo.sends.start..new.end };
+        }
+        sends.into_iter().map(|(_, place)| place).collect()
+    }
+
+    /// Takes note of how a one-way message has ended.
+    pub fn end_send(&mut self, receipt: CallId, verdict: &Verdict<'_>) {
+        let is_for_it = |undo: &Undo| undo.sends.contains(&receipt.0);
+        let undos: Vec<_> = self.list.iter_mut().filter(|undo| is_for_it(undo)).collect();
+        match (verdict, &undos[..]) {
+            (Verdict::Returned { effects: true, .. }, _) => return,
+            (Verdict::Returned { .. }, [only])
+                if only.to != Receiver::Own && only.sends.len() == 1 && !self.is_beyond_undo =>
+            {
+                return self.list.retain(|undo| !is_for_it(undo));
+            }
+            (Verdict::Returned { .. }, _) => return self.add_uncovered(),
+            _ => {}
+        }
+        for undo in undos {
+            undo.condition = match (verdict, undo.condition) {
+                (Verdict::Failed(_), Condition::None | Condition::Retry) => Condition::Retry,
+                // As for a call that has stalled, this is never met.
+                _ => Condition::EffectOf(receipt),
+            };
+        }
+        self.is_beyond_undo = true;
     }
 
     /// Has each undo to another actor cover one message to that actor.
@@ -158,9 +239,8 @@ impl Undos {
         }
         // For each receiver, how many undos and how many messages there are to pair.
         let mut counts = BTreeMap::<Receiver, (usize, usize)>::new();
-        for undo in crank.undos.iter_mut().filter(|undo| is_loose(undo)) {
+        for undo in crank.undos.iter().filter(|undo| is_loose(undo)) {
             counts.entry(undo.to).or_default().0 += 1;
-            undo.may_be_for_send = crank.sent_one_way.contains(&undo.to);
         }
         for call in crank.calls.iter().filter(|call| !call.covered) {
             counts.entry(call.to).or_default().1 += 1;

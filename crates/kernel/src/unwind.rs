@@ -1,6 +1,6 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
-//! The task first waits for its open calls, timed-out ones too, since their replies say which
+//! The task first waits for its open calls, timed-out ones too, and for its receipts, since their replies say which
 //! [undo calls](crate::undo) are needed. Those then go out, last registered first.
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use crank_abi::{CallId, Caller, Failure, FailureKind};
+use crank_abi::{CallId, Caller, Failure};
 
 use crate::chain::Link;
 use crate::crank::Crank;
@@ -26,7 +26,8 @@ impl Crank<'_> {
         for call in mem::take(&mut task.calls) {
             self.cancel_alarm(call.alarm);
             if call.wait != Wait::Sleep {
-                task.calls.push(OpenCall { wait: Wait::LateReply, alarm: None, ..call });
+                let wait = if call.wait.is_for_call() { Wait::LateReply } else { call.wait };
+                task.calls.push(OpenCall { wait, alarm: None, ..call });
             }
         }
         task.early.clear();
@@ -61,7 +62,14 @@ impl Crank<'_> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
-            task.phase = Phase::Undoing(failure.clone(), Vec::new());
+            let (mut failure, undos) = (failure.clone(), (0..).zip(task.undos.list()));
+            let withheld = undos.filter(|(_, undo)| undo.condition == Condition::Retry);
+            let withheld: Vec<_> = withheld.map(|(place, _)| place).collect();
+            if !withheld.is_empty() {
+                failure.message += "; an undo was withheld, since it may be for a message that is a \
+                                    dead letter: retry that and then this, or discard both";
+            }
+            task.phase = Phase::Undoing(failure, withheld);
             self.send_undos(task)?;
         }
         match &task.phase {
@@ -84,7 +92,6 @@ impl Crank<'_> {
             task.calls.push(OpenCall::plain(id, Wait::LateReply));
             let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, id) };
             let start = Start::new(Caller::Actor(actor), undo.envelope()?, Manner::Call(handle));
-            let start = Start { may_undo_send: undo.may_be_for_send, ..start };
             let (written_for, origin) = (undo.written_for, task.origin.undoing());
             let lineage = task.lineage.undo(place);
             let message = self.address(Start { lineage, written_for, origin, ..start });
@@ -94,17 +101,6 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Why the undo of a one-way message must not run, if that message may be a dead letter here.
-    pub fn objection_to_undo(&self, undo: &Start<'_>) -> Option<Failure> {
-        let (Caller::Actor(sender), true) = (undo.caller, undo.may_undo_send) else { return None };
-        let letter = self.state.incidents.dead_letter_of(undo.origin, sender, undo.envelope.to)?;
-        let message = format!(
-            "it may be the undo of dead letter {}:{letter}; retry that and then this, or discard both",
-            self.state.id
-        );
-        Some(Failure::new(FailureKind::Error, message))
-    }
-
     /// Ends a task that has failed.
     pub fn report(&mut self, task: &Task, failure: Failure) -> Result<(), Fault> {
         if !task.undos.cover_all() || !self.state.holds_of(task)?.is_empty() {
@@ -112,7 +108,7 @@ impl Crank<'_> {
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
         }
-        if task.handle.is_none() {
+        if task.handle.is_none_or(Handle::is_for_receipt) {
             let incident = self.incident(Some(task), failure.clone())?;
             self.state.incidents.add_dead_letter(incident);
         }

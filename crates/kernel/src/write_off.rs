@@ -11,7 +11,7 @@ use crate::crank::Crank;
 use crate::id::TaskId;
 use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
-use crate::task::{OpenCall, Wait};
+use crate::task::{OpenCall, Phase, Wait};
 use crate::work::Work;
 use crate::{Code, DeliveryId, Fault, KeyDigest, Notice, Problem};
 
@@ -20,9 +20,13 @@ impl State {
     /// and timer but those that sleep until after now. Runs no guest code. Returns how many there were.
     pub fn write_off(&mut self, work: &mut Work) -> Result<u64, Fault> {
         let now = self.head.time;
-        let is_asleep =
-            |call: &OpenCall| call.wait == Wait::Sleep && call.alarm.is_some_and(|due| due.0 > now);
-        let awake = self.tasks.sorted().filter(|(_, task)| !task.calls.iter().all(is_asleep));
+        let is_asleep = |call: &OpenCall| match call.wait {
+            Wait::Sleep => call.alarm.is_some_and(|due| due.0 > now),
+            wait => wait == Wait::Receipt,
+        };
+        let awake = self.tasks.sorted().filter(|(_, task)| {
+            !matches!(task.phase, Phase::Waiting { .. }) || !task.calls.iter().all(is_asleep)
+        });
         let awake: Vec<_> = awake.map(|(id, _)| *id).collect();
         let mut messages = self.mail.drain();
         while let Some(&due) = self.alarms.first().filter(|due| due.0 <= now) {
@@ -52,9 +56,11 @@ impl State {
     /// on one would finish half of something, and tell nobody. One-way messages stand.
     pub fn mark_orphans(&mut self, messages: &[Message]) -> Result<(), Fault> {
         for message in messages {
-            if let Body::Start(Start { manner: Manner::Call(_), .. })
-            | Body::Reply(_, Verdict::Returned { effects: true, .. }) = message.open()?.body
-            {
+            let is_orphan = match message.open()?.body {
+                Body::Start(Start { manner: Manner::Call(handle), .. }) => !handle.is_for_receipt(),
+                body => matches!(body, Body::Reply(_, Verdict::Returned { effects: true, .. })),
+            };
+            if is_orphan {
                 *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
             }
         }
@@ -138,7 +144,7 @@ impl Crank<'_> {
             Manner::Timer(_) => return Ok(false),
         };
         let mut task = self.new_task(message, &start, handle);
-        if handle.is_some() {
+        if handle.is_some_and(|handle| !handle.is_for_receipt()) {
             task.undos.add_uncovered();
         }
         // Its hold is still open, and must be listed again.

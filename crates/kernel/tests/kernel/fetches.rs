@@ -140,3 +140,19 @@ fn a_request_under_way_waits_for_room_and_its_undo_has_room_of_its_own() {
     cluster.assert_no_incidents();
     cluster.assert_replays(20);
 }
+
+#[test]
+fn a_large_call_that_waits_for_room_is_not_overtaken_for_ever_by_new_requests() {
+    let (mut cluster, [a, ..]) = stage(Weather::Calm, 1);
+    let large = Step::Post(format!("http://shop/{}", "x".repeat(50_000)), vec![]);
+    cluster.begin(&a, &[Step::Sleep(DAY_MS), large]);
+    (0..1100).for_each(|_| _ = cluster.begin(&a, &[post()]));
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    for slow in &open(&cluster)[..10] {
+        answer(&mut cluster, slow, "");
+        cluster.begin(&a, &[post()]);
+        cluster.drain();
+    }
+    assert!(open(&cluster).iter().any(|fetch| fetch.request.len() > 50_000));
+}

@@ -131,9 +131,38 @@ fn a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them()
 }
 
 #[test]
+fn smaller_letters_from_many_senders_and_requests_push_no_earlier_one_out() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    cluster.tell("payer", &[LargeLetter(20_000), LargeLetter(20_000)]);
+    (0..1400).for_each(|it| _ = cluster.begin(&format!("s{it}"), &[LargeLetter(15_000)]));
+    cluster.drain();
+    let letters = dead_letters(&cluster);
+    assert!(letters.iter().any(|letter| letter.dropped > 0));
+    let is_payers = |it: &&Incident| it.dropped == 0 && it.sender.as_ref().unwrap().id == "payer";
+    assert_eq!(letters.iter().filter(is_payers).count(), 2);
+}
+
+#[test]
 fn a_page_of_incidents_is_bounded_in_bytes() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
     (0..8).for_each(|_| _ = cluster.perform(&a, &[Add(1), Sleep(1), Refuse, padding(MB)]).stall());
     let pages = pages(&cluster, |after| Query::Stalled { after });
     assert_eq!(pages.iter().map(Vec::len).collect::<Vec<_>>(), [3, 3, 2]);
+}
+
+/// A cluster without tokens has one principal, so only their size tells the trade from the hogs.
+#[test]
+fn a_trade_settles_on_a_kernel_that_other_requests_of_its_principal_have_filled() {
+    let mut cluster = Cluster::new(3, &["probe", "tidewater"], Calm, 0);
+    // A long log has a kernel compared with a restored one less often.
+    (0..90_000).for_each(|_| cluster.step());
+    let [buyer, seller] = [1, 2].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    let hog = cluster.id_on(1, "puppet", "hog");
+    let grow = [Sleep(DAY_MS), Hoard(MB / 2), Sleep(DAY_MS)];
+    let hogs: Vec<_> = (0..1400).map(|_| cluster.begin(&hog, &grow)).collect();
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    assert!(hogs.iter().any(|hog| !cluster.fate(*hog).is_open()), "the kernel is not full");
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
 }

@@ -1,7 +1,7 @@
 //! Failure is never half: it leaves nothing, or is undone before it is reported, or is a stall.
 
 use crank_abi::FailureKind;
-use crank_kernel::{KernelId, Remedy};
+use crank_kernel::{Finished, KernelId, Outcome, Remedy};
 use probe_actors::Script;
 use probe_actors::Step::{self, *};
 
@@ -296,19 +296,78 @@ fn the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator() {
     }
     assert_eq!((cluster.count(&b), cluster.incidents(1)), (0, vec![]));
 
-    // A call's undo does not wait for some other message.
+    // A call's undo does not wait for some other message. The task's own may be for that message, so it does.
     let notice = Send(b.clone(), vec![Refuse]);
     let script = [notice, Undo(a.clone(), vec![]), add(&b), release(&b), Sleep(1), Refuse];
-    cluster.perform(&a, &script).failure();
+    cluster.perform(&a, &script).stall();
+    assert_eq!(cluster.count(&b), 0);
+    let withheld = cluster.incidents(0).pop().unwrap().failed_undos;
+    assert_eq!(withheld.iter().map(|undo| &undo.actor.id).collect::<Vec<_>>(), [&a]);
 }
 
-/// This is the known issue `undo-overtakes-slow-message`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "an effect is left")]
 fn the_undo_of_a_message_that_fails_only_later_leaves_nothing() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     let payment = Send(b.clone(), vec![Sleep(1000), Add(5), Refuse]);
     cluster.perform(&a, &[payment, Undo(b.clone(), vec![Add(-5)]), Sleep(1), Refuse]);
     cluster.pass_time(1000);
     assert_eq!(cluster.count(&b), 0, "an effect is left");
+}
+
+#[test]
+fn an_undo_never_overtakes_a_one_way_message() {
+    for seed in 0..10 {
+        let (mut cluster, [a, b, c]) = stage(Stormy, seed);
+        let slow = vec![Sleep(300), Add(1), Emit("held".into())];
+        let released = vec![Add(-1), Emit("released".into())];
+        let by_way_of_a = Undo(a.clone(), vec![Call(b.clone(), released.clone())]);
+        for start in [
+            [Send(b.clone(), slow.clone()), Undo(b.clone(), released)],
+            [Send(b.clone(), slow.clone()), by_way_of_a.clone()],
+            [Send(c.clone(), vec![Forward(b.clone(), slow)]), by_way_of_a],
+        ] {
+            cluster.perform(&a, &[&start[..], &[Sleep(1), Refuse]].concat()).failure();
+            assert_eq!(cluster.count(&b), 0);
+        }
+        assert_eq!(cluster.topics(), ["held", "released"].repeat(3));
+    }
+}
+
+#[test]
+fn failed_leaves_nothing_whatever_comes_of_a_message_that_has_an_undo() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let by_way_of_a = Undo(a.clone(), vec![Call(b.clone(), vec![Add(-1)])]);
+    let mut wrong = Vec::new();
+    for handler in [
+        vec![Refuse],
+        vec![Count],
+        vec![Sleep(50), Refuse],
+        vec![Forward(c.clone(), vec![Refuse])],
+        vec![Add(3), Sleep(1), Refuse],
+    ] {
+        let (send, call) = (Send(b.clone(), handler.clone()), Join(vec![(b.clone(), handler)]));
+        for start in [
+            vec![send.clone(), release(&b)],
+            vec![send.clone(), by_way_of_a.clone()],
+            vec![send.clone(), send, release(&b), release(&b)],
+            vec![by_way_of_a.clone(), call],
+        ] {
+            let before = cluster.count(&b);
+            let fate = cluster.perform(&a, &[&start[..], &[Sleep(1), Refuse]].concat());
+            cluster.pass_time(100);
+            let has_stalled =
+                matches!(fate, Fate::Finished(Finished { outcome: Outcome::Stalled(_), .. }));
+            wrong.extend((!has_stalled && cluster.count(&b) != before).then_some(start));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+#[test]
+fn a_message_that_has_an_undo_holds_up_no_success_and_makes_one_dead_letter() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let job = Send(b.clone(), vec![Sleep(1_000_000), Refuse]);
+    cluster.tell(&a, &[job, release(&b), Sleep(1)]);
+    cluster.pass_time(1_000_000);
+    assert_eq!([0, 1].map(|kernel| cluster.incidents(kernel).len()), [0, 1]);
 }
