@@ -19,7 +19,7 @@ A read error may pass, so such a file is not deleted where a rotten one would be
 
 ## Test
 
-`a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs` and `a_stored_segment_that_cannot_be_read_is_set_aside_and_not_deleted`.
+`a_segment_on_a_bad_sector_is_fetched_again_while_the_node_runs` and `a_stored_segment_that_cannot_be_read_is_set_aside_and_not_deleted`. With the fix taken out, both failed. The reproduction no longer shows the bug.
 
 ## Cost
 

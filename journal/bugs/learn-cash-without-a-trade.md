@@ -26,3 +26,7 @@ How long a refusal takes is not hidden. A split firm may recall its branches' ri
 
 A trade that a firm asks for with its own token can take two more batches, since the nearer firm no longer always goes first. The effect on speed was not measured.
 In the argument of `Firm::exchange`, `first_asks` takes the place of `second_asks`, and `Firm::check` is for contracts only.
+
+## Independent check
+
+By reading only. The asker goes first whichever side it is on, and every deliberate refusal of the other firm has the same words. Timing was not tried.

@@ -16,7 +16,7 @@ The first purge after a start is repeated until such logs have moved. So is one 
 
 ## Test
 
-`a_node_that_restarts_often_frees_its_files`. The timer for a disk that is short has no test.
+`a_node_that_restarts_often_frees_its_files`. With the fix taken out, that failed. The timer for a disk that is short has no test. The reproduction no longer shows the bug.
 
 ## Cost
 

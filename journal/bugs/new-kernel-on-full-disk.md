@@ -16,7 +16,7 @@ A store whose folder there is no room to make reads as empty, and says that the 
 
 ## Test
 
-The end of `a_full_disk_loses_nothing_and_recovers`, on a file system with no inode left.
+The end of `a_full_disk_loses_nothing_and_recovers`, on a file system with no inode left. With the fix taken out, that failed. The reproduction no longer shows the bug.
 
 ## Cost
 

@@ -40,7 +40,8 @@ The peer protocol has a new greeting, `Inquiry`, and `Hello` has a `secret`. The
 
 ## Independent check
 
-The reproduction speaks the old peer protocol, so it no longer gets as far as its attack. A copy with the new greeting, and no other change, finds that the node stays out.
+The reproduction speaks the old peer protocol, so it no longer gets as far as its attack. A copy with only the new greeting found that the node stays out, but it did so with the
+checks taken out too. So the copy's thief now also claims a later map, and answers when it is asked for it. That copy shows the bug at the first start with the checks taken out, and not in sixteen with them.
 
 The forced tests are strict (run): with the check before hearing a peer, the check before believing one, or the check on news from a round of questions taken out, one at a time, at least one of them failed.
 Nothing tested that an answer counts only from the node that was asked. `an_answer_counts_only_from_the_node_that_was_asked` does now, and failed without that rule.

@@ -29,3 +29,7 @@ five seconds, and then another node must speak for that peer again.
 
 Only in secure clusters, and not for peers that have the authority's key: a node asks around before it takes news, at most once in five seconds for each peer. That delays the news by 1.2
 seconds if a replica of the control kernel is silent. Every message reads one more atomic flag.
+
+## Independent check
+
+A rumour is neither saved nor passed on (read). One way round that was reproduced and closed: [a replaced disk took such news from any caller](removed-node-revives-replaced-disk.md).

@@ -16,7 +16,7 @@ A reply of the control kernel is held back until its sender is believed, and dro
 
 ## Test
 
-`a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed`.
+`a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed`. With the fix taken out, that failed.
 
 ## Cost
 

@@ -16,7 +16,7 @@ It asks around about the caller, by the map on its disk, as a running node does 
 
 ## Test
 
-`a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_removed_node`.
+`a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_removed_node`. With the fix taken out, that failed.
 
 ## Cost
 

@@ -25,3 +25,7 @@ the remedy is to give a member the key, and the documents now say that. It was t
 ## Cost
 
 A removal in a secure cluster waits up to 1.2 seconds for the seeds. A node's answer to a survey has one more field.
+
+## Independent check
+
+By reading only. Two removals at once cannot take both of the last two holders of the key, since each is decided on the latest map, and a removal is one change of it.

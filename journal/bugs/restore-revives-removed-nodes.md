@@ -21,3 +21,7 @@ A certificate also names the id of its cluster, which is new after a restore. Bo
 ## Cost
 
 A node's certificate has one more name, `cluster-ID.crank.invalid`. One that lacks it is replaced when its node starts, which takes a seed.
+
+## Independent check
+
+By reading only, and only the questions about the map: an answer counts only if its certificate names this cluster.

@@ -17,7 +17,7 @@ written, so a flip in memory cannot reach the disk this way. Stopping the node w
 
 ## Test
 
-`a_rotten_entry_is_written_anew_from_memory_but_only_as_it_was`.
+`a_rotten_entry_is_written_anew_from_memory_but_only_as_it_was`. With the fix taken out, that failed. The reproduction no longer shows the bug.
 
 ## Cost
 

@@ -16,7 +16,7 @@ An order names the last revocation that its door heeded, and a node that knows o
 
 ## Test
 
-`an_order_from_a_door_that_has_missed_a_revocation_is_not_carried_out`.
+`an_order_from_a_door_that_has_missed_a_revocation_is_not_carried_out`. With the fix taken out, that failed.
 
 ## Cost
 

@@ -23,3 +23,7 @@ authority's key, or from a node that has called with the current secret. Any cal
 ## Cost
 
 If every seed with the key is wiped or down, one member must have the current join secret. The seed's log says so.
+
+## Independent check
+
+By reading only. No way was found for a caller with only a certificate to be believed. It can still keep a wiped seed from founding a cluster, which costs time alone.
