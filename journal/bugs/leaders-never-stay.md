@@ -26,7 +26,8 @@ A leader that does give way for being hemmed in then declines the lead for as lo
 Without the fix they saw 8 and 9 handovers in 15 seconds, for 0 and 1.
 
 The fault itself is unchanged. It was run with and without the fix, side by side on four busy cores. Without, it failed as before, after 25 cuts.
-With it, it passed three times in a row, in 9 cuts. Nobody else has tried to break this fix.
+With it, it passed three times in a row, in 9 cuts. On `secure`, where the quick run has it, it passed four times in a row, in 7 cuts.
+Nobody else has tried to break this fix.
 
 ## Cost
 

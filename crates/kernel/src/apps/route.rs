@@ -19,7 +19,7 @@ use crank_abi::{Address, Manifest, Method};
 use serde::{Deserialize, Serialize};
 
 use super::fit::stands_in;
-use super::{Apps, Kept, Program};
+use super::{Apps, Career, Kept, Program};
 use crate::Hash;
 
 /// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
@@ -59,6 +59,20 @@ impl Apps {
         self.kept.iter().any(|kept| ModuleTag::of(kept.program.hash) == tag)
             || tag == ModuleTag::default()
             || self.heirs.contains(&tag)
+    }
+
+    /// A message that names a module shows that it was released. If this kernel has missed that and has taken a later
+    /// release, it counts the module as the app's earliest. So the state that it writes can still be converted.
+    pub fn infer_release(&mut self, tag: ModuleTag) {
+        let is_named =
+            |kept: &&Kept| kept.career.release == 0 && ModuleTag::of(kept.program.hash) == tag;
+        if let Some(kept) = self.kept.iter().find(is_named)
+            && !self.heirs.contains(&tag)
+            && self.of_app(kept.app()).any(|it| it.career.release > 1)
+        {
+            self.careers.insert(kept.program.hash, Career { release: 1, ..kept.career });
+            self.derive();
+        }
     }
 
     /// The module that must run a message, if that is not the latest to have its method.

@@ -215,3 +215,23 @@ fn an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written() {
     let summary: [i64; 4] = cluster.view(&payer, "summary", &());
     assert_eq!(summary, [5, 6, 1, 1], "the count of deposits is lost");
 }
+
+/// The payee's kernel misses a release that is rolled back, and then gets its module by an install alone.
+#[test]
+fn state_stays_readable_after_a_message_has_run_on_a_module_whose_release_was_missed() {
+    let Stage { mut cluster, payer, payee } = Stage::new(b"1");
+    let [old, new] = [b'1', b'2'].map(|version| build(version, 0));
+    cluster.direct(0, Command::Install { module: new.clone().into() });
+    cluster.direct(0, Command::Activate { module: Hash::of(&new) });
+    let payment = cluster.start(&payer, "pay", &&payee["purse/".len()..]);
+    cluster.drain();
+    cluster.direct(0, Command::Activate { module: Hash::of(&old) });
+    cluster.drain();
+
+    cluster.direct(1, Command::Install { module: new.into() });
+    cluster.pull(&payee, Command::Resume);
+    cluster.wait(payment).bytes();
+    assert_eq!(cluster.call(&payee, "add", &1).result::<Vec<String>>().concat(), "1");
+    assert_eq!(cluster.view::<[i64; 4]>(&payee, "summary", &())[0], 3);
+    cluster.assert_replays(1);
+}
