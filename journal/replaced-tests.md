@@ -395,3 +395,11 @@ Checked by reading, by someone who did not write the change.
 The record in `audit/tests/explain` now gives its manifests their true summaries, and no assertion changed. Both were checked by someone who did not write them.
 
 `damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail` keeps its case of one node as it was, and has gained one of three.
+
+## Results from another kernel
+
+This has not been checked independently.
+
+| Change | Why |
+|---|---|
+| `with_room_for_ten_results` in `kernel/keys` lowers the quota on all three kernels, and not only on the first. The test of forwarded results is no longer expected to fail | The kernel that answers applies its own quota. The limits that the tests demand are the same |

@@ -32,8 +32,9 @@ By default one principal gets about 190 KB a second of large results from calls 
 
 ## Still open
 
-`forwarded-results-pass-quota`: a request that is forwarded to another kernel ends there, where its principal's account is not known. Its effects then stand, so its result must be kept.
-Many such requests that are admitted together go beyond the quota by a result each. `requests_that_are_answered_from_another_kernel_keep_only_so_many_results` shows it. To set room aside for
-each would allow a principal only 256 forwarded requests at a time.
-
 Outcomes of up to 256 bytes are bounded by the principal's rate alone.
+
+## Independent check
+
+The reproduction says gone. The limit at twice the quota failed the middle of innocent requests ([result-flood-stalls-others](result-flood-stalls-others.md)), and did not
+reach other kernels ([forwarded-results-pass-quota](forwarded-results-pass-quota.md)). In an open cluster, one client that reaches the quota has everybody's new calls to that kernel refused until keys expire.

@@ -43,4 +43,4 @@ One sibling was found and fixed: [lines that wait in a stream which the node doe
 
 By reading: TLS and HTTP/2 share the connection's mark, pauses of 250 ms or more add up, and a pause between reading a call and forwarding it is counted.
 Shorter pauses are not counted, but the node reads its sockets between them. On a busy machine a command is refused falsely only once its own
-connection has seen a second of such gaps, and it passes on a new one. A request that is pipelined over HTTP/1.1 is still dated from when its turn comes.
+connection has seen a second of such gaps, and it passes on a new one. A request that was pipelined over HTTP/1.1 was still dated from when its turn came: see [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md).

@@ -30,3 +30,10 @@ A principal that sends large calls all the time needs a higher rate. One more re
 ## Still open
 
 Refused calls of up to 512 bytes are free if the refusal is not the caller's fault, as at a paused vat. They add no more than valid calls at the same rate would.
+
+## Independent check
+
+The fix was read, and the reproduction says gone.
+
+`tidewater load` with 30,000 firms, 2,000 symbols and skewed reads ran at 5,000 requests a second on a secure cluster, with a client's token whose rate was 200,000.
+This limit refused nothing. The peak was not tried.

@@ -25,3 +25,7 @@ To queue such a repeat in its lane would have paid for it more simply. But a rep
 ## Cost
 
 Results: the hash and the fuel of a batch that repeats a large result.
+
+## Independent check
+
+The fix was read, and the reproduction says gone.

@@ -22,3 +22,7 @@ That test. Without the fix the trade settled twice.
 ## Cost
 
 Two readings of the clock for each chunk. A connection is closed, once its lines are answered, when such stretches add up to a quarter of the key window.
+
+## Independent check
+
+Requests that wait behind others on an HTTP/1.1 connection had the same fault: [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md).

@@ -32,3 +32,7 @@ A rest for all of a node's kernels was considered. It would stretch the pass ove
 One reader's views of over 10 ms get half of a kernel's time at most. One more thread. Peer protocol: `Forward` has `wait`.
 
 A view is not interrupted, so a batch can wait for one view's fuel, about 100 ms, and longer where more kernels run such views than there are threads.
+
+## Independent check
+
+The fix was read, and the reproduction says gone.

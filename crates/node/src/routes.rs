@@ -86,10 +86,11 @@ impl Routes {
         (now - heard < self.timing.election / 2).then_some(leader)
     }
 
-    /// Whether the search for a leader has taken longer than an election should.
+    /// Whether the search for a leader has taken longer than an election should. With the half of a timeout for
+    /// which a leader counts as live, and one tick, this must stay within the two seconds in which refusals begin.
     pub fn is_hopeless(&self, kernel: KernelId, now: Instant) -> bool {
         let since = self.routes[kernel.0 as usize].unanswered_since;
-        since.is_some_and(|since| now - since > self.timing.election * 2)
+        since.is_some_and(|since| now - since > self.timing.election * 7 / 4)
     }
 
     /// Keeps a route fresh, or searches for it, for the next while.

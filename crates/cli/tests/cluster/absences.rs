@@ -185,6 +185,31 @@ fn a_trade_that_waited_in_a_stream_which_the_node_did_not_read_does_not_settle_a
 }
 
 #[test]
+fn a_trade_that_waited_behind_other_requests_on_its_connection_does_not_settle_again() {
+    let mut cluster = setup(3, 1).flags(["--key-window-ms", "4000"]).start().unwrap();
+    for firm in ["a", "b"] {
+        call(&cluster, ("firm", firm), "open", json!({"cash": 1000, "holdings": {"X": 100}}));
+    }
+    call(&cluster, ("contract", "c"), "open", json!({"buyer": "a", "seller": "b", "symbol": "X"}));
+    // The answers to the first requests are more than the sockets hold, and are not read yet.
+    let path = "/v1/actors/contract/c/settle";
+    let ahead = "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(500);
+    let mut socket = kept(&cluster);
+    socket.write_all((ahead + &post(path, TRADE)).as_bytes()).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+
+    let repeat = |cluster: &Cluster| {
+        let answer = cluster.http(1, (Method::POST, path), &[("idempotency-key", "once")], TRADE);
+        answer.ok()?.json::<Value>().ok()
+    };
+    let settled = cluster.wait_for("the repeat to settle", repeat).unwrap();
+    wait_until_forgotten(&mut cluster, &settled);
+    let _ = std::io::copy(&mut socket, &mut std::io::sink());
+    let summary: Value = cluster.result(&Request::view("contract", "c", "summary")).unwrap();
+    assert_eq!(summary["settled_count"], 1);
+}
+
+#[test]
 fn a_command_that_waited_at_a_paused_node_is_not_carried_out() {
     let mut cluster = setup(3, 1).start().unwrap();
     crank(&cluster, &["vat", "pause", "firm/ada"]);

@@ -2,6 +2,10 @@
 //!
 //! A request of a hundred bytes can have a result of a megabyte, which is kept for as long as its key. No
 //! outcome is ever dropped early. Instead its principal's new requests are refused until older keys have expired.
+//!
+//! Requests that were admitted together can still all end with large results. Far beyond the quota, the handlers
+//! with the largest of those fail. One on another kernel does not know the account, so that kernel keeps its own, of what it
+//! has sent.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +16,9 @@ use crate::rules::SMALL_OUTCOME_BYTES;
 /// Once all principals together keep so many quotas, each may keep only this part of one.
 const QUOTAS_IN_ALL: u64 = 4;
 const PARTS_WHEN_CROWDED: u64 = 256;
+/// Beyond twice the quota, one result may take this part of what is left of a third. So a flood stops while
+/// there is room for smaller results than its own.
+const RESULT_SHARE: u64 = 256;
 
 /// Invariant: `total` is the sum of `by_owner`, which has no zero.
 #[derive(Debug, Default)]
@@ -39,7 +46,12 @@ impl Holdings {
         self.total
     }
 
-    pub fn of(&self, owner: Owner) -> u64 {
+    pub fn has_room_for(&self, owner: Owner, bytes: u64, quota: u64) -> bool {
+        let held = self.of(owner);
+        held / 2 < quota || bytes <= quota.saturating_mul(3).saturating_sub(held) / RESULT_SHARE
+    }
+
+    fn of(&self, owner: Owner) -> u64 {
         self.by_owner.get(&owner).copied().unwrap_or(0)
     }
 

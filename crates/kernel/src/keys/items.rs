@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::holdings::large_bytes;
+use super::holdings::{Holdings, large_bytes};
 use super::{Known, Owner, tag};
 use crate::encoding::take;
 use crate::index::{Index, Tag};
@@ -27,6 +27,8 @@ pub(super) enum Item {
         /// By how much the key's own time is later than its batch's.
         ahead_ms: u64,
     },
+    /// So many bytes of large results went to another kernel's keys.
+    Sent(Owner, u64),
 }
 
 /// The items of one page, full or open.
@@ -66,14 +68,19 @@ impl Items<'_> {
         Ok(tags)
     }
 
-    /// The bytes of each large outcome, and whose key was the first to have it.
-    pub fn large_outcomes(&self, mut visit: impl FnMut(Owner, u64)) -> Result<(), Fault> {
+    /// Applies `count` to each large outcome: in `kept` for whose key was the first to have it, or in `sent`.
+    pub fn count_large(
+        &self,
+        (kept, sent): (&mut Holdings, &mut Holdings),
+        count: fn(&mut Holdings, Owner, u64),
+    ) -> Result<(), Fault> {
         let (mut owner, mut bytes) = (Owner::default(), None);
         self.each_item(|item| match item {
             Item::Batch(..) => {}
             Item::Outcome(outcome) => bytes = large_bytes(&outcome),
             Item::Owner(next) => owner = next,
-            Item::Key { .. } => bytes.take().into_iter().for_each(|bytes| visit(owner, bytes)),
+            Item::Key { .. } => bytes.take().into_iter().for_each(|it| count(kept, owner, it)),
+            Item::Sent(owner, bytes) => count(sent, owner, bytes),
         })
     }
 
@@ -88,6 +95,7 @@ impl Items<'_> {
             Item::Batch(index, at, of) => (batch, time, hash) = (index, at.0, of),
             Item::Outcome(next) => outcome = Some(next),
             Item::Owner(next) => owner = next,
+            Item::Sent(..) => {}
             Item::Key { digest, fingerprint, batches_run, ahead_ms } => {
                 if digest == wanted && is_kept(Time(time + ahead_ms)) {
                     let ended = outcome.clone().map(|outcome| (batch, hash, outcome));

@@ -159,13 +159,16 @@ fn repeats_share_a_large_result_and_pay_for_it() {
 fn with_room_for_ten_results() -> (Cluster, [String; 3]) {
     let (mut cluster, puppets) = stage(Calm, 0);
     let result_bytes = Some(10 * LARGE_BYTES as u64);
-    cluster.direct(0, Command::SetQuotas(QuotaChanges { result_bytes, ..Default::default() }));
+    let changes = QuotaChanges { result_bytes, ..Default::default() };
+    for kernel in 0..3 {
+        cluster.direct(kernel, Command::SetQuotas(changes));
+    }
     puppets.iter().for_each(|id| drop(cluster.tell(id, &[Fill(0, 1, LARGE_BYTES)])));
     (cluster, puppets)
 }
 
 /// Fifty requests are admitted before any ends.
-fn bound_results_of(mut cluster: Cluster, id: &str, ending: Step) {
+fn bound_results_of(cluster: &mut Cluster, id: &str, ending: Step) {
     let script = [Sleep(10_000), ending];
     let tickets: Vec<_> = (0..50).map(|_| cluster.begin(id, &script)).collect();
     cluster.drain();
@@ -179,16 +182,33 @@ fn bound_results_of(mut cluster: Cluster, id: &str, ending: Step) {
 
 #[test]
 fn requests_that_end_together_keep_only_so_many_results() {
-    let (cluster, [a, ..]) = with_room_for_ten_results();
-    bound_results_of(cluster, &a, Get(0));
+    let (mut cluster, [a, ..]) = with_room_for_ten_results();
+    bound_results_of(&mut cluster, &a, Get(0));
 }
 
-/// This is the known issue `forwarded-results-pass-quota`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "50 results are kept")]
 fn requests_that_are_answered_from_another_kernel_keep_only_so_many_results() {
-    let (cluster, [a, _, far]) = with_room_for_ten_results();
-    bound_results_of(cluster, &a, Forward(far, vec![Get(0)]));
+    let (mut cluster, [a, _, far]) = with_room_for_ten_results();
+    bound_results_of(&mut cluster, &a, Forward(far, vec![Get(0)]));
+}
+
+#[test]
+fn another_kernel_answers_with_large_results_again_once_they_have_expired() {
+    let (mut cluster, [a, _, far]) = with_room_for_ten_results();
+    for _ in 0..2 {
+        bound_results_of(&mut cluster, &a, Forward(far.clone(), vec![Get(0)]));
+        (0..2 * STEPS).for_each(|_| cluster.pass_time(window_ms() / STEPS));
+    }
+}
+
+/// In an open cluster they would be two clients.
+#[test]
+fn a_flood_of_large_results_does_not_fail_the_middle_of_a_request_with_a_modest_one() {
+    let (mut cluster, [a, ..]) = with_room_for_ten_results();
+    let modest = cluster.begin(&a, &[Fill(1, 2, 1000), Sleep(20_000), Get(1)]);
+    bound_results_of(&mut cluster, &a, Get(0));
+    cluster.pass_time(10_000);
+    cluster.wait(modest).bytes();
 }
 
 #[test]

@@ -7,7 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::Version;
@@ -26,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use super::body::Drained;
 use super::guard::Visit;
 use super::meter::Metered;
+use super::pipeline::Watched;
 use super::{Door, body};
 use crate::absence::Mark;
 use crate::listen::{Backlog, open_files_max};
@@ -120,7 +121,13 @@ impl Host {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         visit: &Arc<Visit>,
     ) {
+        let stream = Watched { stream, pipeline: Arc::default() };
+        let pipeline = Arc::clone(&stream.pipeline);
         let service = service_fn(|mut request: hyper::Request<_>| {
+            if request.version() < Version::HTTP_2 {
+                let waited = pipeline.lock().next_request(Instant::now());
+                visit.note_queued(waited, &self.door.settings);
+            }
             request.extensions_mut().insert(Arc::clone(visit));
             // HTTP/1.1 has one answer waiting at most.
             let payer = (request.version() >= Version::HTTP_2).then(|| Arc::clone(visit));

@@ -23,6 +23,7 @@ mod offline;
 mod openapi;
 mod overview;
 mod pauses;
+mod pipeline;
 mod portraits;
 mod probes;
 mod receipt;

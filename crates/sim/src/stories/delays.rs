@@ -174,3 +174,30 @@ fn a_command_that_is_held_up_is_not_overtaken_by_one_that_came_before_it() {
         stage.world.audit();
     }
 }
+
+/// The two that fall silent close no connection, so only timeouts tell of them.
+#[test]
+fn refusals_begin_within_two_seconds_of_losing_the_majority() {
+    let app = tidewater();
+    let pairs = [(1, 1), (1, DOOR.0.0), (2, 2), (2, DOOR.0.0)];
+    for ((survivor, door), phase_ms) in
+        pairs.into_iter().flat_map(|it| [(it, 0), (it, 30), (it, 70)])
+    {
+        let mut stage = Stage::with_a_door(&app, 900_000);
+        stage.ignore_answers(ms(phase_ms));
+        stage.standing(Node(NodeId(door)));
+        (1..=3).filter(|&it| it != survivor).for_each(|it| stage.world.pause(NodeId(it), false));
+        let lost = stage.world.now();
+        'asking: for number in 0.. {
+            stage.world.ask(NodeId(door), KERNEL, open(&format!("firm/f{number}")), PATIENCE);
+            let until = stage.world.now() + ms(20);
+            while let Some((_, reply)) = stage.world.advance(until) {
+                if matches!(reply, Some(Reply::Refused(_))) {
+                    break 'asking;
+                }
+            }
+        }
+        let waited = stage.world.now() - lost;
+        assert!(waited <= ms(2_000), "{waited:?} at node {door}, with node {survivor} left");
+    }
+}

@@ -28,6 +28,8 @@ pub struct Visit {
     opened: Mark,
     /// For how long the node has left its streams unread, in all.
     unread: Mutex<Duration>,
+    /// For how long its present request has waited behind others, over HTTP/1.1.
+    queued: Mutex<Duration>,
     /// What it brings is refused for its age, or soon would be.
     stale: watch::Sender<bool>,
     /// The first good token that it showed, and its place among that principal's connections.
@@ -55,7 +57,15 @@ impl Visit {
 
     /// Of what has just been read from it.
     pub fn arrival(&self) -> Arrival {
-        Arrival::on(self.opened, *self.unread.lock())
+        Arrival::on(self.opened, *self.unread.lock() + *self.queued.lock())
+    }
+
+    /// The request whose turn has come may have waited for so long.
+    pub fn note_queued(&self, span: Duration, settings: &Settings) {
+        *self.queued.lock() = span;
+        if span > wait_max(settings) {
+            self.stale.send_replace(true);
+        }
     }
 
     /// The node has not read a stream for so long. Lines wait through that as they do through an absence.

@@ -1,0 +1,23 @@
+# A flood of large results failed the middle of a modest request
+
+Reproduction: `kernel/keys::a_flood_of_large_results_does_not_fail_the_middle_of_a_request_with_a_modest_one`
+
+## How it showed
+
+A request had written a row and was waiting. Meanwhile others ended with large results, up to twice the quota. It then failed for its own result of 1,000 bytes, with its row written.
+
+## Cause
+
+At twice the quota every result of over 256 bytes failed its handler. In an open cluster everybody is one principal, so that was anybody's request.
+
+## Fix
+
+Beyond twice the quota, a result may take a 256th of what is left of a third (`kernel/src/keys/holdings.rs`). So the largest results meet the limit first, and a flood stops while there is room for smaller ones.
+
+## Test
+
+That test. It failed without the fix.
+
+## Cost
+
+A principal's keys can keep three quotas instead of two. Requests of one principal whose results are as large as the flood's still fail alike, since nothing tells them apart.
