@@ -347,6 +347,18 @@ Four times the samples halve that error. The test's 20,000 cranks are still samp
 
 The other tests that changed with the fixes to the SDKs and clients gained cases, a parameter or a trait's new name, and are *as strict* (read).
 
+## New actors, the end of events, and the guide's planted bug
+
+Checked by reading, by someone who wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| `a_new_actor_is_stored_unless_it_could_be_made_again` became `a_new_actor_is_stored_by_any_method_but_a_view` | *As strict*. That `clock.now` stores nothing was the bug. The other five cases are unchanged, and a view is now the one that must store nothing |
+| `security/events.rs` expects `: end` after the last cursor | *Stricter*. It demands the same cursor, and the last frame too |
+| The TypeScript example in `docs/testing.md` logs its total before it wipes it | *As strict* as a test of the simulator: the same test must find the same loss. The example as it was now throws, and `reset` in `stale.rs` tests that shape |
+
+The test app `quirks` now hides the likeness of `Buy` and `Sell` behind an alias, since the build refuses it in plain sight. No assertion changed. That has not been checked independently.
+
 ## Reads, pauses and merges of split actors
 
 Checked by reading, by someone who wrote none of these changes.

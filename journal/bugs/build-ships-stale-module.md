@@ -24,6 +24,8 @@ file that Cargo says it built. Cargo's own checksums are not stable yet. TypeScr
 
 Each build reads the local sources once more.
 
-## Still open
+## Independent check
 
-A file that only a build script reads is still judged by its time, as Cargo does.
+A file that only a build script reads was still judged by its time (run). What a local script names with `rerun-if-changed`, or all of its package if it
+names nothing, now counts among its sources. `a_module_has_what_its_build_script_would_read_now` failed on its first case before, and gained the other two with the fix.
+A file that a script reads and leaves out of its list is not seen, as in Cargo.

@@ -23,3 +23,8 @@ unknown attempt is unknown, as in [the clients](client-says-refused-after-effect
 ## Cost
 
 The arguments of a call whose outcome is unknown stay in the tab's storage until it is closed.
+
+## Independent check
+
+The form was read for a reload, a second sending while the first is under way, a proxy's answer and an expired key. Nothing was found there. A key is kept by
+address and arguments, so a user who signs in as another principal before sending again makes a new call (read).

@@ -27,3 +27,7 @@ with 0. And for one actor it listened only to that actor's kernel, though a spli
 
 The stream has a new last frame, which other readers skip as a comment. These clients need it, so with `follow=false` they do not work with an older node.
 For an actor of a type that splits, `crank events --after CURSOR` now needs `--kernel`.
+
+## Independent check
+
+The node's ways to end a stream, the three clients and `crank events` were read. A node says `: end` only when it has sent all, or when its reader has gone. Nothing was found.

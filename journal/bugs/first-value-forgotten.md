@@ -24,3 +24,7 @@ values that are unchanged are therefore stored as bookkeeping.
 ## Cost
 
 An actor that a method has only read now takes room. A Rust task that uses `ctx.read` after its actor's end stores it anew. Fuel and hashes change.
+
+## Independent check
+
+Both SDKs were read for views, branches, constructors, an actor that is destroyed while its task waits, and the marks of bookkeeping. Nothing was found.

@@ -32,7 +32,12 @@ With the new fuel, the estimate of a kernel's hottest vats missed its test's lim
 
 An untagged variant with the same shape as an earlier one passed the check, so a stored `Sell` came back as a `Buy` (run). `#[data]` now has such
 an enum say which variant it writes, and the copy must have the same ones. `an_untagged_variant_is_not_stored_if_it_would_be_read_as_another` was seen to fail
-before. Arguments and results are not checked so, nor is an enum that derives serde's traits by itself.
+before. An enum that derives serde's traits by itself is not checked so. For arguments and results, see [untagged-variant-misread](untagged-variant-misread.md).
 
 The build now refuses a 128-bit integer that is written out inside `tag` or `untagged` (`mistakes/never_readable.rs`). Behind an alias, in another
 type or under `flatten` a macro cannot see it, and the crank fails instead. For the samples, see [replaced-tests.md](../replaced-tests.md#the-samples-of-the-hottest-vats).
+
+## Still open
+
+`hidden-i128-builds`, whose test `a_type_that_builds_can_be_stored` is expected to fail. Nothing is lost in silence: the crank that would store
+such a value fails whole (run). As an argument or a result it cannot be decoded, which fails the call or the caller (read).

@@ -21,3 +21,7 @@ A timer's number is read and written as a `bigint`, with all 64 bits. Whatever e
 ## Cost
 
 None
+
+## Independent check
+
+The setting and cancelling of a timer were read, and nothing was found.

@@ -23,3 +23,7 @@ the first values again at once. It now does so only if it uses a field or a tabl
 ## Cost
 
 None beyond that of the other fix. A view of such an actor fails until a method has stored it, as before, since a view can set no timer.
+
+## Independent check
+
+The paths on which first values are made were read: a first delivery, a view, and a task that outlives its actor. Nothing was found.

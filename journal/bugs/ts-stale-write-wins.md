@@ -31,8 +31,27 @@ The check also caught the bug that [the guide to testing](../../docs/testing.md)
 Each use of a field outside a view calls a function. A crank that waits encodes what it has read once more, and asks for those rows again. A task
 that reads a field, waits and then means to overwrite whatever is there must read it again first, or it fails when another has changed it.
 
+## Independent check
+
+Three more ways to lose a confirmed write were found (run), and closed.
+
+- Any read after the await, even in a line that logs, disarmed the check. No check at run time can tell that from a read which is used. So
+  `compiler/copies.mjs` follows a written value back through the variables, patterns and assignments of its function, and through methods of `this`. It
+  refuses a value that comes only from what was in the same place before an await, wherever the check at run time would be disarmed. A comparison such as `this.count === old` is allowed.
+- It likewise refuses a write from rows that were gathered in an array before an await, since they may be more than are watched.
+- `if (!table.has(key))`, an await, and `set` overwrote a row, since `has` noted nothing. It now notes an absence.
+
+The build also refused ordinary code: a copy that was first compared with the state, and a use that no await leads to, as after an `if` whose arm
+waits and returns. Both now build. The cases are in `mistakes/awaits.ts` and `stale.rs`, and both tests were seen to fail before.
+
+A handler that reads a field, waits, and assigns a constant does throw if another has changed the field (run, `reset`). If it has had effects with no
+undo, it is then `stalled` (read). That stays as a cost: the same shape wipes out money in `this.total = 0n`, and a confirmed cancellation in `this.status = "done"`.
+
 ## Still open
 
-A handler that reads a field again and then writes from an older copy of its own is caught only if the compiler sees it, and it does
-not follow a number through a second variable or a function. That would take following every number through the program. Only the last 256 rows that a task has read are watched.
-The digest has 31 bits. Rust has no such check and promises none: there, a value can be held only by copying it out of a closure.
+Each of the first two has a test in `stale.rs` that is expected to fail.
+
+- `ts-stale-copy-handed-on`. The build does not follow a copy into another function, or through an object or array that it is put in later. If the field is also read again, nothing throws.
+- `ts-early-rows-unwatched`. Only the last 256 rows are watched. To watch all would let a long scan outgrow its task, and to refuse every write to a
+  row that is no longer watched would fail ordinary inserts. Neither was built.
+- The digest has 31 bits. Rust has no such check and promises none: there, a value can be held only by copying it out of a closure.

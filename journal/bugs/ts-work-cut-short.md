@@ -32,4 +32,7 @@ A handler that leaves work behind is answered later. A sleep takes one more turn
 ## Independent check
 
 A callback that is given by its name, as in `ids.forEach(poke)`, still dropped its calls (run). The build now refuses it, and `mistakes/awaits.ts` has the case.
-The handling of races and sleeps was read, and nothing was found. A call that is put in a variable and never used is still not noticed.
+The handling of races and sleeps was read, and nothing was found.
+
+A call that was put in a variable, or pushed on an array, and never used was lost too (run). The build now refuses both: see `kept` in
+`mistakes/awaits.ts`. A call that is used on some paths alone is allowed, since an undo that is not needed looks the same.

@@ -22,3 +22,7 @@ Both were seen to fail without the fix. The second used to require that `clock.n
 ## Cost
 
 An actor that a method has only read now takes room.
+
+## Independent check
+
+See [first-value-forgotten](first-value-forgotten.md#independent-check). The changed test is [as strict](../replaced-tests.md#new-actors-the-end-of-events-and-the-guides-planted-bug).

@@ -95,3 +95,35 @@ fn a_module_is_that_of_its_sources_whatever_their_times_and_its_name() {
     let before = built_at();
     assert!(has("third_name") && built_at() == before, "what is unchanged is not built again");
 }
+
+#[test]
+fn a_module_has_what_its_build_script_would_read_now() {
+    for declaration in ["cargo::rerun-if-changed=words/one", "cargo:rerun-if-changed=words", ""] {
+        let folder = tempfile::tempdir().unwrap();
+        let workspace = folder.path();
+        let script = format!(
+            r#"fn main() {{
+                println!("{declaration}");
+                println!("cargo::rustc-env=WORD={{}}", std::fs::read_to_string("words/one").unwrap());
+            }}"#
+        );
+        fs::write(workspace.join("build.rs"), script).unwrap();
+        fs::create_dir(workspace.join("words")).unwrap();
+        let put = |word| {
+            let path = workspace.join("words/one");
+            fs::write(&path, word).unwrap();
+            fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        };
+        put("apple");
+        let source = r#"#[unsafe(no_mangle)] fn word() -> *const u8 { env!("WORD").as_ptr() }"#;
+        build(workspace, source).unwrap();
+        put("lemon");
+        let built_at = || {
+            let module = build_as_it_is(workspace).unwrap();
+            assert!(String::from_utf8_lossy(&module).contains("lemon"), "{declaration}");
+            let built = workspace.join("target/wasm/wasm32-unknown-unknown/actor/small_app.wasm");
+            fs::metadata(built).unwrap().modified().unwrap()
+        };
+        assert_eq!(built_at(), built_at(), "what is unchanged is not built again");
+    }
+}

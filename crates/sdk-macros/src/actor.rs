@@ -207,7 +207,8 @@ fn handler(method: &Method) -> TokenStream {
         State::Read => quote!(__sdk::read(|__state: &Self| #result).flatten()),
         State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
     };
-    let answer = quote!(__sdk::answer(#result));
+    let answer = if method.returned.is_borrowed() { quote!(answer) } else { quote!(answer_data) };
+    let answer = quote!(__sdk::#answer(#result));
     if method.is_async {
         quote!(#decode __sdk::spawn(async move { #answer });)
     } else if method.is_view {
@@ -229,9 +230,8 @@ fn description(method: &Method) -> TokenStream {
         }
     };
     let argument = method.argument.as_ref().map_or(quote!(()), |(_, argument)| quote!(#argument));
-    // A result that borrows, such as a `&str`, has no decoder.
-    let is_borrowed = quote!(#result).to_string().contains('&');
-    let result_schema = if is_borrowed { quote!(plain_schema) } else { quote!(schema) };
+    let result_schema =
+        if method.returned.is_borrowed() { quote!(plain_schema) } else { quote!(schema) };
     quote! {
         __sdk::abi::Method {
             name: #name.into(),
@@ -257,7 +257,7 @@ fn stub(method: &Method) -> TokenStream {
     quote! {
         #[doc = #docs]
         pub fn #ident(&self, #parameter) -> ::crankworks::Call<#result> {
-            self.0.call(#name, &#argument)
+            self.0.call_with(#name, &#argument)
         }
     }
 }

@@ -10,10 +10,11 @@ use crate::shape;
 
 pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     let (derives, refusals) = (derives(), shape::refuse_unreadable(&item));
+    let shadowed = shape::refuse_shadowed(&item);
     let traits = shape::note_variants(&mut item);
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
-    quote!(#derives #mark #item #traits #refusals)
+    quote!(#derives #mark #item #traits #refusals #shadowed)
 }
 
 /// Whether an attribute has serde check a string or a number. Its schema must then differ from theirs, since it takes less.

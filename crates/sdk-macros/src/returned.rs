@@ -60,6 +60,11 @@ impl Returned {
         quote!(#made::Told)
     }
 
+    /// Whether it borrows, as a `&str` does, and so has no decoder.
+    pub fn is_borrowed(&self) -> bool {
+        self.told().to_string().contains('&')
+    }
+
     fn made(&self) -> TokenStream {
         let (parts, is_constructor) = (self.parts(), self.is_constructor());
         quote!(<#parts::Value as __sdk::Made<{ #is_constructor }>>)

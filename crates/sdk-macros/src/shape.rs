@@ -1,10 +1,11 @@
 //! The shapes that serde writes, and then cannot read or reads as something else.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use syn::{Attribute, Data, DeriveInput, Error, Field, Meta, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, Variant, parse_quote};
 
 /// The types that pass their contents to serde as they are. Another may have an encoding of its own.
 const PLAIN: [&str; 9] =
@@ -29,6 +30,44 @@ pub fn refuse_unreadable(item: &DeriveInput) -> TokenStream {
     let variants = data.variants.iter().filter(|variant| is_buffered && is_plain(&variant.attrs));
     let wide = variants.flat_map(|variant| &variant.fields).filter(is_wide);
     wide.map(|field| Error::new_spanned(&field.ty, advice).into_compile_error()).collect()
+}
+
+/// Refuses each untagged variant that an earlier one plainly takes the place of. What a client sends meets no other check.
+pub fn refuse_shadowed(item: &DeriveInput) -> TokenStream {
+    let Data::Enum(data) = &item.data else { return quote!() };
+    // Any other attribute may change what a variant takes, or whether it is there.
+    let is_bare = |attributes: &[Attribute]| {
+        let is_harmless = |word: &String| ["serde", "untagged"].contains(&word.as_str());
+        let mut others = attributes.iter().filter(|it| !it.path().is_ident("doc"));
+        others.all(|it| words(it.meta.to_token_stream()).iter().all(is_harmless))
+    };
+    let is_judged = |variant: &&Variant| {
+        (says(&item.attrs, "untagged") || says(&variant.attrs, "untagged"))
+            && is_bare(&variant.attrs)
+            && variant.fields.iter().all(|field| is_bare(&field.attrs))
+            && !is_converted(item)
+    };
+    let members = |fields: &Fields| -> Vec<_> {
+        let member = |Field { ident, ty, .. }: &Field| quote!(#ident: #ty).to_string();
+        fields.iter().map(member).collect()
+    };
+    let is_strict = says(&item.attrs, "deny_unknown_fields");
+    let takes = |earlier: &Fields, later: &Fields| match (earlier, later) {
+        (Fields::Named(_), Fields::Named(_)) => {
+            members(earlier).iter().all(|member| members(later).contains(member))
+                && (!is_strict || earlier.len() == later.len())
+        }
+        _ => discriminant(earlier) == discriminant(later) && members(earlier) == members(later),
+    };
+    let variants: Vec<_> = data.variants.iter().filter(is_judged).collect();
+    let refusals = variants.iter().enumerate().filter_map(|(place, later)| {
+        let earlier = &variants[..place].iter().find(|it| takes(&it.fields, &later.fields))?.ident;
+        let advice = format!(
+            "serde would read this as `{earlier}`: give the enum a `tag`, or put the variant with more fields first"
+        );
+        Some(Error::new_spanned(&later.ident, advice).into_compile_error())
+    });
+    refusals.collect()
 }
 
 /// Has an enum with untagged variants tell the SDK which one it writes, since its bytes do not say.

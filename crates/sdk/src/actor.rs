@@ -4,10 +4,10 @@ use crank_abi::{ActorType, Ask, FailureKind};
 use serde::Serialize;
 
 use crate::call::Call;
-use crate::encoding::{Data, decode};
+use crate::encoding::{Data, check_sendable, decode, with_untagged};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
-use crate::{Error, Result, host};
+use crate::{Caller, Error, Result, crank, host};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
 #[diagnostic::on_unimplemented(
@@ -95,10 +95,26 @@ pub fn unknown_method(actor_type: &str, method: &str) -> ! {
 
 /// Spends the reply handle on a handler's result.
 pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
+    answer_if(result, |_| ());
+}
+
+/// The same, for a result that an actor can decode. A client is given only its JSON, in which a variant has no name to lose.
+pub fn answer_data<T: Data>(result: Result<Answer<T>>) {
+    answer_if(result, |value| {
+        if matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. }) {
+            check_sendable(value, "result");
+        }
+    });
+}
+
+#[inline(always)]
+fn answer_if<T: Serialize>(result: Result<Answer<T>>, check_untagged: impl FnOnce(&T)) {
     match result {
         Ok(Answer::Value(value)) => {
             let mut question = Question::new(Tag::Return);
-            question.value(&value);
+            if with_untagged(|| question.value(&value)).1 {
+                check_untagged(&value);
+            }
             question.tell();
         }
         Ok(Answer::Forward(call)) => call.into_message().tell(Tag::Forward),

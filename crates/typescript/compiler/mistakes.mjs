@@ -5,11 +5,13 @@
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
+import { findStaleCopies } from "./copies.mjs";
+import { leadsTo, memberOf, STALE, targetOf, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
 
-const STALE = "other deliveries change the state during an `await`";
 const UNSENT = "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`";
+const ALL_UNSENT = "these calls do nothing by themselves: write `await Promise.all(..)`, or `.send()` each";
 
 export function findMistakes(checker, files, actors, complaints) {
   for (const statement of files.flatMap((file) => within(file, ts.isExpressionStatement, true))) {
@@ -17,6 +19,9 @@ export function findMistakes(checker, files, actors, complaints) {
   }
   for (const callback of files.flatMap((file) => within(file, ts.isFunctionLike, true))) {
     for (const result of ignoredResults(checker, callback)) findUnsent(checker, result, complaints);
+  }
+  for (const variable of files.flatMap((file) => within(file, ts.isVariableDeclaration, true))) {
+    findUnused(checker, variable, complaints);
   }
   const marked = new Set(actors.flatMap((actor) => actor.methods.map((method) => method.node)));
   for (const call of files.flatMap((file) => within(file, ts.isCallExpression, true))) {
@@ -44,35 +49,6 @@ export function findMistakes(checker, files, actors, complaints) {
       }
     }
   }
-}
-
-/** The nodes under one that pass a test; those in nested functions only if asked for. */
-function within(root, test, entersFunctions = false) {
-  const found = [];
-  const visit = (node) => {
-    if (test(node)) found.push(node);
-    if (entersFunctions || node === root || !ts.isFunctionLike(node)) ts.forEachChild(node, visit);
-  };
-  visit(root);
-  return found;
-}
-
-/** For `this.a.b[c]`, the node `this.a`. */
-function memberOf(node, isActor) {
-  if (node === undefined) return undefined;
-  if (ts.isPropertyAccessExpression(node) && isActor(node.expression)) return node;
-  const steps = [ts.isPropertyAccessExpression, ts.isElementAccessExpression, ts.isNonNullExpression, ts.isParenthesizedExpression];
-  return steps.some((is) => is(node)) ? memberOf(node.expression, isActor) : undefined;
-}
-
-/** What an assignment or an increment writes to. */
-function targetOf(node) {
-  if (ts.isBinaryExpression(node)) {
-    const { kind } = node.operatorToken;
-    return kind >= SyntaxKind.FirstAssignment && kind <= SyntaxKind.LastAssignment ? node.left : undefined;
-  }
-  const isStep = ts.isPrefixUnaryExpression(node) || ts.isPostfixUnaryExpression(node);
-  return isStep && [SyntaxKind.PlusPlusToken, SyntaxKind.MinusMinusToken].includes(node.operator) ? node.operand : undefined;
 }
 
 function findDropped(checker, expression, complaints) {
@@ -104,6 +80,23 @@ function findUnsentByName(checker, call, complaints) {
   }
 }
 
+/** The same for what is put in a variable, or pushed on an array, that nothing else uses. */
+function findUnused(checker, { name, initializer, parent }, complaints) {
+  const scope = ts.findAncestor(parent, ts.isBlock);
+  if (!scope || !initializer || !ts.isIdentifier(name)) return;
+  const uses = within(scope, (node) => ts.isIdentifier(node) && node !== name && node.text === name.text && !isMemberName(node), true);
+  const pushes = uses.map((use) => use.parent.name?.text === "push" && use.parent.parent.arguments);
+  if (!pushes.every(Boolean) || (uses.length > 0 && !ts.isArrayLiteralExpression(initializer))) return;
+  if (uses.length === 0) findUnsent(checker, initializer, complaints);
+  for (const pushed of pushes.flat()) {
+    if (isOurs(checker.getTypeAtLocation(pushed).symbol, "Call")) complaints.add(pushed, ALL_UNSENT);
+  }
+}
+
+function isMemberName(node) {
+  return ts.isPropertyAccessExpression(node.parent) && node.parent.name === node;
+}
+
 /** Looks at an expression whose value is thrown away, for what acts only if it is used. */
 function findUnsent(checker, expression, complaints) {
   const look = (...parts) => parts.forEach((part) => findUnsent(checker, part, complaints));
@@ -115,7 +108,7 @@ function findUnsent(checker, expression, complaints) {
   if (["sort", "reverse", "splice", "pop", "shift"].includes(expression.expression?.name?.text)) return;
   const type = checker.getTypeAtLocation(expression).getNonNullableType(), { symbol } = type;
   if (checker.isArrayType(type) && isOurs(checker.getTypeArguments(type)[0].symbol, "Call")) {
-    complaints.add(expression, "these calls do nothing by themselves: write `await Promise.all(..)`, or `.send()` each");
+    complaints.add(expression, ALL_UNSENT);
   } else if (isOurs(symbol, "Call")) {
     complaints.add(expression, UNSENT);
   } else if (isOurs(symbol, "Forward")) {
@@ -155,23 +148,6 @@ function findStaleWrites({ fields, tables, isActor }, body, complaints) {
   }
 }
 
-/** `const old = this.sums[id]`, an await, and `this.sums[id] = old + 1`. That reads the field again, so nothing would throw. */
-function findStaleCopies({ checker, fields, isActor }, body, complaints) {
-  const waits = within(body, ts.isAwaitExpression);
-  for (const change of within(body, (node) => node.operatorToken?.kind === SyntaxKind.EqualsToken)) {
-    const field = memberOf(change.left, isActor);
-    if (field === change.left || !fields.has(field?.name.text)) continue;
-    const reads = (root) => within(root, (node) => node.kind === change.left.kind && node.getText() === change.left.getText()).length > 0;
-    const isStale = (name) => {
-      const copy = ts.isIdentifier(name) ? checker.getSymbolAtLocation(name)?.valueDeclaration : undefined;
-      if (copy === undefined || !ts.isVariableDeclaration(copy) || !copy.initializer || !reads(copy.initializer)) return false;
-      return waits.some((wait) => wait.pos >= copy.end && wait.end <= change.end);
-    };
-    const [stale] = reads(change.right) ? [] : within(change.right, isStale);
-    if (stale) complaints.add(stale, `${STALE}, so \`${stale.text}\` is stale here: read \`${change.left.getText()}\` again`);
-  }
-}
-
 /** A variable that holds an object of the state, and is used after an await. */
 function findStaleAliases({ checker, fields, isActor }, body, complaints) {
   const isPicked = (node) => ts.isCallExpression(node) && ["find", "findLast", "at"].includes(node.expression.name?.text);
@@ -198,7 +174,7 @@ function findStaleAliases({ checker, fields, isActor }, body, complaints) {
     const symbol = checker.getSymbolAtLocation(alias.name);
     const inOneLoop = (use, wait) =>
       ts.findAncestor(use, (node) => ts.isIterationStatement(node, false) && contains(node, wait) && !contains(node, alias));
-    const isLate = (use) => waits.some((wait) => wait.pos >= alias.end && (wait.end <= use.pos || inOneLoop(use, wait)));
+    const isLate = (use) => waits.some((wait) => wait.pos >= alias.end && ((wait.end <= use.pos && leadsTo(wait, use)) || inOneLoop(use, wait)));
     const uses = within(body, (node) => ts.isIdentifier(node) && node !== alias.name && checker.getSymbolAtLocation(node) === symbol, true);
     const late = uses.find(isLate);
     if (late) {

@@ -51,6 +51,8 @@ export class Table<K extends Key, V> {
     wire.ask(start);
     const isThere = wire.readByte() === 1;
     wire.seek(start);
+    // That there is no row is all there is to see of it.
+    if (!isThere) this.watch(key);
     return isThere;
   }
 

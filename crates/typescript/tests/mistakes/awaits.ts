@@ -53,6 +53,68 @@ export class Till {
     this.sales[1].amount = old;
   }
 
+  private counted(): u64 {
+    return this.cash;
+  }
+
+  @method async readInVain(): Promise<void> {
+    const { cash } = this;
+    const more = cash + 1n, counted = this.counted(), debt = this.owed.get("a") ?? 0n;
+    let sum = 0n;
+    sum += this.cash;
+    const { amount } = this.sales[0];
+    const debts = [...this.owed.entries()], sale = { ...this.sales[0] };
+    await ctx.sleep(1);
+    console.log(this.counted(), this.owed.get("a"));
+    this.cash = more; // error: `more` is stale here: read `this.cash` again
+    this.cash = counted + 1n; // error: `counted` is stale here
+    this.cash = sum; // error: `sum` is stale here
+    this.sales[0].amount = amount + 1n; // error: `amount` is stale here
+    this.sales[0].amount = sale.amount + 1n; // error: `sale.amount` is stale here
+    this.owed.set("count", BigInt(debts.length));
+    for (const [name] of debts) this.owed.set(name, BigInt(name.length));
+    this.owed.set("a", debt + 1n); // error: read `this.owed.get("a")` again
+    for (const [name, owed] of debts) this.owed.set(name, owed + 1n); // error: `owed` is stale here
+    for (const [name, owed] of debts) this.owed.set(name, this.owed.get(name)! - owed);
+    const now = this.cash;
+    this.cash = now - cash;
+  }
+
+  @method async compared(): Promise<void> {
+    const old = this.sales[0].amount;
+    await ctx.sleep(1);
+    if (this.sales[0].amount === old) this.sales[0].amount = old + 1n;
+  }
+
+  @method async answered(): Promise<void> {
+    const price = await ctx.actor(Till, String(this.cash)).price();
+    await ctx.sleep(1);
+    if (price > this.cash) this.cash = price;
+  }
+
+  @method async waitsElsewhere(): Promise<void> {
+    const sale = this.sales[0], old = this.sales[0].amount;
+    if (old === 0n) return await ctx.sleep(1);
+    if (old === 1n) {
+      await ctx.sleep(1);
+      return;
+    }
+    sale.amount = 0n;
+    if (old === 2n) await ctx.sleep(1);
+    else this.sales[0].amount = old + 1n;
+    sale.amount = 0n; // error: `sale` is stale here
+  }
+
+  @method kept(): void {
+    const price = ctx.me(Till).price(); // error: a call does nothing by itself
+    const prices = ["a"].map((id) => ctx.actor(Till, id).price()); // error: write `await Promise.all(..)`
+    const calls = [];
+    calls.push(ctx.me(Till).price()); // error: write `await Promise.all(..)`
+    const used = ctx.me(Till).price(), all = [];
+    all.push(used);
+    all.forEach((call) => call.send());
+  }
+
   @method dropped(): void {
     ctx.me(Till).stale(); // error: a call does nothing by itself
     ctx.sleep(1); // error: `await` it

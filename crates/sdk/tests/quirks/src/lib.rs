@@ -74,13 +74,24 @@ enum Position {
     Open { notional: Notional },
 }
 
-/// Serde reads a sale as a purchase.
+type Same<T> = T;
+
+/// Serde reads a sale as a purchase. The alias hides that from the build.
 #[crankworks::data]
 #[serde(untagged)]
-enum Order<T> {
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Order<T> {
     Buy { qty: T },
-    Sell { qty: T },
+    Sell { qty: Same<T> },
     Cancel(String),
+}
+
+fn order(side: String) -> Order<u64> {
+    match side.as_str() {
+        "buy" => Order::Buy { qty: 5 },
+        "sell" => Order::Sell { qty: 5 },
+        _ => Order::Cancel(side),
+    }
 }
 
 /// Its fields are of types that do not survive JSON.
@@ -122,12 +133,38 @@ impl Store {
 
     #[public]
     fn order(&mut self, (side, as_row): (String, bool)) {
-        let order = match side.as_str() {
-            "buy" => Order::Buy { qty: 5 },
-            "sell" => Order::Sell { qty: 5 },
-            _ => Order::Cancel(side),
-        };
+        let order = order(side);
         if as_row { self.orders.insert(&1, &order) } else { self.order = Some(order) }
+    }
+
+    #[public]
+    fn is_purchase(order: Order<u64>) -> bool {
+        matches!(order, Order::Buy { .. })
+    }
+
+    #[public]
+    async fn write_order(ctx: Context<Self>, side: String) -> Order<u64> {
+        ctx.yield_now().await;
+        order(side)
+    }
+
+    /// Says whether an order arrives as a purchase.
+    #[public]
+    async fn pass(
+        ctx: Context<Self>,
+        (side, as_result): (String, bool),
+    ) -> crankworks::Result<bool> {
+        let other = ctx.actor::<Self>("other");
+        if as_result {
+            Ok(Self::is_purchase(other.write_order(side).await?))
+        } else {
+            other.is_purchase(order(side)).await
+        }
+    }
+
+    #[public]
+    async fn pass_untyped(ctx: Context<Self>, side: String) -> crankworks::Result<bool> {
+        ctx.call("store", "other", "is_purchase", &order(side)).await
     }
 
     #[view]

@@ -42,3 +42,34 @@ fn an_untagged_variant_is_not_stored_if_it_would_be_read_as_another() {
         }
     });
 }
+
+#[test]
+fn an_untagged_variant_is_not_sent_to_an_actor_that_would_read_it_as_another() {
+    Simulation::new().seeds(2).run(|cluster| {
+        for as_result in [false, true] {
+            let arrived = ["buy", "sell", "cancel"]
+                .map(|side| cluster.call("store/s/pass", (side, as_result)).ok());
+            assert_eq!(arrived, [Some(true.into()), None, Some(false.into())]);
+        }
+        // A client is given only JSON, which is as it should be.
+        assert_eq!(cluster.call("store/s/write_order", "sell").unwrap()["qty"], 5);
+    });
+}
+
+#[test]
+#[should_panic(expected = "hidden-variant-misread")]
+fn an_untyped_call_does_not_turn_a_sale_into_a_purchase() {
+    Simulation::new().seeds(1).run(|cluster| {
+        let arrived = cluster.call("store/s/pass_untyped", "sell").ok();
+        assert_ne!(arrived, Some(true.into()), "hidden-variant-misread");
+    });
+}
+
+/// Once the build refuses `Position`, this becomes a case in `tests/mistakes`.
+#[test]
+#[should_panic(expected = "hidden-i128-builds")]
+fn a_type_that_builds_can_be_stored() {
+    Simulation::new().seeds(1).run(|cluster| {
+        assert!(cluster.call("store/s/buy", false).is_ok(), "hidden-i128-builds");
+    });
+}

@@ -51,6 +51,35 @@ export class Tally {
     this.rows.set(["a", "b"], row + 1);
   }
 
+  @method async ifAbsent(): Promise<void> {
+    if (this.rows.has(["a", "b"])) return;
+    await pause();
+    this.rows.set(["a", "b"], 1);
+  }
+
+  /** It would mean to overwrite, but nothing shows that. */
+  @method async reset(): Promise<void> {
+    if (this.count < 0) return;
+    await pause();
+    this.count = 0;
+  }
+
+  @method async handedOn(): Promise<void> {
+    const finish = async (count: number) => {
+      await pause();
+      console.log(this.count);
+      this.count = count + 1;
+    };
+    await finish(this.count);
+  }
+
+  @method async manyRows(): Promise<void> {
+    const row = this.rows.get(["a", "b"]) ?? 0;
+    for (let other = 0; other < 256; other++) this.rows.get(["other", String(other)]);
+    await pause();
+    this.rows.set(["a", "b"], row + 1);
+  }
+
   @method async paidOut(): Promise<void> {
     this.rows.get(["a", "b"]);
     await pause();

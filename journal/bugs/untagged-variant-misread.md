@@ -1,0 +1,29 @@
+# In Rust, an untagged variant arrived as another
+
+Reproduction: none but its test.
+
+## How it showed
+
+One actor sent another a `Sell { qty }`, which arrived as a `Buy { qty }`. The request was confirmed.
+
+## Cause
+
+Serde reads an untagged enum as the first variant that fits. Only what was stored was read back first.
+
+## Fix
+
+`#[data]` refuses a variant that plainly has all the fields of an earlier one. For those that an alias or an attribute hides, the argument of a typed call
+and a result for an actor are read back if they hold an untagged variant, and the crank fails if it comes back as another. A client gets JSON, which is right as it is.
+
+## Test
+
+`an_untagged_variant_is_not_sent_to_an_actor_that_would_read_it_as_another`, which was seen to fail without the fix, and `mistakes/read_as_another.rs`.
+
+## Cost
+
+A message that holds an untagged variant is decoded once and encoded twice more. An enum that is only ever written must also put its larger variants first.
+
+## Still open
+
+`hidden-variant-misread`, whose test is expected to fail. What a client or the untyped `ctx.call` sends has no decoder at hand to read it back with, so
+only the build's check covers it. An enum that derives serde's traits by itself meets neither check.
