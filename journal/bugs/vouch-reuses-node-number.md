@@ -21,9 +21,10 @@ replicas which it may hold stay in use. Should more than a thousand admissions b
 
 ## Cost
 
-Nodes that join after such a vouch have numbers above 1,000.
+Nodes that join after such a vouch have numbers of 13 digits.
 
 ## Independent check
 
-The reproduction was run again, and is gone. By reading, a number can still be given out twice if the control kernel is reopened a second time by nodes
-that have heard nothing of the first, since both skip to the same number. The earlier disk is then barred, so the two do not run as one node.
+The reproduction was run again, and is gone. But a number was still given out twice if the control kernel was reopened a second time by nodes
+that had heard nothing of the first, since both skipped to the same number. The skip now also goes to a thousand times the era, which is the time of the vouch in
+seconds. `two_reopenings_of_one_map_give_out_different_numbers` was seen to fail without that. Two such vouches in one second, by the nodes' clocks, still share their numbers.

@@ -189,13 +189,16 @@ impl Map {
     ///
     /// A registry is behind the nodes' copies when it is new, or was restored from backups. One that was
     /// reopened may also have lost versions that only absent nodes know, so it starts over above them all.
-    /// Those versions may have admitted nodes, so it also skips the numbers that they may have.
+    /// Those versions may have admitted nodes, so it also skips the numbers that they may have. Even an earlier
+    /// reopening may be among them, so each era has numbers of its own.
     pub fn owed_to(&self, registry: Version, era: Era) -> Option<Delta> {
         let least = Version(u64::from(era.0) << 32);
         if self.version < least {
             let all = self.since(Version::default()).facts.into_iter().map(|(_, fact)| fact);
             let nobody = Member { profile: Profile::default(), standing: Standing::Removed };
-            let skip = Fact::Node(NodeId(self.next_node().0 + NUMBERS_SKIPPED), nobody);
+            let skipped =
+                (self.next_node().0 + NUMBERS_SKIPPED).max(u64::from(era.0) * NUMBERS_SKIPPED);
+            let skip = Fact::Node(NodeId(skipped), nobody);
             Some(Delta {
                 after: registry,
                 facts: all.chain([skip]).map(|it| (least, it)).collect(),

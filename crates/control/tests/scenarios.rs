@@ -385,6 +385,18 @@ fn a_registry_that_was_set_back_is_brought_up_to_date_and_a_reopened_one_above_e
     assert_eq!(absent, present);
 }
 
+/// The second reopening is by nodes that have heard nothing of the first.
+#[test]
+fn two_reopenings_of_one_map_give_out_different_numbers() {
+    let numbers = [1_800_000_000, 1_800_000_001].map(|seconds| {
+        let mut world = World::found(1, (3, 1), 2, 3);
+        world.map.apply(world.map.owed_to(Version(1), Era(seconds)).unwrap());
+        world.grow(4..=6);
+        ["host-4:7501", "host-6:7501"].map(|peer| world.map.node_at(peer).unwrap())
+    });
+    assert!(numbers[0][1] < numbers[1][0], "{numbers:?}");
+}
+
 #[test]
 fn a_node_that_joined_in_lost_batches_keeps_its_number_and_is_listed_again() {
     let mut world = World::found(1, (3, 1), 2, 3);
