@@ -27,3 +27,8 @@ The mark is needless where the successor never joined. But nobody can tell: a su
 
 Once an empty disk has run in its place, a lost disk that is found again no longer opens a shut kernel by itself. An operator must vouch, which
 then loses nothing. `a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing` is the earlier test of that case, with the vouch added.
+
+## Independent check
+
+By reading, the cost is needed: the two tests leave the same disks, with and without a batch that only the successor and a lost disk held.
+`crank status` said `shut` without naming the remedy, and now names `crank vouch`.
