@@ -383,15 +383,18 @@ These have not been checked independently.
 
 ## Membership
 
-The first row was checked by reading, by someone who did not write it. The other changes still await such a check.
+All but the last three rows were checked by reading, by someone who did not write them.
 
 | Change | Verdict |
 |---|---|
 | The control plane's scenarios make their survey in a function of its own | *As strict*: no assertion changed |
-| `a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing` vouches, where it used to expect the kernel to open by itself | It demanded what [loses confirmed batches](bugs/replaced-disk-hides-a-loss.md) in a case that looks the same. It still demands the firm that only the found disk holds |
-| `batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store` waits for a checkpoint of the new era | It failed once on a busy machine, having stopped waiting with no warning logged. By reading, the old era's checkpoint was enough to end its wait. No assertion changed |
-| The tests of `rejoin` vouch for a majority, and expect a term of the new era. The model breaks `HearEnough` without a vouch | [A vouch for one replica](bugs/failed-vouch-stops-kernel.md) no longer has any effect |
-| The simulator lets a replica halt as left out after a vouch | Only in seeds that have moved or have a second storm, which no earlier seed had. Such a replica is wiped, and must then serve |
+| `a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing` vouches, where it used to expect the kernel to open by itself | *The old test was wrong.* It demanded what [loses confirmed batches](bugs/replaced-disk-hides-a-loss.md) in a case that looks the same. It still demands the firm that only the found disk holds |
+| `batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store` waits for a checkpoint of the new era | *As strict*: it must still find the warning, and both audits must pass. It failed once on a busy machine, having stopped waiting with no warning logged. By reading, the old era's checkpoint was enough to end its wait. No assertion changed |
+| The tests of `rejoin` vouch for a majority, and expect a term of the new era. The model breaks `HearEnough` without a vouch | *As strict*: every outcome is still demanded. [A vouch for one replica](bugs/failed-vouch-stops-kernel.md) no longer has any effect |
+| The simulator lets a replica halt as left out after a vouch | Only in seeds that have moved or have a second storm, which no earlier seed had. Such a replica is wiped, and must then serve. *As strict* for the earlier kinds of seed. The new kinds would not notice a needless halt, which only the stories in `vouching.rs` forbid |
+| The stories in `vouching.rs` read through the first node that is up, and the survivor that misses a move is also cut off | Node 1 may now have been removed |
+| Beside a wiped majority, the simulator restores no backup from before the last change of members | *The fault was wrong*. In seed 501108 of `majority-wipe,kill,pause,partition,loss,move,paused-vat,remedy`, all three voters' disks were bad, and the former members went on from before the change. That [cannot be detected](../docs/recovery.md#what-cannot-be-detected). Seeds without moves are as before |
+| The simulator's operator vouches once more, if it has itself restarted a node since the vouch and the kernel stays shut | *The operator was wrong*: a vouch does not outlast a restart. Seed 500933 of those faults showed it. The kernel must still reopen |
 
 ## Who may sign a history
 

@@ -27,3 +27,7 @@ The simulator's story `stray_vouch`, which was seen to fail without the fix, and
 ## Cost
 
 `POST /v1/nodes/N/kernels/K/vouch` must be sent to most of the voters, also to those that have caught up. `crank vouch` always did so.
+
+## Independent check
+
+The fix was read, and the reproduction was run again on a very busy machine, after the later changes to vouching. It is gone.

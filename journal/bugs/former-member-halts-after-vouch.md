@@ -26,3 +26,7 @@ after a skip, and that it then dropped its log for ever.
 ## Cost
 
 The format of a replica's label.
+
+## Independent check
+
+The fix was read, and the reproduction was run again on a very busy machine, after the later changes to vouching. It is gone.

@@ -24,8 +24,6 @@ command vouches for them too. A dismissed replica that is vouched for drops its 
 
 Formats: a replica's status names its log's voters.
 
-## Still open
+## Independent check
 
-If most of those voters have been removed from the cluster, nobody can vote in their place, and only wiping the survivor lets the kernel begin again.
-Its data folder can be kept. The cure would be a reopening that names new members without a joint step, which the audit would have to accept too. It was not tried.
-`a_survivor_that_has_missed_a_move_needs_no_node_that_was_removed` is expected to fail.
+The case that was left open, in which most of those voters have been removed, is now [fixed too](survivor-needs-removed-voters.md).

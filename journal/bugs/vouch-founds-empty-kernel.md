@@ -24,3 +24,8 @@ The simulator's story `vouched_while_leaving`, which was seen to fail without th
 ## Cost
 
 A vouch takes 20 heartbeats longer while a node that is leaving is down.
+
+## Independent check
+
+The fix was read, and the reproduction was run again on a very busy machine, after the later changes to vouching. It is gone.
+A survivor that stalled was [still overlooked](vouch-overlooks-slow-survivor.md).

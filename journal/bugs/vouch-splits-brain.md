@@ -24,3 +24,7 @@ The simulator's story `vouched_minority`, which was seen to fail without the fix
 
 - Formats: a replica's testimony says whether it was vouched for, and for which era.
 - While a kernel moves, a vouch may need an empty node at the address of a dead one, though most of the true voters answer.
+
+## Independent check
+
+The fix was read, and the reproduction was run again on a very busy machine, after the later changes to vouching. It is gone.

@@ -1,6 +1,6 @@
 //! What all parts of a node share: its settings, the time, and the way out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crank_kernel::KernelId;
@@ -22,6 +22,8 @@ pub struct Context {
     pub routes: Routes,
     pub kernel_times: KernelTimes,
     pub revocations: Revocations,
+    /// The nodes that had been removed from the cluster when an operator last vouched.
+    pub removed: BTreeSet<NodeId>,
     pub disk_full: bool,
     pub draining: bool,
     pub effects: Vec<Effect>,
@@ -46,6 +48,7 @@ impl Context {
             revocations: Revocations::default(),
             config,
             now,
+            removed: BTreeSet::new(),
             disk_full: false,
             draining: false,
             effects: Vec::new(),

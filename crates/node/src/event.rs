@@ -53,6 +53,8 @@ pub enum Event {
     Archive(KernelId, archive::Report),
     /// An operator acts on this node's replica of a kernel.
     Intervene(KernelId, Intervention),
+    /// These nodes have been removed from the cluster, and never vote again. It must come before a vouch.
+    Removed(Vec<NodeId>),
     /// A kernel's replicas are wanted somewhere else, or under another leader. Every shard is to hear it.
     Place(KernelId, Wanted),
     /// The node is about to stop: hand over every leadership, and take none.

@@ -98,6 +98,7 @@ impl Node {
                 self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
             }
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
+            Event::Removed(nodes) => self.cx.removed.extend(nodes),
             Event::DiskFull(full) => self.cx.disk_full = full,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),
             Event::Fetched { kernel, term, fetched } => {

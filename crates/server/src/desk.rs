@@ -150,6 +150,10 @@ impl Desk {
             Intervention::Repair if replica.is_some_and(|it| it.left_out) => Response::LeftOut,
             _ => {
                 tracing::warn!(%kernel, "an operator intervenes: {intervention:?}");
+                if intervention == Intervention::Vouch {
+                    let removed = self.control.map().since(Version::default()).removed().collect();
+                    self.inbox.report(kernel, Event::Removed(removed));
+                }
                 // Mail is read in order, so whatever the operator does next comes after this.
                 self.inbox.report(kernel, Event::Intervene(kernel, intervention));
                 Response::Done

@@ -205,7 +205,12 @@ impl Run {
         }
         self.clients.deploy(&self.world, 0);
         let has_reopened = |run: &Self| run.clients.are_done() && run.world.agrees();
-        if !self.pass(PATIENCE, has_reopened)
+        if !self.pass(PATIENCE, has_reopened) && self.nemesis.has_cleared_away {
+            // That restart has ended the vouch for the node's other kernels.
+            self.nemesis.vouch(&mut self.world);
+            self.pass(PATIENCE, has_reopened);
+        }
+        if !has_reopened(self)
             && self.nemesis.shut.keys().any(|&kernel| self.world.is_stranded(kernel))
         {
             return;

@@ -36,7 +36,7 @@ mod tests;
 mod verdict;
 mod vouch;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use crank_kernel::Era;
@@ -49,6 +49,7 @@ pub use standing::Standing;
 use verdict::Verdict;
 pub use verdict::{Disk, Log, Loss, Testimony, Tip};
 use vouch::{Trust, Vouch};
+pub(crate) use vouch::{are_gone, is_source};
 
 /// How many ticks peers get to answer before a replica settles for fewer than all of them. One
 /// that is merely the slowest would otherwise be suspected, and have to be introduced again.
@@ -117,6 +118,8 @@ pub enum Directive {
     /// Only after [`Rejoin::vouch`]: drop the log and go on from this position, as a follower in its
     /// term that has already voted. Some member holds a checkpoint of that batch.
     Resume(Tip),
+    /// Only after [`Rejoin::vouch`]: move to this term, and add a batch that names these members to the log.
+    Reseat(u64, Members),
     /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
     /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
     MarkWhole,
@@ -195,10 +198,17 @@ impl Rejoin {
     /// After a last round of questions this one joins, with the furthest of their logs as its floor,
     /// or resumes from the furthest of their checkpoints if that is further.
     /// It does so in a term of `era` or later, and only if a majority of the voters are vouched for.
-    pub fn vouch(&mut self, era: Era, wanted: &Wanted) {
+    /// It does not go on without the `sources`, which had something to keep a moment ago.
+    pub fn vouch(
+        &mut self,
+        era: Era,
+        wanted: &Wanted,
+        removed: &BTreeSet<NodeId>,
+        sources: BTreeSet<NodeId>,
+    ) {
         self.vouched = Some(era);
         if !self.has_reached_floor() {
-            self.vouch = Some(Vouch::new(wanted.clone()));
+            self.vouch = Some(Vouch::new(wanted.clone(), removed.clone(), sources));
             // Answers from peers that have gone since would set a floor that nobody can reach.
             self.ask_afresh();
         }
@@ -342,6 +352,9 @@ impl Rejoin {
         let verdict = match self.vouch.as_mut().map(|vouch| vouch.weigh(&heard)) {
             _ if is_patient => Verdict::Wait,
             Some(Trust::Given(verdict)) => self.reopen(verdict),
+            Some(Trust::Reseat(term, members)) => {
+                return self.directives.push_back(Directive::Reseat(term, members));
+            }
             trust => {
                 self.vouch.take_if(|it| it.is_overdue() && !matches!(trust, Some(Trust::Loading)));
                 match self.latest.is_known() {

@@ -73,7 +73,12 @@ impl Group {
     fn vouch(&mut self, places: std::ops::Range<usize>) {
         for member in &mut self.members[places] {
             let members = member.log.members.voters.clone();
-            member.rejoin.vouch(Era(1), &Wanted { members, ..Wanted::default() });
+            member.rejoin.vouch(
+                Era(1),
+                &Wanted { members, ..Wanted::default() },
+                &[].into(),
+                [].into(),
+            );
         }
     }
 

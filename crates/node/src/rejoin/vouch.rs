@@ -2,6 +2,9 @@
 //!
 //! That word excuses lost batches, but not a second leader. So it counts only once it has reached a majority of the
 //! voters, and the nodes out of reach cannot be a majority by themselves. Until then it changes nothing, and it soon lapses.
+//!
+//! A survivor that has missed a move may name voters that have since been removed from the cluster. Those can elect
+//! nobody, so it adds a batch to its own log that seats the wanted nodes instead. All then weigh that log like any other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,22 +22,31 @@ pub(super) const LAPSE_TICKS: u8 = 60;
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Vouch {
     wanted: Wanted,
-    /// Those that have answered with something to keep. The operator has not given them up, so they must
-    /// still be there when the replica decides.
+    removed: BTreeSet<NodeId>,
+    /// Those that have answered with something to keep, since the vouch or just before it. The operator has not
+    /// given them up, so they must still be there when the replica decides.
     sources: BTreeSet<NodeId>,
     ticks_left: u8,
 }
 
 pub(super) enum Trust {
     Given(Verdict),
+    /// The replica's own log is the furthest, and must first name these members, in this term.
+    Reseat(u64, Members),
     /// All is as it should be, but for a checkpoint that is still being loaded. That may take long.
     Loading,
     Withheld,
 }
 
 impl Vouch {
-    pub fn new(wanted: Wanted) -> Self {
-        Self { wanted, sources: BTreeSet::new(), ticks_left: LAPSE_TICKS }
+    pub fn new(
+        mut wanted: Wanted,
+        removed: BTreeSet<NodeId>,
+        mut sources: BTreeSet<NodeId>,
+    ) -> Self {
+        wanted.leaving.retain(|node| !removed.contains(node));
+        sources.retain(|node| wanted.members.contains(node) || wanted.leaving.contains(node));
+        Self { wanted, removed, sources, ticks_left: LAPSE_TICKS }
     }
 
     /// Every node that may have a replica, by the placement.
@@ -54,7 +66,7 @@ impl Vouch {
     /// may have the last copy of what the voters committed.
     pub fn weigh(&mut self, heard: &[Witness]) -> Trust {
         let sources = || heard.iter().filter(|witness| !is_hollow(witness));
-        self.sources.extend(sources().filter(|(_, it)| !is_empty(it)).map(|(node, _)| node));
+        self.sources.extend(heard.iter().filter(|it| is_source(it)).map(|(node, _)| node));
         let is_heard = |node| heard.iter().any(|&(witness, _)| witness == node);
         let is_vouched = |node| heard.iter().any(|(id, it)| *id == node && it.vouched.is_some());
 
@@ -62,13 +74,21 @@ impl Vouch {
         let Tip { last, members } = furthest_tip(sources(), Testimony::tip);
         let presumed = if latest.is_known() { &latest.voters } else { &self.wanted.members };
         let is_named = members.is_known() && last != Position::default();
-        let members = if is_named { members } else { Members::founders(presumed).into() };
+        let is_orphaned = is_named && are_gone(&members, &self.removed);
+        let members = match (is_named, is_orphaned) {
+            (_, true) => Members::founders(&self.wanted.members).into(),
+            (true, _) => members,
+            _ => Members::founders(presumed).into(),
+        };
         let era = heard.iter().filter_map(|(_, it)| it.vouched).max().unwrap_or_default();
         let has_reopened =
             heard.iter().any(|(_, it)| it.vouched.is_none() && era_of(it.log.last.term) >= era);
         if has_reopened
             || !members.is_quorum(is_vouched)
-            || (latest.is_known() && !latest.is_quorum(is_vouched))
+            || (latest.is_known()
+                && !latest.is_quorum(is_vouched)
+                && !are_gone(&latest, &self.removed))
+            || (is_orphaned && !self.holders().all(is_heard))
             || self.wanted.may_serve_without(is_heard)
             || !self.sources.iter().copied().all(is_heard)
         {
@@ -91,9 +111,34 @@ impl Vouch {
                     start: Tip { last, members: with(members, keeper) },
                 }
             }
+            _ if is_orphaned => return self.reseat(heard, last, (first_term_of(era), members)),
             _ => Verdict::Join { term, floor: Tip { last, members } },
         })
     }
+
+    /// Nobody is elected in an era's first term, and of all the holders only one may write in it.
+    fn reseat(
+        &self,
+        heard: &[Witness],
+        last: Position,
+        (term, members): (u64, Arc<Members>),
+    ) -> Trust {
+        let is_furthest = |node: &NodeId| {
+            heard.iter().any(|it| it.0 == *node && it.1.log.last == last && !is_hollow(it))
+        };
+        let (me, own) = heard.last().expect("a replica hears itself");
+        if self.holders().filter(is_furthest).min() != Some(*me) || highest_term(heard) >= term {
+            return Trust::Withheld;
+        }
+        // With the old epoch, the first leader still takes the placement up, and so orders a checkpoint.
+        let (since, epoch) = (last.index.next(), own.log.members.epoch);
+        Trust::Reseat(term, Members { since, epoch, ..Arc::unwrap_or_clone(with(members, *me)) })
+    }
+}
+
+/// Whether so many of these voters have been removed that the rest can never be a majority.
+pub fn are_gone(members: &Members, removed: &BTreeSet<NodeId>) -> bool {
+    members.is_known() && !members.is_quorum(|node| !removed.contains(&node))
 }
 
 /// Whether it has left the group or has yet to be named by its log, and has no state to go with that log.
@@ -101,8 +146,10 @@ fn is_hollow((node, Testimony { log, .. }): &Witness) -> bool {
     log.checkpoint.is_none() && log.members.is_known() && !log.members.contains(*node)
 }
 
-fn is_empty(Testimony { log, .. }: &Testimony) -> bool {
-    log.last == Position::default() && log.checkpoint.is_none_or(|it| it == BatchIndex(0))
+/// Whether it has something to keep.
+pub fn is_source(witness @ (_, Testimony { log, .. }): &Witness) -> bool {
+    let has_checkpoint = log.checkpoint.is_some_and(|it| it > BatchIndex(0));
+    !is_hollow(witness) && (log.last != Position::default() || has_checkpoint)
 }
 
 /// Only members are asked for files. The group votes this one out again once it has them.

@@ -37,6 +37,9 @@ impl Replica {
     }
 
     pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
+        if rejoin::is_source(&(from, hello.testimony.clone())) {
+            self.sources.insert(from, cx.now.steady);
+        }
         self.heed_summons(cx, hello);
         if self.is_retired() || self.is_left_out() {
             self.rejoin.answer(from, hello);
@@ -103,6 +106,7 @@ impl Replica {
     }
 
     pub fn peer_lost(&mut self, cx: &mut Context, peer: NodeId) {
+        self.sources.remove(&peer);
         if self.consensus.leader() == Some(peer) && !self.consensus.leads() {
             cx.remark(self.id, Remark::LeaderLost(peer));
             self.consensus.forget_leader();
@@ -246,6 +250,10 @@ impl Replica {
                     self.consensus.skip_to(start.last, start.members);
                     // No leader has yet confirmed that the group goes on from that checkpoint.
                     self.label.checked_era = era_of(start.last.term);
+                    self.follow_members(cx);
+                }
+                Directive::Reseat(term, members) => {
+                    self.consensus.reseat(term, members);
                     self.follow_members(cx);
                 }
                 Directive::MarkWhole => {

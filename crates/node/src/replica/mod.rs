@@ -39,6 +39,7 @@ mod succession;
 mod upkeep;
 mod vouch;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crank_kernel::{BatchIndex, Hash, KernelId};
@@ -117,6 +118,8 @@ pub struct Replica {
     reported_shut: bool,
     /// Where the log ended when an operator last vouched.
     vouched_at: Option<Position>,
+    /// When each peer last testified to something that a vouch would keep, unless it has hung up since.
+    sources: BTreeMap<NodeId, Instant>,
 }
 
 impl Replica {
@@ -160,6 +163,7 @@ impl Replica {
             called: false,
             reported_shut: false,
             vouched_at: None,
+            sources: BTreeMap::new(),
         };
         replica.follow_members(cx);
         if !replica.check_log() {

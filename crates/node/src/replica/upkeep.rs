@@ -59,7 +59,7 @@ impl Replica {
                     self.executor.seat(kernel);
                 }
             }
-            Report::Stranded => self.drop_empty_log_if_vouched(cx),
+            Report::Stranded => self.settle_for_less_if_vouched(cx),
             Report::Beyond(_) => self.repair(cx),
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}

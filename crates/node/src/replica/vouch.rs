@@ -15,7 +15,7 @@ use crate::Remark;
 use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
 use crate::id::era_of;
-use crate::rejoin::{Boot, Disk, Rejoin};
+use crate::rejoin::{Boot, Disk, Rejoin, are_gone};
 
 impl Replica {
     pub(super) fn vouch(&mut self, cx: &mut Context) {
@@ -34,22 +34,36 @@ impl Replica {
         let known = era_of(self.consensus.term()).max(self.kernel_era());
         let seconds = u32::try_from(cx.now.wall.0 / 1000).unwrap_or(0);
         let era = Era(seconds.max(known.0.saturating_add(1)));
-        self.rejoin.vouch(era, &wanted);
         self.resign(cx);
+        if are_gone(&self.members, &cx.removed) && self.rejoin.is_caught_up() {
+            // Only a replica that is rejoining hears witnesses, and this one may have to seat other voters.
+            self.rejoin = Rejoin::new(cx.config.me, Boot(cx.random.next_u64()), self.label.disk);
+            self.placed(cx);
+        }
+        // The operator has just seen these, so one that falls silent now is slow, and has not been given up.
+        self.sources.retain(|_, heard| cx.since(*heard) < cx.config.timing.election);
+        self.rejoin.vouch(era, &wanted, &cx.removed, self.sources.keys().copied().collect());
         self.vouched_at = Some(self.consensus.last());
         cx.remark(self.id, Remark::Vouched);
     }
 
-    /// Stops waiting for a checkpoint that nobody has, if an operator has vouched and the log is empty.
+    /// Stops waiting for a checkpoint that nobody has, if an operator has vouched and the log can do without it.
     ///
-    /// A leader made this replica skip ahead, and was lost before its checkpoint was fetched. Such a log
+    /// A leader may have told of a later checkpoint than the log needs. Then an earlier one will do.
+    ///
+    /// Or a leader made this replica skip ahead, and was lost before its checkpoint was fetched. Such a log
     /// holds no batch, and only keeps the group from using the checkpoints that are left. So the replica
     /// goes on as one that has lost its log.
-    pub(super) fn drop_empty_log_if_vouched(&mut self, cx: &mut Context) {
-        let last = self.consensus.last();
-        if self.loading && self.vouched_at == Some(last) && last.index == self.consensus.base() {
+    pub(super) fn settle_for_less_if_vouched(&mut self, cx: &mut Context) {
+        let (base, last) = (self.consensus.base(), self.consensus.last());
+        if !self.loading || self.vouched_at != Some(last) {
+            return;
+        }
+        if last.index == base {
             self.drop_log(cx);
             self.vouch(cx);
+        } else if self.archived > base {
+            (self.archived, self.loading) = (base, false);
         }
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Nemesis {
     /// The kernels that have lost more than a minority of their disks, and when. There is no time if a
     /// change of members was under way, whose outcome decides whether they have.
     pub shut: BTreeMap<KernelId, Option<Duration>>,
+    /// Whether the operator has restarted a node since the last vouch, to clear a replica away.
+    pub has_cleared_away: bool,
     /// What has struck, and when.
     pub strikes: Vec<(Duration, Fault)>,
 }
@@ -95,6 +97,7 @@ impl Nemesis {
             copies: BTreeMap::new(),
             gone: BTreeMap::new(),
             shut: BTreeMap::new(),
+            has_cleared_away: false,
             strikes: Vec::new(),
             arsenal,
             faults,

@@ -57,9 +57,14 @@ impl Nemesis {
 
     /// Gives one replica an earlier copy of its data, which its peer kernels have seen it go beyond.
     fn restore_backup(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
+        // With the wiped disks, one from before the last change of members may leave no trace of that change.
+        let since = world.judge.members(kernel).since;
+        let is_recent = |log: &crank_node::SavedLog| {
+            log.entries.last().is_some_and(|it| it.position.index >= since)
+        };
         let remembers = |copy: &&Disk| {
             let is_whole = copy.files.get(&kernel).is_some_and(|files| files.rotten().is_empty());
-            is_whole && copy.logs.get(&kernel).is_some_and(|log| !log.entries.is_empty())
+            is_whole && copy.logs.get(&kernel).is_some_and(is_recent)
         };
         let copies: Vec<_> =
             self.copies.get(&node).into_iter().flatten().filter(remembers).collect();
@@ -86,6 +91,7 @@ impl Nemesis {
 
     /// Does what `crank vouch` does, for each kernel that was hurt and has no leader.
     pub fn vouch(&mut self, world: &mut World) {
+        self.has_cleared_away = false;
         for &kernel in self.shut.keys() {
             if world.leader(kernel).is_none() {
                 world.vouch(kernel);
@@ -101,6 +107,7 @@ impl Nemesis {
     pub(super) fn clear_away(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
         world.tell(format_args!("n{node} k{kernel} was left out, and is cleared away"));
         world.probes.reach(Probe::LeftOutClearedAway);
+        self.has_cleared_away = true;
         self.swap_replica(world, (kernel, node), Disk::default());
     }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, KernelId};
-use crank_node::{NodeId, ReplicaStatus};
+use crank_node::archive::Report;
+use crank_node::{Event, NodeId, ReplicaStatus};
 use serde_json::{Value, json};
 
 use super::{Node, PATIENCE, Stage, call, links, world};
@@ -29,12 +30,14 @@ impl Stage {
 
     /// Opens firms through node 2, for long enough that the logs are cut beyond all that came before.
     fn work(&mut self) {
-        for _ in 0..60 {
-            let firm = format!("firm/f{}", self.keys);
-            let open = call(&firm, "open", json!({"cash": 100, "holdings": {}}));
-            assert_eq!(self.call(Node(NodeId(2)), open, None), format!("{firm} open: done"));
-            self.wait(ms(50));
-        }
+        (0..60).for_each(|_| self.open_firm());
+    }
+
+    fn open_firm(&mut self) {
+        let firm = format!("firm/f{}", self.keys);
+        let open = call(&firm, "open", json!({"cash": 100, "holdings": {}}));
+        assert_eq!(self.call(Node(NodeId(2)), open, None), format!("{firm} open: done"));
+        self.wait(ms(50));
     }
 
     fn wipe_majority(&mut self) {
@@ -57,6 +60,13 @@ impl Stage {
         self.world.vouch(KERNEL);
     }
 
+    fn vouch_without(&mut self, removed: &[NodeId]) {
+        for node in self.world.shape.node_ids() {
+            self.world.post(node, Event::Removed(removed.to_vec()));
+        }
+        self.vouch();
+    }
+
     fn wait_until(&mut self, node: NodeId, is_so: impl Fn(&ReplicaStatus) -> bool) {
         let deadline = self.world.now() + PATIENCE * 2;
         while !is_so(&self.world.status(node, KERNEL).unwrap()) {
@@ -69,8 +79,9 @@ impl Stage {
         self.wait(ms(120_000));
         assert_eq!(self.status().matches("Serving").count(), 3, "{}", self.status());
         let balance = call("firm/f0", "balance", Value::Null);
-        let cash = self.read(Node(NodeId(1)), &balance, "cash", false);
-        assert_eq!(cash, "firm/f0 cash at n1: 100");
+        let door = self.world.shape.node_ids().find(|&node| self.world.is_up(node)).unwrap();
+        let cash = self.read(Node(door), &balance, "cash", false);
+        assert_eq!(cash, format!("firm/f0 cash at n{door}: 100"));
         self.world.assert_histories_replay();
     }
 }
@@ -135,6 +146,43 @@ fn a_survivor_that_had_just_skipped_goes_on_from_its_own_checkpoint() {
     }
 }
 
+/// The operator sees node 3 and all that it holds. It stalls just as the vouch is given, for longer than stragglers get.
+#[test]
+fn a_vouch_does_not_go_on_without_a_survivor_that_is_slow() {
+    for stall in [3_000, 20_000] {
+        let (mut stage, survivor) = (Stage::with_checkpoints(3), NODES[2]);
+        stage.wipe_majority();
+        stage.world.pause(survivor, false);
+        stage.vouch();
+        stage.wait(ms(stall));
+        assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
+        stage.world.resume(survivor);
+        stage.wait(ms(5_000));
+        if stage.world.leader(KERNEL).is_none() {
+            stage.vouch();
+        }
+        stage.assert_all_recover();
+    }
+}
+
+/// Node 3 has every batch but is slow to run them, so it has heard of later checkpoints than its own.
+#[test]
+fn a_survivor_that_loads_its_kernel_again_needs_no_checkpoint_that_was_lost() {
+    let (mut stage, survivor) = (Stage::with_checkpoints(3), NODES[2]);
+    let usual = std::mem::replace(&mut stage.world.machine(survivor).pace.run, ms(10_000));
+    let checkpoint = |stage: &Stage, node| stage.world.status(node, KERNEL).unwrap().checkpoint;
+    while checkpoint(&stage, NODES[0]) <= checkpoint(&stage, survivor) {
+        stage.open_firm();
+    }
+    stage.wait(ms(1_000));
+    stage.wipe_majority();
+    stage.world.machine(survivor).pace.run = usual;
+    stage.world.post(survivor, Event::Archive(KERNEL, Report::Broken("a drill".into())));
+    stage.wait(ms(10_000));
+    stage.vouch();
+    stage.assert_all_recover();
+}
+
 /// Node 3 gives its replica up in good order, and is wanted again once the logs of the new era have been cut.
 #[test]
 fn a_former_member_can_be_taken_on_again_after_a_vouch() {
@@ -151,20 +199,29 @@ fn a_former_member_can_be_taken_on_again_after_a_vouch() {
     stage.assert_all_recover();
 }
 
-/// Node 3 is down while both of its peers are replaced. Its log names no voter but itself that still has a replica.
-fn reopens_from_a_survivor_that_has_missed_a_move(gone: &[NodeId]) {
-    let mut stage = Stage::with_checkpoints(5);
-    stage.world.stop(NODES[2], Death::Killed);
+/// Node 3 is away while both of its peers are replaced. Its log names no voter but itself that still has a replica.
+fn survivor_misses_a_move(removed: &[NodeId], restarts: bool) -> Stage {
+    let (mut stage, survivor) = (Stage::with_checkpoints(5), NODES[2]);
+    let links = links(&stage.world, survivor);
+    stage.world.cut(&links);
+    if restarts {
+        stage.world.stop(survivor, Death::Killed);
+    }
     stage.place([3, 4, 5]);
     assert!(stage.world.is_cleared(KERNEL));
-    gone.iter().for_each(|&node| stage.world.stop(node, Death::Killed));
+    removed.iter().for_each(|&node| stage.world.stop(node, Death::Killed));
     for node in [4, 5].map(NodeId) {
         stage.world.stop(node, Death::Killed);
         stage.world.swap_disk(node, Disk::default());
     }
+    stage.world.mend(&links);
     [3, 4, 5].into_iter().for_each(|node| stage.world.start(NodeId(node)));
     stage.wait(ms(3_000));
-    stage.vouch();
+    stage.vouch_without(removed);
+    stage
+}
+
+fn reopens(mut stage: Stage) {
     stage.wait(ms(10_000));
     assert!(stage.world.leader(KERNEL).is_some(), "it stays shut: {}", stage.status());
     stage.assert_all_recover();
@@ -172,12 +229,30 @@ fn reopens_from_a_survivor_that_has_missed_a_move(gone: &[NodeId]) {
 
 #[test]
 fn a_survivor_that_has_missed_a_move_is_elected_by_the_former_members() {
-    reopens_from_a_survivor_that_has_missed_a_move(&[]);
+    reopens(survivor_misses_a_move(&[], true));
 }
 
-/// The known issue `survivor-needs-removed-voters`. No empty node can take the place of one that was removed.
+/// No empty node can take the place of one that was removed.
 #[test]
-#[should_panic = "it stays shut"]
 fn a_survivor_that_has_missed_a_move_needs_no_node_that_was_removed() {
-    reopens_from_a_survivor_that_has_missed_a_move(&NODES[..2]);
+    for restarts in [true, false] {
+        reopens(survivor_misses_a_move(&NODES[..2], restarts));
+        reopens(survivor_misses_a_move(&NODES[..1], restarts));
+    }
+}
+
+/// A vouch that is cut short at any stage can be given again.
+#[test]
+fn a_survivor_that_seats_other_voters_may_crash_meanwhile() {
+    for moment in (1_900..3_000).step_by(100) {
+        let mut stage = survivor_misses_a_move(&NODES[..2], true);
+        stage.wait(ms(moment));
+        stage.world.stop(NODES[2], Death::PowerLoss);
+        stage.world.start(NODES[2]);
+        stage.wait(ms(5_000));
+        if stage.world.leader(KERNEL).is_none() {
+            stage.vouch_without(&NODES[..2]);
+        }
+        reopens(stage);
+    }
 }

@@ -49,6 +49,7 @@ impl Sharded {
             Event::PeerLost(peer) => return to_all(&|| Event::PeerLost(*peer)),
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
+            Event::Removed(nodes) => return to_all(&|| Event::Removed(nodes.clone())),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
             Event::Place(kernel, wanted) => {
                 return to_all(&|| Event::Place(*kernel, wanted.clone()));

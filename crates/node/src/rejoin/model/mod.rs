@@ -247,7 +247,9 @@ impl Scenario {
         self.exceeds_minority && group.replicas().any(is_shut) && {
             // The model's terms are too short for eras, so the one that it vouches for has the same.
             let wanted = crate::Wanted::default();
-            let vouch = |replica: &mut Replica| replica.rejoin.vouch(crank_kernel::Era(0), &wanted);
+            let vouch = |replica: &mut Replica| {
+                replica.rejoin.vouch(crank_kernel::Era(0), &wanted, &[].into(), [].into())
+            };
             group.seats().for_each(|seat| group.act(seat, vouch));
             healing.succeeds(&mut group)
         }

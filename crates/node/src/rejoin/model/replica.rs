@@ -275,6 +275,7 @@ impl Replica {
                     self.saved.vote = Some(self.seat).filter(|_| !self.breaks(Rule::CountAsVoted));
                 }
                 Directive::Resume(_) => unreachable!("there are no checkpoints"),
+                Directive::Reseat(..) => unreachable!("no node is removed"),
                 // Every seat knows the founders.
                 Directive::Found(_) => {}
                 Directive::Forget(peer) => {
