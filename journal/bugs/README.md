@@ -7,10 +7,13 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [archive-open-to-all](archive-open-to-all.md): A secure node's archive folder was readable by all.
 - [archive-waits-for-control-plane](archive-waits-for-control-plane.md): Nothing was archived until the control plane had named the store.
+- [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file made a node exit at every start.
 - [balance-never-had](balance-never-had.md): A read of a busy firm showed cash that it never had.
 - [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
+- [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
+- [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.
 - [courier-stops-silently](courier-stops-silently.md): Nodes stopped archiving in silence when the store had lost a segment.
 - [crank-call-says-refused-but-settled](crank-call-says-refused-but-settled.md): `crank call --key` called a settled trade refused.
 - [cursor-after-restore](cursor-after-restore.md): A cursor from before a restore skipped new events.
@@ -22,25 +25,38 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
 - [erased-on-old-comparison](erased-on-old-comparison.md): A replica that was erased deleted segments which it had not read back.
+- [events-end-early](events-end-early.md): A slow reader's events ended early, and looked complete.
 - [export-omits-answers](export-omits-answers.md): A signed export lacked a request that was older than its `as_of`.
+- [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
 - [false-summary-restored](false-summary-restored.md): A checkpoint with a false summary passed replay and was restored.
 - [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
+- [first-refusal-comes-late](first-refusal-comes-late.md): The first refusal without a majority came after over two seconds.
+- [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
 - [flipped-bit-poisons-history](flipped-bit-poisons-history.md): A bit that flipped in one replica's memory became history.
 - [force-remove-kills-kernel](force-remove-kills-kernel.md): A forced removal took a kernel's majority for good.
 - [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
+- [former-member-halts-after-vouch](former-member-halts-after-vouch.md): A node that had given a kernel up could not take it again after a vouch.
+- [forwarded-results-pass-quota](forwarded-results-pass-quota.md): Results from another kernel went beyond their quota.
 - [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
+- [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
 - [idle-write-taken-for-torn](idle-write-taken-for-torn.md): Damage to an idle node's last write was taken for a torn tail.
 - [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
+- [kept-results-exhaust-memory](kept-results-exhaust-memory.md): Kept results had no bound.
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
 - [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
 - [leaderless-export-passes](leaderless-export-passes.md): An export of a kernel without a leader passed, though it might lack answers.
+- [leaders-never-stay](leaders-never-stay.md): While followers loaded behind a cut link, the lead changed hands every two seconds.
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
+- [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
+- [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
+- [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
+- [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
@@ -48,12 +64,18 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
 - [paused-node-applies-twice](paused-node-applies-twice.md): A trade that waited at a paused node settled twice.
+- [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md): A trade that waited behind other requests settled twice.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
+- [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
+- [removed-node-poses-as-control-leader](removed-node-poses-as-control-leader.md): A removed node could hand a stale node a map by posing as the control leader.
 - [removed-node-renews](removed-node-renews.md): A seed that had missed a removal renewed the removed node's certificate.
+- [removed-node-revives-replaced-disk](removed-node-revives-replaced-disk.md): A removed node could put a replaced disk back in its place.
 - [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
+- [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
+- [repeats-exhaust-memory](repeats-exhaust-memory.md): Repeats of a key copied its whole result.
 - [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md): A replaced disk that was put back opened a kernel without its confirmed batches.
 - [restart-aborts](restart-aborts.md): A node that was starting itself again could abort instead.
 - [restore-half-deployed](restore-half-deployed.md): A restored cluster had half of a deploy.
@@ -63,9 +85,12 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [restore-repeats-outside-call](restore-repeats-outside-call.md): After a restore, one call to the outside was made under a second key.
 - [restore-revives-removed-nodes](restore-revives-removed-nodes.md): A restore made the old cluster's certificates good again.
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md): A restore brought revoked tokens back.
+- [result-flood-stalls-others](result-flood-stalls-others.md): A flood of large results failed the middle of a modest request.
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
+- [retired-keys-in-hex](retired-keys-in-hex.md): The keys of a retired map were shown in hex.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
 - [rollback-half-applies-trade](rollback-half-applies-trade.md): A rollback ran messages on code that could not read them.
+- [rotten-entry-pins-log](rotten-entry-pins-log.md): One rotten entry kept all later log files from being freed.
 - [rules-refused-with-an-effect](rules-refused-with-an-effect.md): New rules were called refused after the map had taken them.
 - [rust-client-drops-result](rust-client-drops-result.md): The Rust client passed a real result off as null.
 - [rust-client-keeps-dead-stream](rust-client-keeps-dead-stream.md): The Rust client kept sending into a dead stream.
@@ -76,40 +101,54 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
+- [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
 - [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.
 - [stored-values-change](stored-values-change.md): Some stored values came back as other values.
 - [stranger-fills-memory](stranger-fills-memory.md): Connections with no token filled a node's memory.
 - [strangers-fill-the-lobby](strangers-fill-the-lobby.md): Silent connections kept newcomers from a node that had no cluster yet.
+- [survivor-missed-a-move](survivor-missed-a-move.md): No vouch reopened a kernel whose only surviving log had missed a move.
+- [survivor-needs-removed-voters](survivor-needs-removed-voters.md): No vouch reopened a kernel whose surviving log named voters that had been removed.
+- [survivor-waits-for-lost-checkpoint](survivor-waits-for-lost-checkpoint.md): No vouch reopened a kernel whose survivor waited for a checkpoint that it did not need.
 - [suspended-node-honours-revoked-token](suspended-node-honours-revoked-token.md): A node that had been suspended honoured a revoked token.
 - [swapped-addresses](swapped-addresses.md): Nodes that came back at each other's addresses never started.
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
+- [trace-cancelled-pending](trace-cancelled-pending.md): A trace listed a cancelled timer as pending.
+- [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
+- [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
+- [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
+- [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
+- [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
+- [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.
 - [upgrade-drops-argument-field](upgrade-drops-argument-field.md): An upgrade could drop a field of an argument.
+- [upgrade-forgets-setting](upgrade-forgets-setting.md): In TypeScript, an upgrade forgot a setting that equalled the first value.
 - [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md): An upgrade could narrow a map's keys.
 - [upgrade-narrows-string](upgrade-narrows-string.md): An upgrade could narrow a string.
+- [views-stop-a-kernel](views-stop-a-kernel.md): One burst of costly reads stopped a kernel.
+- [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.
 - [vouch-half-applies-unharmed-trade](vouch-half-applies-unharmed-trade.md): A vouch broke a slow trade between two other kernels in half.
 - [vouch-ignores-learner](vouch-ignores-learner.md): A vouch gave up batches that a learner held.
+- [vouch-overlooks-slow-survivor](vouch-overlooks-slow-survivor.md): A vouch started a kernel from nothing, because its survivor stalled for two seconds.
 - [vouch-repeats-a-merge](vouch-repeats-a-merge.md): A vouch that lost only a merge doubled one firm's cash, and emptied another's.
 - [vouch-reuses-node-number](vouch-reuses-node-number.md): After a vouch for the control kernel, a node's number was given out again.
 - [vouch-settles-unpaid](vouch-settles-unpaid.md): After a vouch, a trade on a kernel that had lost nothing was settled and never paid.
+- [vouch-splits-brain](vouch-splits-brain.md): A vouch gave a kernel two leaders, and the empty one won.
+- [what-if-says-same](what-if-says-same.md): `what-if` found no difference in a candidate that broke the recorded calls.
+- [wiped-founder-begins-again](wiped-founder-begins-again.md): A founder that was wiped began its kernel again, without a word.
 - [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
 - [wrong-clock-locks-out-a-principal](wrong-clock-locks-out-a-principal.md): One wrong clock locked a principal out for hours.
 
 ## Still open, wholly or in part
 
-- [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
-- [former-member-halts-after-vouch](former-member-halts-after-vouch.md): A node that had given a kernel up could not take it again after a vouch.
-- [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
-- [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.
-- [vouch-splits-brain](vouch-splits-brain.md): A vouch gave a kernel two leaders, and the empty one won.
+- [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
