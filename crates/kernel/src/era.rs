@@ -69,6 +69,8 @@ pub(crate) struct Eras {
     pub branched: BTreeSet<ActorId>,
     /// How many calls and replies from peers' lost batches wait here, by their checksums.
     pub orphans: BTreeMap<u64, u32>,
+    /// By peer, the number of the last message that lost batches may have acted on, until that has come.
+    pub doubted: BTreeMap<KernelId, u64>,
     /// The highest number of a roll call that a tally has named.
     pub peers_roll_number: u32,
     /// The number of the last roll call that this kernel has begun, and its part in that until it is over.

@@ -18,8 +18,8 @@ use crate::{ActorId, Attempt, Fault, KernelId};
 /// The escrow library's messages `"lost"` and `"recover"`, as CBOR.
 const LOST: &[u8] = b"\x64lost";
 const RECOVER: &[u8] = b"\x67recover";
-/// The most actors that one tally names. Any others hear from their branches, a message later.
-const BRANCHED_MAX: usize = 2000;
+/// The most actors that one tally names. If it names so many, the reopened kernel asks for those after the last.
+pub(crate) const BRANCHED_MAX: usize = 2000;
 
 impl State {
     /// Tells every part on this kernel.
@@ -37,12 +37,18 @@ impl State {
         Ok(())
     }
 
-    /// The actors of a peer that have a branch here.
-    pub fn branched_on(&self, peer: KernelId) -> Result<Vec<ActorId>, Fault> {
+    /// The first actors of a peer that have a branch here, or the next after the given one.
+    pub fn branched_on(
+        &self,
+        peer: KernelId,
+        after: Option<ActorId>,
+    ) -> Result<Vec<ActorId>, Fault> {
         let branches = self.branches()?;
         let branches = branches.iter().filter_map(ActorName::address);
         let homes = branches.map(|branch| ActorId::new(branch.actor_type, home_id(branch.id)));
-        Ok(homes.filter(|home| self.kernel_of(home) == Some(peer)).take(BRANCHED_MAX).collect())
+        let is_due =
+            |home: &ActorId| Some(home) > after.as_ref() && self.kernel_of(home) == Some(peer);
+        Ok(BTreeSet::from_iter(homes.filter(is_due)).into_iter().take(BRANCHED_MAX).collect())
     }
 
     /// Tells the homes that peers have named in that way. One whose app was lost is told when that is deployed again.

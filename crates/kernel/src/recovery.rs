@@ -18,6 +18,7 @@ use bytes::Bytes;
 
 use crate::encoding::{append, decode};
 use crate::era::{Era, Recovery, Tally};
+use crate::lost_splits::BRANCHED_MAX;
 use crate::parcel::Frame;
 use crate::state::State;
 use crate::work::Work;
@@ -72,18 +73,24 @@ impl State {
             if self.eras.is_reconciling() {
                 return Ok(());
             }
-            let lists = self.eras.roll_call.as_ref().is_some_and(|call| call.listens_to(peer));
-            let news = self.mail.receive(packet, &mut work.needs, lists);
+            let listens = self.eras.roll_call.as_ref().is_some_and(|call| call.listens_to(peer));
+            let doubts = self.eras.doubted.contains_key(&peer);
+            let news = self.mail.receive(packet, &mut work.needs, listens || doubts);
+            if doubts {
+                self.list_in_doubt(peer, &news.messages, work)?;
+            }
             news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             if news.has_lost_batches {
                 self.mark_orphans(&news.orphans)?;
                 self.tell_parts_of_loss(at, work)?;
             }
-            self.hear_roll_call((peer, news.messages, news.rolls), at, work)?;
+            let messages = news.messages.into_iter().filter(|_| listens).map(|(_, it)| it);
+            self.hear_roll_call((peer, messages.collect(), news.rolls), at, work)?;
         } else if packet.probe {
             let mut tally = Vec::new();
             append(&mut tally, &(packet.era, self.mail.streams.tally(peer), self.apps.releases()));
-            append(&mut tally, &(self.eras.roll_number, self.branched_on(peer)?));
+            let branched = self.branched_on(peer, decode(&packet.messages))?;
+            append(&mut tally, &(self.eras.roll_number, branched));
             work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
         } else if let Some((era, tally, releases, roll_number, branched)) =
             decode::<(Era, Tally, Vec<(String, Release)>, u32, Vec<ActorId>)>(&packet.messages)
@@ -92,10 +99,18 @@ impl State {
             && self.eras.recovery().awaited.contains(&peer)
             && tally.is_possible()
         {
+            let last = branched.get(BRANCHED_MAX - 1).cloned();
+            self.eras.branched.extend(branched);
+            if let Some(last) = last {
+                let mut after = Vec::new();
+                append(&mut after, &last);
+                let (probe, messages) = (true, after.into());
+                work.packets.push(Packet { probe, messages, ..self.tally_packet(peer) });
+                return Ok(());
+            }
             let gap = self.mail.streams.reconcile(peer, tally)?;
             releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             self.eras.peers_roll_number = self.eras.peers_roll_number.max(roll_number);
-            self.eras.branched.extend(branched);
             let recovery = self.eras.recovery();
             recovery.awaited.retain(|&awaited| awaited != peer);
             recovery.gaps.push(gap);
@@ -143,6 +158,7 @@ impl State {
             self.mail.streams.send(peer, Frame::Loss(first_lost));
         }
         if was_seen {
+            self.note_doubts();
             self.eras.keys_lost_until = self.eras.recovery().time;
             self.eras.recovery().written_off = self.write_off(work)?;
         }

@@ -18,6 +18,9 @@
 //! asks make a failure come out the same either way. An *interlude* keeps an undo waiting for the crank that
 //! makes the change. A *revert* takes back the home's part of a change whose crank at the branch is rolled back.
 //! If an interlude has changes of its own and also an undo that may be for the change to come, a failure stalls.
+//!
+//! A branch attaches a *release* to its request for a hold. That stays until a crank has heard the home's yes and is
+//! committed, with the hold's row. If the task fails or ends before that, the release is sent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +31,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Fault;
 use crate::apps::ModuleTag;
+use crate::branches::ESCROW;
 use crate::effects::Effects;
 use crate::encoding::decode_own;
 use crate::message::Verdict;
@@ -89,6 +93,13 @@ impl Undo {
     pub fn is_plain_to(&self, receiver: Receiver) -> bool {
         self.to == receiver && self.condition == Condition::None
     }
+
+    /// Whether it is the escrow library's message `EndHold`.
+    pub fn is_release(&self) -> bool {
+        let is_it =
+            |it: Envelope<'_>| it.method == ESCROW && it.argument.starts_with(b"\xa1\x68end_hold");
+        self.to == Receiver::Own && self.envelope().is_ok_and(is_it)
+    }
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -123,12 +134,23 @@ impl Undos {
 
     /// The point of no return.
     pub fn clear(&mut self) {
-        *self = Self { is_beyond_undo: true, ..Self::default() };
+        self.forget();
+        self.is_beyond_undo = true;
+    }
+
+    /// Forgets all but the releases, of which the app knows nothing.
+    pub fn forget(&mut self) {
+        self.list.retain(Undo::is_release);
+        *self = Self { list: std::mem::take(&mut self.list), ..Self::default() };
     }
 
     /// Takes the undos of a crank that is being committed, and marks which of its calls they cover.
     /// `has_changes` says whether it wrote, set a timer or emitted. Returns the place of the first.
     pub fn commit(&mut self, crank: &mut Effects, mut has_changes: bool) -> usize {
+        for heard in crank.heard.drain(..) {
+            let is_it = |it: &Undo| it.is_plain_to(Receiver::Own) && it.message.checksum() == heard;
+            remove_first(&mut self.list, is_it);
+        }
         has_changes |= crank.revert.is_some() && self.cover_resuming_call(crank);
         let waiting = self.list.extract_if(.., |undo| undo.condition == Condition::NextCommit);
         let waiting: Vec<_> =
@@ -276,7 +298,9 @@ impl Undos {
         crank.undos.iter().for_each(|undo| *spare.entry(undo.to).or_default() -= 1);
 
         // If this crank has no undo for the change, an earlier one may have been meant for it.
-        let has_own = |undos: &[Undo]| undos.iter().any(|undo| undo.is_plain_to(Receiver::Own));
+        let has_own = |undos: &[Undo]| {
+            undos.iter().any(|undo| undo.is_plain_to(Receiver::Own) && !undo.is_release())
+        };
         if let Some(revert) = crank.revert.take()
             && (has_own(&crank.undos) || !has_own(&self.list))
             && self.cover_resuming_call(crank)

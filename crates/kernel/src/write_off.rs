@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use crank_abi::{Failure, FailureKind, VatId};
 
+use crate::branches::ESCROW;
 use crate::crank::Crank;
 use crate::id::TaskId;
 use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
 use crate::task::{OpenCall, Phase, Wait};
 use crate::work::Work;
-use crate::{Code, DeliveryId, Fault, KeyDigest, Notice, Problem};
+use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
 
 impl State {
     /// Gives up all that lost batches may have gone on with: every queued message, and every task
@@ -63,6 +64,47 @@ impl State {
             if is_orphan {
                 *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
             }
+        }
+        Ok(())
+    }
+
+    /// Notes the unacknowledged messages that lost batches may have passed on. Whatever those batches sent to a message's
+    /// own sender had the ack with it, so only a third kernel can have heard of it.
+    pub fn note_doubts(&mut self) {
+        let gaps = self.eras.recovery().gaps.clone();
+        for gap in gaps.iter().filter(|gap| gap.in_doubt > 0) {
+            if gaps.iter().any(|other| other.peer != gap.peer && other.orphaned > 0) {
+                let received = self.mail.streams.received(gap.peer).unwrap_or_default();
+                self.eras.doubted.insert(gap.peer, received + gap.in_doubt);
+            }
+        }
+    }
+
+    /// Lists those of them that have just come. They are delivered all the same, since most were sent during the outage.
+    #[cold]
+    pub fn list_in_doubt(
+        &mut self,
+        peer: KernelId,
+        messages: &[(u64, Message)],
+        work: &mut Work,
+    ) -> Result<(), Fault> {
+        let last = self.eras.doubted[&peer];
+        for (_, message) in messages.iter().filter(|(number, _)| *number <= last) {
+            // The escrow's recovery accounts for its own messages.
+            let Body::Start(start) = message.open()?.body else { continue };
+            if start.envelope.method == ESCROW && self.has_escrow(start.envelope.to) {
+                continue;
+            }
+            let words = "this is delivered, but batches that are lost may have carried it out already; \
+                         if so, what it does on other kernels is done twice";
+            let mut crank = self.crank_without_guest(message.lane.to, work);
+            let task = crank.new_task(message, &start, None);
+            let incident =
+                crank.incident(Some(&task), Failure::new(FailureKind::Stalled, words))?;
+            self.incidents.add_stalled(incident);
+        }
+        if self.mail.streams.received(peer) >= Some(last) {
+            self.eras.doubted.remove(&peer);
         }
         Ok(())
     }

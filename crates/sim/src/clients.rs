@@ -116,8 +116,7 @@ impl Clients {
     pub fn install_next(&mut self, world: &World) {
         if let Some([install, _]) = world.app.upgrade() {
             self.command_all(world, &install);
-            // So it looks for paused vats in the end, and resumes those.
-            self.operator.has_commanded = true;
+            self.operator.has_reinstalled = true;
         }
     }
 

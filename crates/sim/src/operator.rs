@@ -29,8 +29,11 @@ pub(crate) struct Operator {
     span: Duration,
     /// The odds that the actor of a client's action has its vat paused or limited.
     pause_odds: f64,
-    pub has_commanded: bool,
+    has_commanded: bool,
     is_restoring: bool,
+    /// Whether a module was installed again after a vouch, and whether nothing else is to be put back.
+    pub has_reinstalled: bool,
+    resumes_only_held: bool,
 }
 
 enum Plan {
@@ -43,7 +46,18 @@ impl Operator {
     pub fn new(chance: Chance, faults: Faults) -> Self {
         let (span, pause_odds, has_commanded, is_restoring) = Default::default();
         let agenda = Agenda::new();
-        Self { chance, faults, agenda, span, pause_odds, has_commanded, is_restoring }
+        let (has_reinstalled, resumes_only_held) = (false, false);
+        Self {
+            chance,
+            faults,
+            agenda,
+            span,
+            pause_odds,
+            has_commanded,
+            is_restoring,
+            has_reinstalled,
+            resumes_only_held,
+        }
     }
 
     /// Spreads its work over a storm of this length.
@@ -86,13 +100,15 @@ impl Operator {
     /// Drops all plans, and leaves the kernels as they are.
     pub fn stop(&mut self) {
         (self.agenda, self.pause_odds, self.is_restoring) = (Agenda::new(), 0.0, false);
+        self.resumes_only_held = false;
     }
 
     /// From now on, puts back all that was changed, and resumes parked vats.
     pub fn restore(&mut self, world: &World) {
         self.stop();
         self.is_restoring = true;
-        if self.has_commanded {
+        self.resumes_only_held = !self.has_commanded;
+        if self.has_commanded || self.has_reinstalled {
             self.agenda.add(world.now(), Plan::Review);
         }
     }
@@ -134,6 +150,13 @@ impl Operator {
                 let some = incidents.iter().take(self.chance.scale(1..=20) as usize);
                 some.map(|incident| self.resolve(incident)).collect()
             }
+            // Nobody has paused or limited anything, so any other vat that stands still is a bug.
+            Answer::Standing(Standing { paused, .. }) if self.resumes_only_held => {
+                let held =
+                    paused.into_iter().filter(|(it, _)| it.note.ends_with("deploy it again"));
+                held.map(|(pause, _)| Command::Resume(pause.vat)).collect()
+            }
+            Answer::Parked(_) if self.resumes_only_held => Vec::new(),
             Answer::Standing(Standing { quotas, limits, paused, .. }) if self.is_restoring => {
                 let usual = world.shape.settings.quotas;
                 let quotas = (quotas != usual).then_some(Command::SetQuotas(usual.into()));

@@ -11,7 +11,7 @@ pub(crate) struct News {
     /// Its messages from those batches that still wait here.
     pub orphans: Vec<Message>,
     pub rolls: Vec<Roll>,
-    /// The packet's own messages, if they were asked for.
-    pub messages: Vec<Message>,
+    /// The packet's own messages, with their numbers, if they were asked for.
+    pub messages: Vec<(u64, Message)>,
     pub releases: Vec<(String, Release)>,
 }

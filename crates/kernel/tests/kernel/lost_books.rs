@@ -1,6 +1,6 @@
 //! Lost batches change no amount that they did not touch, and leave no hold that nobody can end.
 
-use crank_kernel::{Code, Command, Incident, Invocation, KernelId, Outcome, Remedy};
+use crank_kernel::{ActorId, Code, Command, Incident, Invocation, KernelId, Outcome, Remedy};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, actor, encode};
@@ -11,7 +11,7 @@ use crate::shops::{SHOP, order, run, seats, shops};
 
 impl Cluster {
     /// Loses a batch of this kernel that another has heard from, and that has changed nothing.
-    fn lose_a_harmless_batch(&mut self, kernel: usize) {
+    pub fn lose_a_harmless_batch(&mut self, kernel: usize) {
         let (survives, other) = (self.batch(kernel), (kernel + 1) % self.members.len());
         let till = format!("till/{}", self.id_on(kernel, "till", "harmless"));
         self.call(&till, "visit_home", &self.id_on(other, "shop", "never-opened")).failure();
@@ -33,7 +33,7 @@ impl Cluster {
 
 /// The shop has so many seats and no hold, and can sell just those.
 #[track_caller]
-fn assert_free(cluster: &mut Cluster, count: i64) {
+pub fn assert_free(cluster: &mut Cluster, count: i64) {
     let stock: Value = cluster.combined(SHOP, "stock");
     assert_eq!((&stock["amounts"]["seats"], &stock["holds"]), (&json!(count), &json!(0)));
     cluster.call(SHOP, "change", &order("seats", -count - 1, 0)).failure();
@@ -142,6 +142,36 @@ fn a_home_that_has_forgotten_its_split_neither_shows_nor_spends_what_its_branche
         cluster.pull(&branch, Command::Resume);
         cluster.wait(sale).failure();
         assert_eq!(seats(&cluster), 80);
+    }
+}
+
+#[test]
+fn no_home_that_has_forgotten_its_split_shows_a_wrong_total_however_many_there_are() {
+    let mut cluster = Cluster::new(2, &["shops"], Calm, 0);
+    let ids = (0..).map(|number| format!("s{number}"));
+    let ids: Vec<_> =
+        ids.filter(|id| cluster.home(&ActorId::new("shop", id)) == 0).take(2_010).collect();
+    let till = format!("till/{}", cluster.id_on(1, "till", "t"));
+    let shops: Vec<_> = ids.iter().map(|id| format!("shop/{id}")).collect();
+    shops.iter().for_each(|shop| _ = cluster.start(shop, "open", &[("seats", 100)]));
+    cluster.drain();
+    let survives = cluster.batch(0);
+    shops.iter().for_each(|shop| _ = cluster.start(shop, "split", &()));
+    cluster.drain();
+    for id in &ids {
+        let mut sale = order("seats", -20, 0);
+        sale["shop"] = json!(id);
+        cluster.start(&till, "change", &sale);
+    }
+    cluster.drain();
+    // The branches say nothing themselves.
+    shops.iter().for_each(|shop| cluster.pull(&format!("{shop}@branch-1"), Command::Pause));
+    cluster.lose(0, survives);
+    cluster.drain();
+    assert!(!cluster.members[0].kernel.pressure().reconciling);
+    for shop in &shops {
+        let shown = cluster.view_bytes(shop, "total", encode(&"seats"));
+        assert!(!matches!(shown, crank_kernel::Answer::View(Ok(_))), "{shop}: {shown:?}");
     }
 }
 
@@ -353,8 +383,35 @@ fn a_trade_that_had_ended_in_the_lost_batches_is_right_or_listed() {
 
 /// This is the known issue `unacknowledged-call-runs-again`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "220 in cash, and no incident")]
+#[should_panic(expected = "220 in cash")]
+fn a_call_that_lost_batches_had_passed_on_takes_effect_once() {
+    let (_, cash) = lose_the_buyers_part(false);
+    assert!(cash == 200, "{cash} in cash");
+}
+
+#[test]
 fn a_call_that_lost_batches_had_passed_on_is_right_or_listed() {
     let (cluster, cash) = lose_the_buyers_part(false);
     assert!(cash == 200 || !cluster.all_incidents().is_empty(), "{cash} in cash, and no incident");
+    let [incident] = cluster.all_incidents().try_into().unwrap();
+    let (call, sender) = (incident.invocation.unwrap(), incident.sender.unwrap());
+    assert_eq!((&*call.actor.actor_type, &*sender.actor_type), ("firm", "contract"));
+    cluster.assert_replays(1);
+}
+
+#[test]
+fn a_call_that_no_third_kernel_can_have_heard_of_is_not_listed() {
+    let mut cluster = Cluster::new(2, &["tidewater", "shops"], Calm, 0);
+    let firms = [1, 1].map(|kernel| cluster.open_firm(kernel, (100, 5), false));
+    let contract = cluster.open_contract(0, &firms[0], &firms[1]);
+    let (survives, till) = (cluster.batch(1), format!("till/{}", cluster.id_on(1, "till", "t")));
+    cluster.call(&till, "visit_home", &cluster.id_on(0, "shop", "never-opened")).failure();
+    cluster.drain();
+    cluster.network.cut_off = Some(KernelId(1));
+    let trade = cluster.offer(&contract, 2, 10);
+    (0..10).for_each(|_| cluster.step());
+    cluster.lose(1, survives);
+    cluster.network.cut_off = None;
+    assert_eq!(verdict(&cluster.wait(trade)), "settled");
+    cluster.assert_no_incidents();
 }

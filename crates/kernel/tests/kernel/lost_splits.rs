@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::cluster::Cluster;
 use crate::exchange::verdict;
 use crate::network::Weather::{self, Calm, Stormy};
+use crate::shops::{SHOP, run, seats, shops};
 
 /// A firm on kernel 0, and for each kernel a contract in which it buys and one in which it sells.
 struct Market {
@@ -213,4 +214,45 @@ fn a_firm_whose_opening_was_lost_can_be_opened_while_it_recovers() {
     cluster.pull(&branch, Command::Resume);
     cluster.drain();
     assert_eq!(cluster.books(&id), (55, 1, 0));
+}
+
+/// This is the known issue `pooled-home-overspends`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "has sold 110 of its 100 items")]
+fn a_home_in_a_pool_hears_of_its_lost_split_before_it_spends() {
+    let mut cluster = Cluster::new(2, &["traps"], Calm, 0);
+    let booths = ["a", "b", "c", "d", "e", "f"];
+    let home = cluster.home(&crank_kernel::ActorId::new("booth", "a"));
+    let visitor = format!("stock/{}", cluster.id_on(1 - home, "stock", "s"));
+    booths.iter().for_each(|id| _ = cluster.call(&format!("booth/{id}"), "open", &100).bytes());
+    cluster.drain();
+    let survives = cluster.batch(home);
+    for id in booths {
+        cluster.call(&format!("booth/{id}"), "split", &()).bytes();
+        cluster.drain();
+        assert!(cluster.call(&visitor, "visit", &(id, 20, true)).result::<bool>());
+    }
+    cluster.lose(home, survives);
+    // So the notices of the loss still wait when the sales come, as they would on a busy kernel.
+    cluster.pull("booth/a", Command::Pause);
+    let sales = booths.map(|id| (id, cluster.start(&visitor, "visit", &(id, 90, false))));
+    cluster.drain();
+    cluster.pull("booth/a", Command::Resume);
+    for (id, sale) in sales {
+        assert!(!cluster.wait(sale).result::<bool>(), "booth {id} has sold 110 of its 100 items");
+    }
+}
+
+/// This is the known issue `paused-through-a-vouch-unreadable`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "shop/a stock: ")]
+fn a_split_actor_that_is_paused_through_a_loss_can_be_read() {
+    let [(mut cluster, away, _), _] = shops(&[("seats".into(), 100)]);
+    run(&mut cluster, "split");
+    let branch = format!("{SHOP}@branch-{away}");
+    cluster.pull(&branch, Command::Pause);
+    cluster.lose_a_harmless_batch(away);
+    cluster.pull(SHOP, Command::Pause);
+    cluster.drain();
+    assert_eq!(seats(&cluster), 100);
 }

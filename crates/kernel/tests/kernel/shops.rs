@@ -1,9 +1,11 @@
 //! The end of a split actor, its deposits and its reads during a merge, in both languages.
 
-use crank_kernel::{ActorId, Command, KernelId};
+use crank_kernel::{ActorId, Command, KernelId, Remedy};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
+use crate::fate::Fate;
+use crate::lost_books::assert_free;
 use crate::network::Weather::Calm;
 use crate::typescript::typescript;
 
@@ -54,6 +56,43 @@ fn an_actor_is_not_destroyed_while_a_hold_is_open_wherever_that_was_taken() {
     }
 }
 
+/// Has a branch take some steps with 30 seats, for which it must ask the home. No seat may be left held.
+fn regret_at_a_branch(steps: &[&str], check: fn(Fate, usize)) {
+    for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        // The home's answer comes last.
+        cluster.network.cut_off = Some(KernelId(1 - away as u32));
+        let regret = cluster.start(&till, "regret", &(order("seats", -30, 0), steps));
+        (0..30).for_each(|_| cluster.step());
+        cluster.network.cut_off = None;
+        let fate = cluster.wait(regret);
+        (0..3).for_each(|_| cluster.pass_time(1_000));
+        let incidents = cluster.all_incidents();
+        incidents.iter().for_each(|incident| _ = cluster.resolve(incident, Remedy::Discard));
+        cluster.drain();
+        assert_free(&mut cluster, 100);
+        check(fate, incidents.len());
+    }
+}
+
+#[test]
+fn a_hold_is_released_if_its_handler_fails_while_the_home_decides() {
+    regret_at_a_branch(&["ask", "wait"], |fate, _| _ = fate.failure());
+}
+
+#[test]
+fn a_hold_is_released_if_the_crank_that_hears_of_it_fails_whatever_undo_came_before() {
+    regret_at_a_branch(&["apply", "undo", "wait", "hold"], |fate, _| _ = fate.failure());
+}
+
+#[test]
+fn a_hold_is_released_if_its_handler_ends_without_waiting_for_it() {
+    regret_at_a_branch(&["ask", "end"], |fate, incidents| {
+        fate.bytes();
+        assert_eq!(incidents, 1);
+    });
+}
+
 #[test]
 fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_cut_off() {
     for (is_cut_off, splits_again) in [(false, false), (true, false), (true, true)] {
@@ -81,6 +120,23 @@ fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_
             cluster.call(&till, "change", &order("seats", -10, 0)).bytes();
         }
     }
+}
+
+/// This is the known issue `branch-timer-fires-after-destroy`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the timer has fired")]
+fn a_timer_at_a_branch_that_is_cut_off_does_not_fire_after_its_actor_was_destroyed() {
+    let [(mut cluster, away, till), _] = shops(&[("seats".into(), 100)]);
+    run(&mut cluster, "split");
+    cluster.call(&till, "later", &order("seats", 2, 30_000)).bytes();
+    run(&mut cluster, "merge");
+    cluster.network.cut_off = Some(KernelId(away as u32));
+    cluster.call(SHOP, "close", &()).bytes();
+    cluster.time.0 += 60_000;
+    (0..30).for_each(|_| cluster.step());
+    cluster.network.cut_off = None;
+    cluster.drain();
+    assert!(cluster.all_incidents().is_empty(), "the timer has fired");
 }
 
 #[test]

@@ -22,7 +22,7 @@ const EDITS: [(&str, &str, &str); 7] = [
     ),
     ("firm.rs", "decide.await", "(decide.await, crate::trap(cash, 3)).0"),
     ("firm.rs", "Ok(answer)", "crate::trap(cash, 4); Ok(answer)"),
-    ("lib.rs", "Contract, Drill);", "Contract, Drill, Stock);"),
+    ("lib.rs", "Contract, Drill);", "Contract, Drill, Stock, Booth);"),
     // What is included cannot document the crate.
     ("lib.rs", "//!", "//"),
 ];

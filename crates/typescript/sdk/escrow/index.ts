@@ -114,19 +114,23 @@ function decide(action: Action, changes: Changes): Verdict | Promise<Verdict> {
   return typeof done === "number" ? { Ok: done } : askHome(action, changes, done.lacking);
 }
 
-/** Has the home decide. Should the crank that hears its yes fail, the changes are taken back with that crank. */
+/**
+ * Has the home decide. Should the crank that hears its yes fail, the changes are taken back with that crank.
+ * A hold is also released if no crank ever hears of it.
+ */
 async function askHome(action: Action, changes: Changes, lacking: number | null): Promise<Verdict> {
+  const revert = (recovery: number) =>
+    writeHome(action === "hold"
+      ? { end_hold: { changes, commits: false, recovery } }
+      : { revert: { changes: changes.map(([asset, change]) => [asset, -change]) } });
   let verdict: Verdict = { Ok: store.status()?.recovery ?? 0 };
   for (let recovery = -1; recovery !== verdict.Ok; ) {
     recovery = verdict.Ok;
     tell(begin(Ask.Interlude));
-    verdict = await callHome({ change: { action, changes, lacking, recovery } });
+    verdict = await callHome({ change: { action, changes, lacking, recovery } }, action === "hold" ? revert(recovery) : undefined);
     if ("Err" in verdict) return verdict;
   }
-  const revert: ToHome = action === "hold"
-    ? { end_hold: { changes, commits: false, recovery: verdict.Ok } }
-    : { revert: { changes: changes.map(([asset, change]) => [asset, -change]) } };
-  registerUndo(Ask.Revert, writeHome(revert));
+  registerUndo(Ask.Revert, revert(verdict.Ok));
   return verdict;
 }
 
@@ -145,8 +149,9 @@ function decideAtHome(request: Request): Verdict | Promise<Verdict> {
 }
 
 /** No handler may catch a failure of this call, since it could not know what became of its changes. */
-function callHome(message: ToHome): Promise<Verdict> {
-  return writeHome(message).catch((failure) => fail("error", failure.message));
+function callHome(message: ToHome, undo?: Call<Verdict>): Promise<Verdict> {
+  const call = writeHome(message);
+  return (undo === undefined ? call : call.undoWith(undo)).catch((failure) => fail("error", failure.message));
 }
 
 function writeHome(message: ToHome): Call<Verdict> {

@@ -41,6 +41,15 @@ impl Stock {
         ctx.nearest::<Self>(&stock).take(items).await
     }
 
+    /// Takes items from a booth, at its nearest part or at its home.
+    #[public]
+    async fn visit(ctx: Context<Self>, plan: (String, i64, bool)) -> Result<bool> {
+        match plan {
+            (booth, items, true) => ctx.nearest::<Booth>(&booth).take(items).await,
+            (booth, items, false) => ctx.actor::<Booth>(&booth).take(items).await,
+        }
+    }
+
     /// Holds items, waits, releases them and fails, saying that all is undone if it is to.
     #[public]
     async fn waver(ctx: Context<Self>, says_undone: bool) -> Result<Answer<()>> {
@@ -62,5 +71,31 @@ impl Stock {
     fn totals(&self, ctx: Context<Self>) -> (u64, u64) {
         let totals = ctx.escrow().totals();
         (totals.amounts.values().sum(), totals.holds)
+    }
+}
+
+/// A stock that shares its vat with all others of its type.
+#[crankworks::state]
+pub struct Booth {}
+
+#[crankworks::actor(split, vats = 1)]
+impl Booth {
+    /// Begins with so many items.
+    #[public]
+    fn open(ctx: Context<Self>, items: u64) -> Result<Self> {
+        ctx.escrow().deposit([("items", items)])?;
+        Ok(Self {})
+    }
+
+    /// Splits by hand.
+    #[public]
+    fn split(&self, ctx: Context<Self>) -> Result<()> {
+        ctx.escrow().split()
+    }
+
+    /// Takes items, and says whether there were enough.
+    #[public]
+    async fn take(ctx: Context<Self>, items: i64) -> bool {
+        ctx.escrow().apply([("items", -items)]).await.is_ok()
     }
 }

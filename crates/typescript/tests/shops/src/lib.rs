@@ -3,6 +3,9 @@
 #![allow(missing_docs, reason = "a test's app")]
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use crankworks::{Answer, Caller, Context, Location, Result};
@@ -90,6 +93,11 @@ impl Shop {
             match &*step {
                 "apply" => ctx.escrow().apply(changes).await?,
                 "hold" => _ = ctx.escrow().hold(changes).await?,
+                "ask" => {
+                    let mut hold = pin!(ctx.escrow().hold(changes));
+                    poll_fn(|waker| Poll::Ready(_ = hold.as_mut().poll(waker))).await;
+                }
+                "end" => return Ok(()),
                 "undo" => {
                     let changes = changes.into_iter().map(|(asset, it)| (asset, -it)).collect();
                     ctx.undo(ctx.me().change(Order { changes, ..order.clone() }));

@@ -57,6 +57,8 @@ export class Shop {
     for (const step of steps) {
       if (step === "apply") await ctx.escrow.apply(changes);
       else if (step === "hold") holds.push(await ctx.escrow.hold(changes));
+      else if (step === "ask") void ctx.escrow.hold(changes);
+      else if (step === "end") return;
       else if (step === "undo") ctx.undo(ctx.me(Shop).change({ ...order, changes: order.changes.map(([asset, change]) => [asset, -change]) }));
       else await ctx.sleep(0);
     }
