@@ -372,14 +372,16 @@ Checked by reading, by someone who wrote none of these changes.
 
 ## Holds and calls after a vouch
 
-These have not been checked independently.
+Checked by someone who wrote none of these changes. The verdicts rest on reading, and the tightened simulator was run.
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| `a_firm_works_again_wherever_its_kernels_go_back_to` closes the incidents that have holds before it demands that none is open | A recovery no longer forgets holds |
-| `branch_rows` in `kernel/typescript` leaves out the map `escrow_moved` | A merged branch now keeps those rows on purpose |
-| The twins' world finds a branch by its status, answers `Name`, and demands three more kinds of message | The kernel does the same |
-| After a vouch, the simulator's operator installs the app's next version again, and resumes what was held back | A kernel that has lost that module now holds its messages back, and names this remedy |
+| `a_firm_works_again_wherever_its_kernels_go_back_to` closes the incidents that have holds before it demands that none is open | *As strict*. A recovery no longer forgets holds, and one that no incident has still fails the test |
+| `branch_rows` in `kernel/typescript` leaves out the map `escrow_moved` | *As strict*. A merged branch keeps those rows on purpose. Any other row still counts, those of holds too |
+| The twins' world finds a branch by its status, answers `Name`, and demands three more kinds of message | *Stricter*. The kernel finds a branch in the same way |
+| After a vouch, the simulator's operator installs the app's next version again, and resumes what was held back | *Right, but too loose.* A kernel that has lost a module used to misread that code's messages. It now waits and names the remedy, which costs availability and no answer. But the operator then resumed every paused or parked vat, even in seeds where nobody had paused one. There it now resumes only those that wait for a module |
+
+Seed 38 of `majority-wipe` still failed, from a real bug that is fixed apart from this: [missed-release-strands-state](bugs/missed-release-strands-state.md).
 
 ## Membership
 

@@ -124,9 +124,11 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
+- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
+- [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.

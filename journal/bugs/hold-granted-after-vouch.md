@@ -24,3 +24,7 @@ The reproduction pauses a home and expects its branch to go on, but a pause now 
 ## Cost
 
 A change that reaches a closed branch of an actor that has been through a recovery takes two calls to the home. The message `change` has the member `recovery`.
+
+## Independent check
+
+The copy differs from the reproduction by the one line that resumes the branches, so it is as strict.

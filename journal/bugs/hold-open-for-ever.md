@@ -25,7 +25,7 @@ in both languages. All three fail with an earlier Rust SDK. The simulator demand
 
 A handler that fails with a hold open is now always `stalled`, even if it has an undo for that crank. An incident has the new member `holds`, and the escrow has the message `abandon`.
 
-## Still open
+## Independent check
 
-A handler at a branch may fail, or drop its future, while its request for a hold is still at the home. The hold is then granted and gets no row, so only the next recovery frees it.
-That takes a handler which waits for something else at the same time. It was found by reading, and has not been reproduced.
+A hold that the home had granted could still be left without a row, in three ways and with no vouch. That is reproduced and fixed: [unheard-hold-leaks](unheard-hold-leaks.md).
+The rows' paths through merges, `destroy` and dead letters were read in both SDKs, and nothing more was found. Upgrades and restores with a hold open were not tried.

@@ -16,6 +16,7 @@ The branch keeps a copy of each page that it sends, until the home says that it 
 the copies that the home lacks, so no read has to wait for a merge any more. Nothing but reads uses the copies.
 
 An actor that is paused during a recovery from lost batches still cannot be read until it is resumed, since its amounts have yet to be corrected.
+That is the known issue `paused-through-a-vouch-unreadable`, whose test is in `kernel/lost_splits`.
 
 ## Test
 

@@ -25,3 +25,7 @@ The simulator demands an answer for every trade that had no part in the loss.
 
 A loss costs two or three frames between every two kernels, and a look at all waiting messages. While a kernel is down the roll call waits, and so do the calls that were lost.
 Streams have the new frame `Roll`, and the record of eras has new fields.
+
+## Independent check
+
+The roll call was read for two kernels that are reopened at once and choose the same number, and for a loss in the middle of one. No fault was found, and no new case was run.

@@ -33,7 +33,12 @@ for each hundred assets, several times over. No total can be read on a kernel th
 
 There is the new map `escrow_moved`. The escrow's messages `report`, `rebuild` and `corrected` replace `correct`, and a tally has two more members.
 
+## Independent check
+
+A tally named 2,000 actors at most, and the homes of any others showed totals that left out their branches. Now the reopened kernel asks for the next 2,000 until it has
+them all, so the question for a tally may carry an actor's name. `lost_books::no_home_that_has_forgotten_its_split_shows_a_wrong_total_however_many_there_are` fails without that.
+
 ## Still open
 
-A tally names 2,000 actors at most, and any others hear from their branches a message later. In a pooled vat, a home may get a request between its neighbours' notices and its own.
-An amount that is overspent then is corrected, and listed.
+`pooled-home-overspends`: in a pooled vat, a home may get a call between its neighbours' notices and its own. An amount that is overspent then is corrected, and listed.
+`lost_splits::a_home_in_a_pool_hears_of_its_lost_split_before_it_spends` shows it, and is expected to fail. A cure needs a lane that goes before the others of its vat, and was not tried.

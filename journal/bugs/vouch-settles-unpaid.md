@@ -35,10 +35,14 @@ Tasks, incidents and the frame `Loss` have new fields, so checkpoints, packets a
 
 ## Still open
 
-These requests all had a part in a lost batch. The vouch counts their messages, but no incident names them. Each has a test in `lost_books` that is expected to fail.
+These requests all had a part in a lost batch. The vouch counts their messages. Each has a test in `lost_books` that is expected to fail.
 
-- `lost-trade-has-no-incident`: a request whose work had ended in the lost batches. Its leg on another kernel stands, and no kernel's state says that the other is gone. Only a replay of the surviving histories could find it.
-- `unacknowledged-call-runs-again`: a call that lost batches had carried out, but whose ack never arrived, is delivered again. What it had passed on to a third kernel happens twice. It cannot be told from a call that was
-  sent during the outage, and to stall all of those would harm requests that lost nothing.
+- `lost-trade-has-no-incident`: a request whose work had ended in the lost batches. Its leg on another kernel stands, and no kernel's state says that the other is gone. No incident names it, and only a replay of the surviving histories could.
+- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md), which is now listed as an incident.
 
 And a task that waits on the reopened kernel is written off even if the lost batches never woke it. It is listed, with its hold.
+
+## Independent check
+
+The recovery was read in both SDKs, with ends of holds that cross it, and no fault was found. One incident for each gap was considered for `lost-trade-has-no-incident`. It could name
+no request, and would only repeat what the vouch prints.
