@@ -99,6 +99,8 @@ pub struct Archive {
     shared: Option<Arc<dyn Store>>,
     /// Whether `kept` and `history` have been read from the store.
     opened: bool,
+    /// Whether it was erased and has had no `Load` since, so that nothing is on its way here.
+    erased: bool,
     /// The newest kept checkpoint.
     kept: Manifest,
     /// Those of its pieces that are known to be missing or damaged.
@@ -156,6 +158,7 @@ impl Archive {
             knows_peers: false,
             shared: None,
             opened: false,
+            erased: false,
             damaged: BTreeSet::new(),
             history: History::default(),
             reported: None,
@@ -176,7 +179,10 @@ impl Archive {
             self.open()?;
         }
         match order {
-            Order::Load { at_least } => self.load(at_least)?,
+            Order::Load { at_least } => {
+                self.erased = false;
+                self.load(at_least)?
+            }
             Order::Seal { delta, batches } => self.seal(delta, batches),
             Order::Keep(batch) => self.keep(batch)?,
             Order::LookBeyond(batch) if self.kept.checkpoint.batch > batch => {
@@ -246,7 +252,7 @@ impl Archive {
         }
         let handled = std::mem::take(&mut self.handled);
         self.restart();
-        self.handled = handled;
+        (self.handled, self.erased) = (handled, true);
         self.report(Report::Erased);
         Ok(())
     }

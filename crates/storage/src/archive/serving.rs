@@ -83,6 +83,7 @@ impl Archive {
             None => {
                 let next = match file {
                     File::Piece(_) => None,
+                    File::Segment(_) if self.erased => None,
                     File::Segment(batch) if batch > self.kept.checkpoint.batch => Some(batch),
                     File::Segment(batch) => self.history.at_or_after(batch).map(|span| span.first),
                 };

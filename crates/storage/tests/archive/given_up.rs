@@ -124,3 +124,14 @@ fn a_replica_that_goes_on_from_its_own_checkpoint_keeps_its_given_up_segments() 
         assert!(planted.iter().all(is_on_disk), "one of {ends:?} was deleted");
     }
 }
+
+/// A former member is still asked for history. It has erased its own, and will archive no more.
+#[test]
+fn a_gap_is_not_waited_for_from_a_former_member() {
+    let mut group = two_ahead(24);
+    let lost = &group.files(0, "history")[3];
+    (0..2).for_each(|who| group.members[who].disk.delete(lost).unwrap());
+    group.order(2, crank_node::archive::Order::Erase);
+    group.restart(0, 24);
+    group.until(|group| is_loaded(0)(group) && group.members[0].lacking.is_none());
+}
