@@ -78,6 +78,7 @@ the day that it was written. [The docs](../docs/architecture.md) say what is tru
 ## Evidence
 
 - [Bugs](bugs.md): the early ones, and what found each. Later ones have [a file each](bugs/README.md).
+- [What the fixes cost](what-the-fixes-cost.md): speed, and the formats that changed.
 - [Metrics](metrics.md): timing a node that has no clock, and alerts that cannot be silent by mistake.
 - [The simulator](simulator.md): knowing what is true without asking the nodes.
 - [The test kit](test-kit.md): an author's own test, in another process, directing one seed.

@@ -41,4 +41,4 @@ reopenings too. A flood of one-way messages is not counted here at all.
 ## Still open
 
 A request can still fail midway for other requests of its own principal: a small one if some 13,000 small ones have grown to 64 KiB each after they were admitted, and a larger one if 640 MiB are held.
-Within one principal nothing tells such a request from the flood, and to fail neither would leave memory without a bound.
+Within one principal nothing tells such a request from the flood, and to fail neither would leave memory without a bound. This is the known issue `own-flood-fails-a-request`, and `quotas::a_large_request_does_not_fail_midway..` is expected to fail.

@@ -142,6 +142,39 @@ fn smaller_letters_from_many_senders_and_requests_push_no_earlier_one_out() {
     assert_eq!(letters.iter().filter(is_payers).count(), 2);
 }
 
+/// This is the known issue `late-letter-dropped-with-flood`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the payer's letters")]
+fn a_letter_that_comes_amid_a_flood_of_its_own_principal_is_kept() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    for it in 0..1400 {
+        cluster.begin(&format!("s{it}"), &[LargeLetter(15_000)]);
+        if it % 100 == 99 {
+            cluster.tell(&format!("payer{it}"), &[LargeLetter(15_000)]);
+        }
+    }
+    cluster.drain();
+    let is_payers =
+        |it: &&Incident| it.dropped == 0 && it.sender.as_ref().unwrap().id.starts_with("payer");
+    assert_eq!(dead_letters(&cluster).iter().filter(is_payers).count(), 14, "the payer's letters");
+}
+
+/// This is the known issue `own-flood-fails-a-request`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "bytes of waiting tasks and timers")]
+fn a_large_request_does_not_fail_midway_for_other_requests_of_its_principal() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..30_000).for_each(|_| cluster.step());
+    let grow = |after_ms| [Sleep(after_ms), Hoard(MB / 2), Sleep(2 * DAY_MS)];
+    let large = cluster.begin("large", &grow(DAY_MS + 10_000));
+    (0..1400).for_each(|_| _ = cluster.begin("hog", &grow(DAY_MS)));
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    cluster.pass_time(20_000);
+    assert!(cluster.fate(large).is_open(), "{:?}", cluster.fate(large));
+}
+
 #[test]
 fn a_page_of_incidents_is_bounded_in_bytes() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
