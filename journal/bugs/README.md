@@ -36,6 +36,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [force-remove-kills-kernel](force-remove-kills-kernel.md): A forced removal took a kernel's majority for good.
 - [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
 - [former-member-halts-after-vouch](former-member-halts-after-vouch.md): A node that had given a kernel up could not take it again after a vouch.
+- [former-member-keeps-gap-open](former-member-keeps-gap-open.md): Replicas waited for ever for lost history from a former member.
 - [forwarded-results-pass-quota](forwarded-results-pass-quota.md): Results from another kernel went beyond their quota.
 - [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
 - [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
@@ -124,7 +125,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
-- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
@@ -154,3 +154,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
+- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
