@@ -6,7 +6,7 @@ trades, its keys never expired, and its firms never split. So its full run gaine
 
 ## The runs
 
-Every node was a process of its own, built in the `dev` profile. The one machine had 32 cores and a load of 50 to 260.
+Every node was a process of its own, built in the `dev` profile. The one machine had 32 cores and a load of 20 to 260.
 The storm is an independent script that is not in this repository. It ran once in each of nine forms: plain, with keys that expire, with disks that fill, with two vouches, with a restore,
 with 12 kernels, with an outside server that comes and goes, with deploys that are not repeated, and with clients that hang up.
 
@@ -21,8 +21,12 @@ with 12 kernels, with an outside server that comes and goes, with deploys that a
 | `3aba332` | `hard`, `meddled`, and `vouched` three times | No rule objected |
 | `a9fa1a2` | The full run, seed 493173 | **57 passed, 3 failed**: `notices`, `events` and `recovers`, all for the one reason below |
 | `a9fa1a2` | The storm, in all nine forms | All held |
+| `2be8676` | The storm, plain | It held |
+| `716ca97` | The full run, seed 545858 | 60 passed, 0 failed |
+| `716ca97` | The storm, in all nine forms | Eight held. **The one with two vouches had no verdict**: a resume was [wrongly refused](#the-refusal-on-716ca97) |
+| `716ca97` | The storm with two vouches again, with another seed | It held. The refusal is not fixed |
 
-No run of these commits saw a wrong answer or lost data. Fixes that came after `a9fa1a2` were in none of them.
+No run of these commits saw a wrong answer or lost data. Fixes that came after `716ca97` were in none of them.
 
 ## The failure on a9fa1a2
 
@@ -30,7 +34,17 @@ No run of these commits saw a wrong answer or lost data. Fixes that came after `
 a leader changed in each of 15 tries, and after two minutes that cluster's story ended. So its feeds and books were not read at the close. Every call across a cut link was answered.
 
 The load was about 150, and the call after each restart took 5 to 17 seconds. The followers that are killed are a majority, so a slow restart makes their leader step down. But one kernel
-also changed its leader every two seconds for a while, and the cause of that was not found. The fault was left as it is, and the run was not repeated.
+also changed its leader every two seconds for a while. That was [an old bug](bugs/leaders-never-stay.md), which is now fixed. The fault was left as it is.
+
+## The refusal on 716ca97
+
+A resume came about 0.2 s after its vat's pause had been logged, and got 409 `overtaken`, which ended the script. No later command for that vat is in the logbook.
+
+All that a connection brings counts as being as old as its node's absences since it was opened. Over a second, commands get a 503 that asks for a new connection.
+Below that, they are dated too early, so a pause that came before them seems to have come after. `fresh-command-called-overtaken` forces this, and gets the same answer.
+That it was the cause in the storm is likely, but not shown.
+
+The refusal has no effect, but the operator must give the command again. **It is open, and no fix was tried.** To date such a command later could let one that really waited undo its successor.
 
 ## The new rules can fail
 
