@@ -357,7 +357,7 @@ Checked by reading, by someone who wrote none of these changes.
 | `security/events.rs` expects `: end` after the last cursor | *Stricter*. It demands the same cursor, and the last frame too |
 | The TypeScript example in `docs/testing.md` logs its total before it wipes it | *As strict* as a test of the simulator: the same test must find the same loss. The example as it was now throws, and `reset` in `stale.rs` tests that shape |
 
-The test app `quirks` now hides the likeness of `Buy` and `Sell` behind an alias, since the build refuses it in plain sight. No assertion changed. That has not been checked independently.
+The test app `quirks` now hides the likeness of `Buy` and `Sell` behind an alias, since the build refuses it in plain sight. That is *as strict*, by an independent reading: serde sees the same type, and the test still demands that a sale is refused at run time.
 
 ## Reads, pauses and merges of split actors
 
@@ -385,7 +385,7 @@ Seed 38 of `majority-wipe` still failed, from a real bug that is fixed apart fro
 
 ## Membership
 
-All but the last three rows were checked by reading, by someone who did not write them.
+All were checked by someone who did not write them. That was by reading, but for seed 501108, which was run again with the old fault.
 
 | Change | Verdict |
 |---|---|
@@ -394,9 +394,9 @@ All but the last three rows were checked by reading, by someone who did not writ
 | `batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store` waits for a checkpoint of the new era | *As strict*: it must still find the warning, and both audits must pass. It failed once on a busy machine, having stopped waiting with no warning logged. By reading, the old era's checkpoint was enough to end its wait. No assertion changed |
 | The tests of `rejoin` vouch for a majority, and expect a term of the new era. The model breaks `HearEnough` without a vouch | *As strict*: every outcome is still demanded. [A vouch for one replica](bugs/failed-vouch-stops-kernel.md) no longer has any effect |
 | The simulator lets a replica halt as left out after a vouch | Only in seeds that have moved or have a second storm, which no earlier seed had. Such a replica is wiped, and must then serve. *As strict* for the earlier kinds of seed. The new kinds would not notice a needless halt, which only the stories in `vouching.rs` forbid |
-| The stories in `vouching.rs` read through the first node that is up, and the survivor that misses a move is also cut off | Node 1 may now have been removed |
-| Beside a wiped majority, the simulator restores no backup from before the last change of members | *The fault was wrong*. In seed 501108 of `majority-wipe,kill,pause,partition,loss,move,paused-vat,remedy`, all three voters' disks were bad, and the former members went on from before the change. That [cannot be detected](../docs/recovery.md#what-cannot-be-detected). Seeds without moves are as before |
-| The simulator's operator vouches once more, if it has itself restarted a node since the vouch and the kernel stays shut | *The operator was wrong*: a vouch does not outlast a restart. Seed 500933 of those faults showed it. The kernel must still reopen |
+| The stories in `vouching.rs` read through the first node that is up, and the survivor that misses a move is also cut off | *As strict.* Node 1 may now have been removed, and is still the door wherever it is up. The cut is mended before the survivor starts, so the old case is the same, and the one without a restart is new |
+| Beside a wiped majority, the simulator restores no backup from before the last change of members | *Less strict, and it excused a bug.* In seed 501108 of `majority-wipe,kill,pause,partition,loss,move,paused-vat,remedy`, all three voters' disks were bad, and no log held the change. But node 3 ran throughout, and had been referred to the new members, so the loss [could have been detected](bugs/referral-proves-a-loss.md). A story that is expected to fail now shows that. The old fault can also make losses that [nobody can detect](../docs/recovery.md#what-cannot-be-detected), so it was not put back. Seeds therefore no longer try such a backup even where a former member has a record of the change |
+| The simulator's operator vouches once more, if it has itself restarted a node since the vouch and the kernel stays shut | *The operator was wrong*: a vouch does not outlast a restart. Seed 500933 of those faults showed it. The kernel must still reopen, and keep what was within reach. It is a little looser: any such restart earns the second vouch, whether or not it is why the first failed |
 
 ## Who may sign a history
 
@@ -411,12 +411,18 @@ Checked by reading, by someone who did not write the change.
 `a_checkpoint_with_a_false_summary_is_not_passed_and_then_restored` was expected to fail. It now requires that both kinds of replay refuse the export, that the forged kernel is not restored, and that the other is. That is stricter.
 The record in `audit/tests/explain` now gives its manifests their true summaries, and no assertion changed. Both were checked by someone who did not write them.
 
-`damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail` keeps its case of one node as it was, and has gained one of three.
+`damage_to_the_last_write_of_a_node_that_fell_idle_is_not_taken_for_a_torn_tail` keeps its case of one node as it was, and has gained one of three. That is *stricter*, by an independent reading: the steps moved into `notices_damage` unchanged.
+`a_node_that_is_restoring_stops_when_it_is_told_to` is *as strict*: its lines moved into `block_a_segment` unchanged.
 
 ## Results from another kernel
 
-This has not been checked independently.
+Checked by someone who did not write the change.
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| `with_room_for_ten_results` in `kernel/keys` lowers the quota on all three kernels, and not only on the first. The test of forwarded results is no longer expected to fail | The kernel that answers applies its own quota. The limits that the tests demand are the same |
+| `with_room_for_ten_results` in `kernel/keys` lowers the quota on all three kernels, and not only on the first. The test of forwarded results is no longer expected to fail | *Less strict, and now restored.* The limits are the same, but the old set-up was one that an operator can make, and it still keeps fifty results (run). It is back as a test that is expected to fail |
+
+## The undo of a dead letter
+
+`the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator` ends by demanding `stalled`, where it demanded `failed`. *The old test was wrong, and the new one is stricter*, by an independent reading.
+The task's own undo may be for the message that failed, so to run it could leave an effect behind `failed`. That the call's undo does not wait is still demanded, now by the count, and by which undo was withheld.

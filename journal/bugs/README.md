@@ -55,6 +55,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
+- [long-node-number-stops-peers](long-node-number-stops-peers.md): A node that joined after a vouch for the control kernel made its peers crash.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
@@ -154,4 +155,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
+- [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.

@@ -29,3 +29,10 @@ The case was also run once on eight real processes, and its history replayed.
 ## Cost
 
 No format has changed. Such a history changes its members without a joint step, so an auditor must run `crank history keys` again, as after any move of most of a group.
+
+## Independent check
+
+`two_survivors_that_name_removed_voters_end_up_with_one_history` was added, and passes. Two of five survive, with equal or unequal logs. The one that would seat the voters is cut off
+at four moments after the vouch, and the operator vouches again. Each run ends with one leader, five replicas that serve, and histories that replay.
+
+By reading, only the lowest holder of the furthest log writes the batch, and only once it has heard every holder. That rests on the survivors' maps naming the same holders. Maps that differ were not tried.

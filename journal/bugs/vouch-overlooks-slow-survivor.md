@@ -27,3 +27,9 @@ A vouch that comes within an election timeout of a survivor's falling silent mus
 
 The vouch does not name the replicas that the operator saw. One that has been silent for an election timeout when the vouch arrives is given up, as any
 unreachable one is, even if an earlier run of the command had listed it.
+
+## Independent check
+
+By reading only, what is still open is an unreachable disk, and no bug. `--accept-loss` asks for the replicas anew, and is documented to give up those that do not answer. Their disks are left alone.
+If one answers that question and then never takes its vouch, the command fails, though the others may have gone on. The weakness is that the command prints its own list only afterwards, so an operator cannot
+make it depend on what an earlier run showed.

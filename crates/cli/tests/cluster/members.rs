@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use crank_client::Method;
-use crank_client::api::{Outcome, Replica, ReplicaState};
+use crank_client::api::{Kernel, Outcome, Replica, ReplicaState};
 use crank_harness::{Cluster, PATIENCE};
 use serde_json::Value;
 
-use crate::stage::{crank, hosts, is_open, open_firm_on, problem, replica, start};
+use crate::stage::{crank, hosts, is_open, open_firm_on, problem, replica, setup, start};
 
 /// Replaces node 3's machine by an empty one, and returns where its old disk is.
 fn replace_node_three(cluster: &mut Cluster) -> PathBuf {
@@ -114,6 +114,45 @@ fn a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing() {
     crate::lost_disks::vouch(&mut cluster, "0,1");
     cluster.wait_until_serving().unwrap();
     assert!(is_open(&cluster, &firm));
+}
+
+/// Its number has 13 digits.
+fn a_node_joins_after_a_vouch_for_the_control_kernel(mut cluster: Cluster) {
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&[2, 3]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.wipe(3)).unwrap();
+    cluster.restart(&[2, 3]).unwrap();
+    let is_shut = |cluster: &Cluster| {
+        let says_so = |it: &Replica| it.reason.as_ref().is_some_and(|it| it.starts_with("shut"));
+        let is_shut = |it: &Kernel| it.leader.is_none() && it.replicas.iter().any(says_so);
+        cluster.describe().ok()?.all_kernels().all(is_shut).then_some(())
+    };
+    cluster.wait_for("the kernels to say that they are shut", is_shut).unwrap();
+    crate::lost_disks::vouch(&mut cluster, "0,1");
+
+    cluster.add_node(&[]).unwrap();
+    let find = |cluster: &Cluster| {
+        cluster.describe().ok()?.nodes.iter().find(|it| it.id > 3 && it.up).map(|it| it.id)
+    };
+    let newcomer = cluster.wait_for("the newcomer to be up", find).unwrap();
+    assert!(newcomer > u64::from(u32::MAX));
+    crank(&cluster, &["nodes", "drain", "3"]);
+    let serves = |cluster: &Cluster| {
+        let is_it = |it: &Replica| it.node == newcomer && it.state == ReplicaState::Serving;
+        cluster.describe().ok()?.all_kernels().all(|it| it.replicas.iter().any(is_it)).then_some(())
+    };
+    cluster.wait_for("the newcomer to serve both kernels", serves).unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn a_node_with_a_long_number_serves() {
+    a_node_joins_after_a_vouch_for_the_control_kernel(start(3, 1));
+}
+
+#[test]
+fn a_node_with_a_long_number_serves_in_a_secure_cluster() {
+    let cluster = setup(3, 1).flags(["--secure"]).start().unwrap();
+    a_node_joins_after_a_vouch_for_the_control_kernel(cluster);
 }
 
 #[test]

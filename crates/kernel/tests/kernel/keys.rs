@@ -192,6 +192,17 @@ fn requests_that_are_answered_from_another_kernel_keep_only_so_many_results() {
     bound_results_of(&mut cluster, &a, Forward(far, vec![Get(0)]));
 }
 
+/// This is the known issue `forwarded-results-pass-lower-quota`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "50 results are kept")]
+fn a_quota_that_is_lowered_on_one_kernel_bounds_the_results_that_others_send_it() {
+    let (mut cluster, [a, _, far]) = stage(Calm, 0);
+    let result_bytes = Some(10 * LARGE_BYTES as u64);
+    cluster.direct(0, Command::SetQuotas(QuotaChanges { result_bytes, ..Default::default() }));
+    cluster.tell(&far, &[Fill(0, 1, LARGE_BYTES)]);
+    bound_results_of(&mut cluster, &a, Forward(far, vec![Get(0)]));
+}
+
 #[test]
 fn another_kernel_answers_with_large_results_again_once_they_have_expired() {
     let (mut cluster, [a, _, far]) = with_room_for_ten_results();

@@ -63,6 +63,8 @@ const CONNECTIONS_KEPT: u64 = 128;
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
 /// Between log lines about callers that were turned away.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(1);
+/// Far above any number that is given out, and still exact in JSON.
+const NODE_MAX: NodeId = NodeId(1 << 53);
 
 /// Large transfers have a connection of their own, so that no heartbeat waits behind one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -201,7 +203,7 @@ impl Peers {
     }
 
     fn link(&self, peer: NodeId, channel: Channel) -> &Link {
-        self.links.link(peer, channel).expect("the map and the handshake give no such number")
+        self.links.link(peer, channel)
     }
 
     fn push(self: &Arc<Self>, to: NodeId, channel: Channel, frame: &Frame) {
@@ -303,7 +305,7 @@ impl Peers {
                     .await?;
                 Ok(None)
             }
-            Greeting::Peer(theirs) if self.links.link(theirs.node, theirs.channel).is_none() => {
+            Greeting::Peer(theirs) if theirs.node > NODE_MAX => {
                 Err(PeerError::Stranger(format!("no cluster has a node {}", theirs.node)))
             }
             Greeting::Peer(theirs) => {

@@ -7,26 +7,27 @@ use crank_node::NodeId;
 use super::Channel;
 use super::link::Link;
 
-const PAGE: usize = 64;
-/// Numbers are never used again, so this bounds how many nodes a cluster can have in its life.
-const PAGES: usize = 4096;
+const BASE: u64 = 64;
 
-/// By node, and then by channel.
-type Page = [[Link; 2]; PAGE];
-
-/// Pages are made when a node on them is first needed.
-pub struct Table(Box<[OnceLock<Box<Page>>]>);
+/// A tree with a level for each digit of a node's number, since a vouch leaves wide gaps between numbers.
+/// Branches are made when they are first needed.
+pub struct Table {
+    /// By channel.
+    links: [Link; 2],
+    branches: [OnceLock<Box<Self>>; BASE as usize],
+}
 
 impl Table {
     pub fn new() -> Self {
-        Self((0..PAGES).map(|_| OnceLock::new()).collect())
+        Self { links: Default::default(), branches: std::array::from_fn(|_| OnceLock::new()) }
     }
 
-    /// Nothing if no node can have that number.
-    pub fn link(&self, node: NodeId, channel: Channel) -> Option<&Link> {
-        let number = usize::try_from(node.0).ok()?;
-        let page = self.0.get(number / PAGE)?;
-        let page = page.get_or_init(|| Box::new(std::array::from_fn(|_| Default::default())));
-        Some(&page[number % PAGE][channel as usize])
+    pub fn link(&self, node: NodeId, channel: Channel) -> &Link {
+        let (mut table, mut rest) = (self, node.0);
+        while rest > 0 {
+            table = table.branches[(rest % BASE) as usize].get_or_init(|| Box::new(Self::new()));
+            rest /= BASE;
+        }
+        &table.links[channel as usize]
     }
 }

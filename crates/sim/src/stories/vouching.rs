@@ -18,8 +18,11 @@ const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 impl Stage {
     /// A group of three whose logs have been cut.
     fn with_checkpoints(nodes: u64) -> Self {
+        Self::after_work(Shape::new(nodes, 1, 3))
+    }
+
+    fn after_work(mut shape: Shape) -> Self {
         let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
-        let mut shape = Shape::new(nodes, 1, 3);
         shape.limits.checkpoint_bytes = 2_000;
         let world = world(&app, Shape::new(1, 1, 1));
         let mut stage = Self { app, world, backups: BTreeMap::new(), keys: 0 };
@@ -49,7 +52,7 @@ impl Stage {
         self.wait(ms(3_000));
     }
 
-    fn place(&mut self, nodes: [u64; 3]) {
+    fn place<const N: usize>(&mut self, nodes: [u64; N]) {
         self.world.place(KERNEL, nodes.map(NodeId).to_vec());
         self.world.shape.node_ids().for_each(|node| self.world.inform(node));
         self.wait(ms(10_000));
@@ -255,4 +258,75 @@ fn a_survivor_that_seats_other_voters_may_crash_meanwhile() {
         }
         reopens(stage);
     }
+}
+
+/// Nodes 4 and 5 both miss the move. The one that would seat the voters is cut off meanwhile, and the operator insists.
+#[test]
+fn two_survivors_that_name_removed_voters_end_up_with_one_history() {
+    for (ahead, moment) in [false, true].into_iter().flat_map(|it| [0, 2, 5, 50].map(|ms| (it, ms)))
+    {
+        let mut stage = Stage::after_work(Shape::new(8, 1, 5));
+        let (four, five) = (NodeId(4), NodeId(5));
+        stage.world.stop(four, Death::Killed);
+        if ahead {
+            stage.open_firm();
+        }
+        stage.world.stop(five, Death::Killed);
+        stage.place([6, 7, 8, 4, 5]);
+        assert!(stage.world.is_cleared(KERNEL));
+        NODES.into_iter().for_each(|node| stage.world.stop(node, Death::Killed));
+        for node in [6, 7, 8].map(NodeId) {
+            stage.world.stop(node, Death::Killed);
+            stage.world.swap_disk(node, Disk::default());
+        }
+        (4..=8).for_each(|node| stage.world.start(NodeId(node)));
+        stage.wait(ms(3_000));
+        stage.vouch_without(&NODES);
+        stage.wait(ms(moment));
+        let links = links(&stage.world, if ahead { five } else { four });
+        stage.world.cut(&links);
+        stage.wait(ms(3_000));
+        stage.vouch_without(&NODES);
+        stage.wait(ms(10_000));
+        stage.world.mend(&links);
+        stage.wait(ms(10_000));
+        if stage.world.leader(KERNEL).is_none() {
+            stage.vouch_without(&NODES);
+        }
+        stage.wait(ms(60_000));
+        let status = stage.status();
+        assert_eq!(status.matches("leads").count(), 1, "{status}");
+        assert_eq!(status.matches("Serving").count(), 5, "{status}");
+        let balance = call("firm/f0", "balance", Value::Null);
+        assert_eq!(stage.read(Node(four), &balance, "cash", false), "firm/f0 cash at n4: 100");
+        stage.world.assert_histories_replay();
+    }
+}
+
+/// This is the known issue `referral-proves-a-loss`, so the test is expected to fail.
+/// Node 3 misses a move and is then told of it. It runs on while every disk that knew of the move goes bad.
+#[test]
+#[should_panic = "it went on"]
+fn a_replica_that_was_told_of_a_committed_move_keeps_the_kernel_shut_without_it() {
+    let mut stage = Stage::with_checkpoints(4);
+    let (backup, links) = (stage.world.copy_disk(NODES[1]), links(&stage.world, NODES[2]));
+    stage.world.cut(&links);
+    stage.place([1, 2, 4]);
+    stage.open_firm();
+    stage.world.judge.adjourned = true;
+    for node in [1, 4].map(NodeId) {
+        stage.world.stop(node, Death::Killed);
+        stage.world.swap_disk(node, Disk::default());
+    }
+    // It asks who leads, and node 2 refers it to the new members.
+    stage.world.mend(&links);
+    for _ in 0..3 {
+        stage.read(Node(NODES[2]), &call("firm/f0", "balance", Value::Null), "cash", false);
+        stage.wait(ms(1_000));
+    }
+    stage.world.stop(NODES[1], Death::Killed);
+    stage.world.swap_disk(NODES[1], backup);
+    [1, 2, 4].into_iter().for_each(|node| stage.world.start(NodeId(node)));
+    stage.wait(ms(20_000));
+    assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
 }
