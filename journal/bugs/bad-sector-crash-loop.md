@@ -28,3 +28,8 @@ None.
 ## Still open
 
 This covers checkpoints and history. A read error in the log at a start, or in the listing of a folder, still stops the node (read, not reproduced).
+
+## Independent check
+
+The archive's reads of its own store were gone through for an error that passes. One lost data: [unread-segment-erased](unread-segment-erased.md). The rest was only read. A piece is tried again by the scrub.
+A landmark is deleted like a rotten one, and replays must then begin earlier. A manifest that cannot be read at a start is not tried again, so the replica loads from a peer or replays its history.

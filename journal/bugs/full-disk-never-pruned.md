@@ -29,3 +29,7 @@ On disks that take no write at all, a change of the map may at first end as `unk
 ## Still open
 
 While not one block is free, nothing is pruned. A node stops taking input long before that, so only another program can bring it about.
+
+## Independent check
+
+The change was read, and nothing was run. It lifts only the control kernel's refusal of input, and no write is confirmed any sooner. No fault was found.

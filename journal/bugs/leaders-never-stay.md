@@ -33,3 +33,7 @@ Nobody else has tried to break this fix.
 
 Behind a cut link, a kernel whose followers load now waits for a majority that its leader can hear, for up to 24 seconds. Before, it served for part of that time.
 A leader that stays hemmed in is still given the lead again every 24 seconds, and loses it again. No format changed.
+
+## Independent check
+
+The change was read, and nothing was run. Both waits are bounded, and they affect only when a leader hands over. No fault was found.

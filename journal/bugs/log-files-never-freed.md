@@ -21,3 +21,7 @@ The first purge after a start is repeated until such logs have moved. So is one 
 ## Cost
 
 At those times, entries that were about to be cut may be written twice.
+
+## Independent check
+
+The change was read, and nothing was run. It only repeats the engine's own purge, and takes the lock for each. No fault was found.

@@ -25,3 +25,7 @@ Nobody else has tried to break this fix.
 ## Cost
 
 That kernel lists the module with release number 1, whatever its number was. No format changed.
+
+## Independent check
+
+`Apps::infer_release` was read, and nothing was run. No fault was found.

@@ -21,3 +21,7 @@ The end of `a_full_disk_loses_nothing_and_recovers`, on a file system with no in
 ## Cost
 
 None.
+
+## Independent check
+
+The change was read, and nothing was run. A store reads as empty only if its folder could not be made and does not exist, so no file can be hidden in this way.

@@ -25,4 +25,9 @@ That test. Without the fix the trade settled twice. `pipeline::tests` has the ru
 ## Cost
 
 A reading of the clock for each read of a client's socket. A connection that has had requests waiting without a break, for a quarter of the key window, is closed.
-A request that follows an answer before the node has looked at the socket again is dated with the one before it.
+
+## Independent check
+
+A client that sent nothing ahead could be dated with its last request. That was reproduced and fixed: [prompt-command-overtaken](prompt-command-overtaken.md). By reading, an idle spell always starts the date anew.
+
+Also by reading: until a connection has shown a token, its meter pauses between pieces, and such a pause passes for an empty socket.

@@ -26,3 +26,7 @@ Writes wait while all logs are read back, after each purge that has failed.
 ## Still open
 
 A log of over 256 MiB is not written anew, nor is one whose entry is damaged in memory too. Its files stay until it is cut.
+
+## Independent check
+
+Read, and not run. `Log::mend` writes only if every entry and the head match the ledger's checksums, does so in one atomic write with the purger paused, and does nothing while a write waits for room. No way to change or lose an entry was found.

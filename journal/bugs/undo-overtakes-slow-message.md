@@ -36,3 +36,10 @@ It now demands `stalled`, that the call's undo has run, and that only the task's
 Such a message costs a reply. A failure is reported only when its handler has ended, so an undo cannot cancel that handler: one that waits for its own undo waits for ever.
 A failure stalls if the task's own undo covers a message that failed or changed nothing, or if undos cover over 4,096 messages at once.
 A task's record has changed, a message can name a new kind of waiter, and each message that starts a method is a byte shorter.
+
+## Independent check
+
+900 random tasks ended in failure on three kernels, with packets delayed, dropped and repeated, and with the tests' usual comparison against a restored kernel. They mixed calls, own changes and one-way messages, with undos before, after or by way of
+the task's own actor. The handlers were slow, failed, changed nothing or had undos of their own. All ended: 604 said `failed` and left nothing, and 296 stalled.
+
+By reading, a task that succeeds ends without its receipts, and one that comes later is dropped. The roll call and the writing off of lost batches were only read. Split actors were not tried.

@@ -24,3 +24,7 @@ The node that welcomes it may never have heard of the earlier disk. That takes a
 ## Cost
 
 Formats and protocol: an incarnation and a welcome each have a new field. If most of a kernel's founders lose their disks after they have met their peers, the kernel needs a vouch even if it had not yet run.
+
+## Independent check
+
+The change was read, and nothing was run. No fault was found beyond the limit that is named above.

@@ -11,7 +11,7 @@ use crank_kernel::BatchIndex;
 use super::{Archive, Phase, Remark, Result};
 use crate::envelope::{self, Kind};
 use crate::segment::{Segment, Span};
-use crate::{Store, StoreError, reader};
+use crate::{Store, StoreError, UNREADABLE, reader};
 
 /// Says how far the shared store has come, so that a restart during an outage knows it too.
 pub(super) const STORED: &str = "stored";
@@ -106,10 +106,17 @@ impl Archive {
     }
 
     /// Before an erasure, sets aside the segments that count as stored but cannot be read back from the store.
-    /// No peer has fetched those, so they may be the last intact copies.
+    /// No peer has fetched those, so they may be the last intact copies. Nor has any fetched one that failed to be read.
     pub(super) fn save_unconfirmed(&mut self) -> Result {
         let (stored, mut is_reachable) = (self.history.stored(), true);
-        for span in reader::spans(&*self.store)?.into_iter().filter(|span| span.last <= stored) {
+        let (shared, others): (Vec<_>, _) =
+            reader::spans(&*self.store)?.into_iter().partition(|span| span.last <= stored);
+        for span in others {
+            if self.history.holding(span.first) != Some(span) && self.may_be_whole(span)? {
+                self.set_aside(&[span])?;
+            }
+        }
+        for span in shared {
             let Some((_, ours)) = self.read_segment(span)? else { continue };
             let found = is_reachable.then(|| self.is_shared(&ours).ok()).flatten();
             is_reachable = found.is_some();
@@ -118,6 +125,11 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    fn may_be_whole(&self, span: Span) -> Result<bool> {
+        let is_whole = |file: &[u8]| Segment::decode_as(self.config.kernel, span, file).is_ok();
+        Ok(self.store.get(&span.name())?.is_some_and(|file| file == UNREADABLE || is_whole(&file)))
     }
 
     fn is_shared(&self, segment: &Segment) -> std::result::Result<bool, StoreError> {

@@ -1,7 +1,7 @@
 //! Segments of a past that a forced recovery gave up never count as history.
 
 use crank_kernel::Batch;
-use crank_node::archive::Recorded;
+use crank_node::archive::{Order, Recorded};
 use crank_storage::segment::Segment;
 use crank_storage::{Reader, Store, Summary};
 
@@ -134,4 +134,23 @@ fn a_gap_is_not_waited_for_from_a_former_member() {
     group.order(2, crank_node::archive::Order::Erase);
     group.restart(0, 24);
     group.until(|group| is_loaded(0)(group) && group.members[0].lacking.is_none());
+}
+
+/// A lone replica moves to another node, which was told that this one lacks the segment.
+#[test]
+fn an_erasure_keeps_a_segment_that_was_withheld_for_a_read_error() {
+    for has_passed in [true, false] {
+        let mut group = Group::new(1);
+        group.keep_until(0, 20);
+        let (name, disk) = (group.files(0, "history").remove(1), group.members[0].disk.clone());
+        let file = disk.get(&name).unwrap().unwrap();
+        disk.put(&name, crank_storage::UNREADABLE).unwrap();
+        group.until(|group| group.remarked(0, "file_damaged"));
+        if has_passed {
+            disk.put(&name, file).unwrap();
+        }
+        group.order(0, Order::Erase);
+        let kept = group.files(0, "given-up");
+        assert!(kept.len() == 1 && kept[0].contains(&name["history".len()..]), "{kept:?}");
+    }
 }
