@@ -67,6 +67,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
 - [paused-node-applies-twice](paused-node-applies-twice.md): A trade that waited at a paused node settled twice.
 - [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md): A trade that waited behind other requests settled twice.
+- [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
@@ -131,6 +132,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
 - [unheard-hold-leaks](unheard-hold-leaks.md): A hold that the home had granted, and that no crank recorded, could never be ended.
 - [unread-answers-fill-memory](unread-answers-fill-memory.md): Answers that nobody read filled a node's memory.
+- [unread-segment-erased](unread-segment-erased.md): A segment that once failed to be read was erased with its replica.
 - [unread-stream-applies-twice](unread-stream-applies-twice.md): A trade that waited in an unread stream settled twice.
 - [unreleased-code-runs](unreleased-code-runs.md): Code whose deploy was refused ran.
 - [untagged-variant-misread](untagged-variant-misread.md): In Rust, an untagged variant arrived as another.
