@@ -37,8 +37,12 @@ pub enum Order {
     },
     /// A majority computed the same root and history for this sealed checkpoint. Earlier ones may go.
     Keep(BatchIndex),
-    /// Say if the checkpoint that is kept on this disk is later than the given batch.
+    /// Say if the checkpoint that is kept on this disk is later than the given batch, unless a halt stands here.
     LookBeyond(BatchIndex),
+    /// Answer every `Load` with this, even after a restart, until `Repair` or `Erase`.
+    Halt(Halt),
+    /// The halt is over.
+    Repair,
     /// The replica was outvoted. Keep this, in place of any earlier, for whoever asks why.
     Preserve(Evidence),
     /// What the node's courier has seen in the shared store.
@@ -67,6 +71,8 @@ pub enum Report {
         /// The checkpoint that it came from.
         checkpoint: Checkpoint,
     },
+    /// The answer to `Load` while a halt stands.
+    Halted(Halt),
     /// No peer has offered a checkpoint for the `Load`, and the history leads to none. It goes on trying.
     Stranded,
     /// The answer to `Seal`. Nothing is on disk yet.
@@ -115,6 +121,20 @@ pub struct Recorded {
     pub hash: Hash,
 }
 
+/// Why a replica has stopped running its kernel. It is saved in the log and in the archive, so that it outlasts
+/// the loss of either, and only repair removes it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    /// In words.
+    pub reason: String,
+    /// The first batch that differs, if it was outvoted.
+    pub diverged_at: Option<BatchIndex>,
+    /// The last batch that passed its gate.
+    pub released: (BatchIndex, Hash),
+    /// Its disk is of a past that its group has given up, so it takes no part in anything.
+    pub left_out: bool,
+}
+
 /// What a replica that was outvoted had computed. A repair leaves it where it is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -131,6 +151,8 @@ impl std::fmt::Debug for Order {
             Self::Seal { delta, .. } => write!(formatter, "Seal({})", delta.batch()),
             Self::Keep(batch) => write!(formatter, "Keep({batch})"),
             Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
+            Self::Halt(halt) => write!(formatter, "Halt({})", halt.reason),
+            Self::Repair => write!(formatter, "Repair"),
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
             Self::Stored { through, .. } => write!(formatter, "Stored({through})"),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
@@ -148,6 +170,7 @@ impl std::fmt::Debug for Report {
             Self::Sealed(checkpoint) => write!(formatter, "Sealed({checkpoint:?})"),
             Self::Kept(batch) => write!(formatter, "Kept({batch})"),
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
+            Self::Halted(halt) => write!(formatter, "Halted({})", halt.reason),
             Self::Stranded => write!(formatter, "Stranded"),
             Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),

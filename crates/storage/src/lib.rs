@@ -32,7 +32,7 @@ mod store;
 mod summary;
 mod tail;
 
-pub use archive::{Archive, ArchiveConfig, ArchiveError, Handled, Remark, Tuning};
+pub use archive::{Archive, ArchiveConfig, ArchiveError, HALT, Handled, Remark, Tuning};
 pub use courier::{Courier, CourierError};
 pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};

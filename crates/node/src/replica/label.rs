@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, FORMAT, KernelId};
 use serde::{Deserialize, Serialize};
 
-use super::upkeep::Halt;
+use crate::archive::Halt;
 use crate::consensus::Memory;
 use crate::id::first_term_of;
 use crate::rejoin::Disk;

@@ -1,27 +1,15 @@
 //! Where a replica's kernel comes from and how it ends: loading, checkpoints, halting and repair.
 
-use crank_kernel::{BatchIndex, Delta, Hash};
-use serde::{Deserialize, Serialize};
+use crank_kernel::{BatchIndex, Delta};
 
 use super::Replica;
 use super::gate::Gate;
 use super::group::Mark;
 use super::keeper::Agreement;
-use crate::archive::{Checkpoint, Evidence, Order, Recorded, Report};
+use crate::archive::{Checkpoint, Evidence, Halt, Order, Recorded, Report};
 use crate::context::Context;
 use crate::message::Body;
 use crate::{Effect, Entry, Position, Remark};
-
-/// Why a replica has stopped running its kernel. It is saved, and only repair removes it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Halt {
-    pub reason: String,
-    pub diverged_at: Option<BatchIndex>,
-    /// The last batch that passed its gate.
-    pub released: (BatchIndex, Hash),
-    /// Its disk is of a past that its group has given up, so it takes no part in anything.
-    pub left_out: bool,
-}
 
 impl Replica {
     pub fn order(&self, cx: &mut Context, order: Order) {
@@ -57,6 +45,13 @@ impl Replica {
                     self.gate = Gate::new(kernel.batch(), kernel.hash());
                     self.keeper.reset(Some(checkpoint));
                     self.executor.seat(kernel);
+                }
+            }
+            Report::Halted(halt) => {
+                self.loading = false;
+                if self.label.halt.is_none() && !self.is_retired() {
+                    cx.remark(self.id, Remark::StillHalted(halt.reason.clone()));
+                    self.stop(cx, halt);
                 }
             }
             Report::Stranded => self.settle_for_less_if_vouched(cx),
@@ -182,16 +177,21 @@ impl Replica {
         reason: String,
         diverged_at: Option<BatchIndex>,
     ) {
-        cx.remark(self.id, Remark::Halted(reason.clone()));
+        let halt = Halt { reason, diverged_at, released: self.released(), left_out: false };
+        self.order(cx, Order::Halt(halt.clone()));
+        cx.remark(self.id, Remark::Halted(halt.reason.clone()));
         if let Some(batch) = diverged_at {
             let transcripts = self.gate.transcripts(batch);
             self.order(cx, Order::Preserve(Evidence { batch, transcripts }));
         }
-        if self.label.halt.is_none() {
+        self.stop(cx, halt);
+    }
+
+    /// Saves a halt in the log, and drops the kernel.
+    pub(super) fn stop(&mut self, cx: &mut Context, halt: Halt) {
+        if self.label.halt.replace(halt).is_none() {
             self.halt_mark = Mark::Due;
         }
-        self.label.halt =
-            Some(Halt { reason, diverged_at, released: self.released(), left_out: false });
         self.label_changed = true;
         self.drop_kernel(cx);
     }
@@ -204,12 +204,16 @@ impl Replica {
         let Some(halt) = &self.label.halt else { return };
         cx.remark(self.id, Remark::StillHalted(halt.reason.clone()));
         self.order(cx, Order::LookBeyond(halt.released.0.max(self.consensus.last().index)));
+        if !halt.left_out {
+            self.order(cx, Order::Halt(halt.clone()));
+        }
     }
 
     /// Lets a halted replica start again, from a checkpoint that a majority vouched for.
     pub(super) fn repair(&mut self, cx: &mut Context) {
         if self.label.halt.take_if(|halt| !halt.left_out).is_some() {
             self.label_changed = true;
+            self.order(cx, Order::Repair);
             cx.remark(self.id, Remark::Repairing);
         }
     }

@@ -12,6 +12,7 @@ use rand_core::Rng;
 use super::Replica;
 use super::group::Mark;
 use crate::Remark;
+use crate::archive::Halt;
 use crate::consensus::{Consensus, Memory};
 use crate::context::Context;
 use crate::id::era_of;
@@ -149,8 +150,9 @@ impl Replica {
     pub(super) fn leave_out(&mut self, cx: &mut Context) {
         let reason = "its kernel was reopened without it, so its disk may hold batches that were \
                       given up; stop the node, move its data folder away and start it again";
-        self.halt(cx, reason.to_owned(), None);
-        self.label.halt.iter_mut().for_each(|halt| halt.left_out = true);
+        cx.remark(self.id, Remark::Halted(reason.to_owned()));
+        let (reason, released) = (reason.to_owned(), self.released());
+        self.stop(cx, Halt { reason, diverged_at: None, released, left_out: true });
         // From now on it is a witness with nothing to say, like a disk that is lost.
         (self.label.disk, self.mark) = (Disk::Damaged, Mark::Settled);
         self.rejoin = Rejoin::new(cx.config.me, Boot(cx.random.next_u64()), Disk::Damaged);

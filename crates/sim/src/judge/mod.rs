@@ -368,6 +368,8 @@ impl Judge {
             }
             Order::Load { .. }
             | Order::LookBeyond(_)
+            | Order::Halt(_)
+            | Order::Repair
             | Order::Stored { .. }
             | Order::Preserve(_)
             | Order::Peer(..)

@@ -18,6 +18,8 @@ pub(crate) struct Replicas {
     drilled: BTreeSet<Replica>,
     /// Those that have said that they are halted, with the boot in which they did.
     halted: BTreeMap<Replica, u64>,
+    /// Those whose archives have saved a halt. They may lose their logs, and must still answer nobody.
+    stopped: BTreeSet<Replica>,
     reached: BTreeMap<Replica, (BatchIndex, Hash)>,
     /// A kernel has been reopened, and moves or further faults may keep a replica from taking part in that.
     pub may_be_left_out: bool,
@@ -30,6 +32,15 @@ impl Replicas {
 
     pub fn may_unhalt(&mut self, node: NodeId, kernel: KernelId) {
         self.halted.remove(&(node, kernel));
+        self.stopped.remove(&(node, kernel));
+    }
+
+    pub fn is_halted(&self, node: NodeId, kernel: KernelId) -> bool {
+        self.halted.contains_key(&(node, kernel)) || self.stopped.contains(&(node, kernel))
+    }
+
+    pub fn must_not_answer(&mut self, node: NodeId, kernel: KernelId) {
+        self.stopped.insert((node, kernel));
     }
 
     /// Checks a report. True if its batch and hash are new.
@@ -53,8 +64,9 @@ impl Replicas {
                 probes.reach_if(boot < machine.boots, Probe::HaltedAcrossRestart);
             }
         } else {
+            let is_forgotten = status.answers && self.stopped.contains(&replica);
             assert!(
-                !self.halted.contains_key(&replica),
+                !self.halted.contains_key(&replica) && !is_forgotten,
                 "promise 5: kernel {kernel} had halted on n{node}, and runs again unrepaired"
             );
         }

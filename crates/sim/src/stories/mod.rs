@@ -10,7 +10,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use crank_kernel::{Answer, BatchIndex, KernelId, Key, Outcome, Request};
-use crank_node::{Event, Freshness, Intervention, NodeId, Operation, Reply, Until};
+use crank_node::{Event, Freshness, Intervention, NodeId, Operation, Reply, SavedLog, Until};
 use serde_json::Value;
 
 use crate::shape::ms;
@@ -48,6 +48,8 @@ enum Command {
     Suspend(Node),
     Resume(Node),
     Wipe(Vec<Node>),
+    /// Has a node that is down find its log damaged. Its archives stay.
+    DamageLog(Node),
     BackUp(Node),
     Restore(Node),
     Clock(Node, #[arg(key = "hours", optional)] i64, #[arg(key = "minutes", optional)] i64),
@@ -120,6 +122,12 @@ impl goldenscript::Runner for Stage {
             Command::Suspend(node) => world.pause(node.0, true),
             Command::Resume(node) => world.resume(node.0),
             Command::Wipe(nodes) => ids(nodes).for_each(|id| world.swap_disk(id, Disk::default())),
+            Command::DamageLog(node) => {
+                let mut disk = world.copy_disk(node.0);
+                let lost = SavedLog { damaged: true, ..SavedLog::default() };
+                disk.logs.values_mut().for_each(|log| *log = lost.clone());
+                world.swap_disk(node.0, disk);
+            }
             Command::BackUp(node) => drop(self.backups.insert(node.0, world.copy_disk(node.0))),
             Command::Restore(node) => world.swap_disk(node.0, self.backups[&node.0].clone()),
             Command::Clock(node, hours, minutes) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crank_kernel::KernelId;
 use crank_node::{Event, Intervention, NodeId, Placement, ReplicaState, SavedLog};
+use crank_storage::{HALT, Store};
 
 use super::store::Files;
 use super::{Chore, Room, Step, World};
@@ -154,8 +155,14 @@ impl World {
             machine.placement = placement;
         }
         for (&kernel, store) in &machine.stores {
+            let halt = store.get(HALT);
             store.folder().replace(disk.files.remove(&kernel).unwrap_or_default());
+            let is_kept = matches!(halt, Ok(Some(_))) && halt == store.get(HALT);
+            let stands = is_kept && self.judge.replicas.is_halted(node, kernel);
             self.judge.replicas.may_unhalt(node, kernel);
+            if stands {
+                self.judge.replicas.must_not_answer(node, kernel);
+            }
         }
     }
 

@@ -16,10 +16,12 @@
 //! | `serving` | answers the peers who do the same |
 //! | `attesting` | signs checkpoints, and gathers the peers' signatures |
 //! | `landmarks` | keeps some checkpoints for good |
+//! | `halting` | loads nothing for a replica that has halted |
 //! | `pruning` | deletes what the shared store holds |
 
 mod attesting;
 mod download;
+mod halting;
 mod history;
 mod joining;
 mod keeping;
@@ -37,8 +39,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Fault, KernelId, Sandbox, Settings};
 use crank_node::NodeId;
-use crank_node::archive::{Order, Report};
+use crank_node::archive::{Halt, Order, Report};
 
+pub use halting::HALT;
 pub(crate) use pruning::stored;
 pub use remark::Remark;
 
@@ -101,6 +104,8 @@ pub struct Archive {
     opened: bool,
     /// Whether it was erased and has had no `Load` since, so that nothing is on its way here.
     erased: bool,
+    /// The halt that it was told of since it started.
+    halt: Option<Halt>,
     /// The newest kept checkpoint.
     kept: Manifest,
     /// Those of its pieces that are known to be missing or damaged.
@@ -159,6 +164,7 @@ impl Archive {
             shared: None,
             opened: false,
             erased: false,
+            halt: None,
             damaged: BTreeSet::new(),
             history: History::default(),
             reported: None,
@@ -181,14 +187,23 @@ impl Archive {
         match order {
             Order::Load { at_least } => {
                 self.erased = false;
-                self.load(at_least)?
+                match self.standing_halt()? {
+                    Some(halt) => self.report(Report::Halted(halt)),
+                    None => self.load(at_least)?,
+                }
             }
             Order::Seal { delta, batches } => self.seal(delta, batches),
             Order::Keep(batch) => self.keep(batch)?,
-            Order::LookBeyond(batch) if self.kept.checkpoint.batch > batch => {
-                self.report(Report::Beyond(self.kept.checkpoint.batch));
+            Order::LookBeyond(batch) => {
+                if self.kept.checkpoint.batch > batch && self.standing_halt()?.is_none() {
+                    self.report(Report::Beyond(self.kept.checkpoint.batch));
+                }
             }
-            Order::LookBeyond(_) => {}
+            Order::Halt(halt) => {
+                self.halt = Some(halt);
+                self.save_halt()?
+            }
+            Order::Repair => self.end_halt()?,
             // Nothing depends on it, so on a full disk it is done without.
             Order::Preserve(it) => _ = self.put(evidence::FILE, evidence::encode(&it))?,
             Order::Stored { through, compared } => self.prune(through, &compared)?,
@@ -241,6 +256,7 @@ impl Archive {
 
     /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
     fn erase(&mut self) -> Result {
+        self.end_halt()?;
         self.save_unconfirmed()?;
         for name in [MANIFEST, pruning::STORED] {
             if self.store.get(name)?.is_some() {
@@ -282,6 +298,7 @@ impl Archive {
 
     fn tick(&mut self) -> Result {
         self.ticks += 1;
+        self.save_halt()?;
         self.renew_ration()?;
         self.tick_loading()?;
         self.save()?;

@@ -192,7 +192,7 @@ impl Group {
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),
-                Report::Broken(_) | Report::Panicked(_) => member.kernel = None,
+                Report::Broken(_) | Report::Halted(_) | Report::Panicked(_) => member.kernel = None,
                 Report::Send(to, bytes) => self.network.push_back((who, to.0 as usize, bytes)),
             }
         }

@@ -3,6 +3,7 @@
 mod flips;
 mod given_up;
 mod group;
+mod halts;
 mod script;
 mod shared;
 mod unsteady_store;
