@@ -15,8 +15,13 @@ use crate::checkpoint::landmark;
 use crate::segment::{self, Segment, Span};
 use crate::{StoreError, Summary};
 
-/// The folder for segments of another past. Nothing reads it, and nothing deletes it.
+/// The folder for segments of another past, and for damaged ones that may be the last copies.
 pub(super) const GIVEN_UP: &str = "given-up";
+
+/// A segment's name there.
+pub(super) fn aside(span: Span, mark: &str) -> String {
+    format!("{}-{mark}", span.name().replace(segment::FOLDER, GIVEN_UP))
+}
 
 /// How a segment from a peer fits what is here.
 pub(super) enum Fit {
@@ -85,8 +90,7 @@ impl Archive {
 
     /// Gives a segment a second name, outside the history. Says whether there was room.
     pub(super) fn copy_aside(&mut self, span: Span, mark: &str) -> Result<bool> {
-        let name = span.name().replace(segment::FOLDER, GIVEN_UP);
-        match self.store.copy(&span.name(), &format!("{name}-{mark}")) {
+        match self.store.copy(&span.name(), &aside(span, mark)) {
             Err(StoreError::Full) => {
                 self.remark(Remark::DiskFull);
                 Ok(false)

@@ -183,7 +183,7 @@ impl Archive {
         let room = self.put(MANIFEST, manifest.encode())?;
         if room {
             self.damaged.retain(|&damaged| manifest.pieces().any(|id| id == damaged));
-            self.kept = manifest;
+            (self.kept, self.is_manifest_unread) = (manifest, false);
         }
         Ok(room)
     }

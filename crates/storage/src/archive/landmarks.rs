@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 use crank_kernel::BatchIndex;
 
 use super::{Archive, Remark, Result};
-use crate::StoreError;
 use crate::checkpoint::{Manifest, PieceId, landmark};
+use crate::{StoreError, UNREADABLE};
 
 /// The least time from one pass of the scrub to the next. Its pace is in bytes, which would let it
 /// list and open a few small files at every tick, for a third of all that an idle node does.
@@ -26,6 +26,8 @@ pub(super) struct Landmarks {
     pieces: BTreeSet<PieceId>,
     /// The files that the scrub has yet to read in this pass.
     unscrubbed: Vec<String>,
+    /// The files that it has reported as unreadable.
+    unread: BTreeSet<String>,
     /// The first tick at which it may begin another.
     next_pass: u64,
 }
@@ -62,9 +64,14 @@ impl Archive {
         let piece = landmark::parse_piece(&name);
         let is_manifest = || Manifest::decode(self.config.kernel, &file).is_ok();
         if !piece.map_or_else(is_manifest, |id| id.names(&file)) {
-            self.store.delete(&name)?;
             // If the next landmark has this piece too, it brings it back.
             self.landmarks.pieces.retain(|&id| Some(id) != piece);
+            // A read error may pass, so that file stays.
+            if file != UNREADABLE {
+                self.store.delete(&name)?;
+            } else if !self.landmarks.unread.insert(name.clone()) {
+                return Ok(0);
+            }
             self.remark(Remark::Damaged(name));
         }
         Ok(file.len())
@@ -83,6 +90,9 @@ impl Archive {
         let mut needed = BTreeSet::new();
         for &batch in &batches[old..] {
             let file = self.store.get(&landmark::name(batch))?.unwrap_or_default();
+            if file == UNREADABLE {
+                return Ok(());
+            }
             let manifest = Manifest::decode(self.config.kernel, &file);
             needed.extend(manifest.iter().flat_map(Manifest::pieces).map(landmark::piece));
         }

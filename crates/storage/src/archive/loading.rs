@@ -52,11 +52,8 @@ impl Loading {
 
 impl Archive {
     pub(super) fn load(&mut self, at_least: BatchIndex) -> Result {
-        if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
-            match self.restore(&self.kept)? {
-                Ok((kernel, sum)) => return self.loaded(kernel, sum),
-                Err(reason) => self.remark(Remark::Unloadable(reason.to_string())),
-            }
+        if self.load_own(at_least)? {
+            return Ok(());
         }
         if at_least == BatchIndex(0) {
             // The manifest on disk stays until the next is kept. A restart would come this way again.
@@ -71,6 +68,20 @@ impl Archive {
             replay_at_tick: self.ticks + patience,
         }));
         self.tick_loading()
+    }
+
+    /// Says whether the checkpoint here would do.
+    fn load_own(&mut self, at_least: BatchIndex) -> Result<bool> {
+        if self.is_manifest_unread {
+            self.read_manifest()?;
+        }
+        if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) {
+            match self.restore(&self.kept)? {
+                Ok((kernel, sum)) => return self.loaded(kernel, sum).map(|()| true),
+                Err(reason) => self.remark(Remark::Unloadable(reason.to_string())),
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn tick_loading(&mut self) -> Result {
@@ -90,7 +101,8 @@ impl Archive {
                     return Ok(());
                 }
                 loading.replay_at_tick = self.ticks + REPLAY_EVERY_TICKS;
-                self.replay_history(at_least)
+                // What kept the checkpoint here from being read may have passed.
+                if self.load_own(at_least)? { Ok(()) } else { self.replay_history(at_least) }
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Finding damage before it matters, and fetching what is damaged or missing.
 //!
-//! A damaged file is not deleted unless the shared store has it: it may be the last copy, and mostly right.
+//! A damaged segment is replaced or moved aside, and never just deleted: it may be the last copy, and mostly right.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crank_node::NodeId;
 use super::download::{Download, Step};
 use super::joining::Fit;
 use super::message::{Chunk, File};
-use super::{Archive, Handled, Phase, Remark, Result};
+use super::{Archive, Handled, Phase, Remark, Result, rereading};
 use crate::checkpoint::{MANIFEST, PieceId};
 use crate::segment::{Segment, Span};
 use crate::store::UNREADABLE;
@@ -74,10 +74,12 @@ impl Archive {
         if found.is_none() {
             self.history.remove(span);
             self.remark(Remark::Damaged(span.name()));
-            // One that cannot be read now may be whole, so it only moves out of the way.
-            if span.last <= self.history.stored()
-                && (!is_unreadable || self.copy_aside(span, "unreadable")?)
-            {
+            self.unread.extend(is_unreadable.then_some(span));
+            // No peer replaces one that the shared store has, and it would be in the courier's way.
+            let is_stored = span.last <= self.history.stored();
+            let mark = if is_unreadable { rereading::MARK } else { "damaged" };
+            let is_aside = (is_unreadable || is_stored) && self.copy_aside(span, mark)?;
+            if is_aside && is_stored {
                 self.store.delete(&span.name())?;
             }
         }
@@ -92,6 +94,7 @@ impl Archive {
 
     pub(super) fn tick_mending(&mut self) -> Result {
         if matches!(self.phase, Phase::Keeping(_)) {
+            self.reread()?;
             self.scrub()?;
         }
         match &mut self.mending.download {
@@ -230,10 +233,9 @@ impl Archive {
                     }
                     return Ok(true);
                 };
-                if !(self.set_aside(&rivals)? && self.put(&span.name(), bytes)?) {
+                if !self.fill_gap(span, bytes, &rivals)? {
                     return Ok(false);
                 }
-                self.history.insert(span);
                 if let Some(rival) = rivals.first() {
                     self.mending.next_batch = rival.first;
                 }
@@ -241,6 +243,16 @@ impl Archive {
             }
         }
         Ok(true)
+    }
+
+    /// Writes a segment in the place of those that it proves wrong. Says whether there was room.
+    pub(super) fn fill_gap(&mut self, span: Span, file: Bytes, rivals: &[Span]) -> Result<bool> {
+        let room = self.set_aside(rivals)? && self.put(&span.name(), file)?;
+        if room {
+            self.history.insert(span);
+            self.mending.lost.retain(|&gap, _| !span.contains(gap));
+        }
+        Ok(room)
     }
 
     fn mend_next(&mut self) {

@@ -12,6 +12,7 @@
 //! | `keeping` | seals checkpoints, writes them, merges their layers and collects garbage |
 //! | `loading` | restores the kernel: from the disk, else from a peer, else from the history |
 //! | `mending` | scrubs, and fetches what is missing or damaged |
+//! | `rereading` | tries again the segments that the disk could not read |
 //! | `joining` | tells history from the segments of a past that was given up |
 //! | `serving` | answers the peers who do the same |
 //! | `attesting` | signs checkpoints, and gathers the peers' signatures |
@@ -31,6 +32,7 @@ mod mending;
 mod message;
 mod pruning;
 mod remark;
+mod rereading;
 mod serving;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,7 +48,8 @@ pub(crate) use pruning::stored;
 pub use remark::Remark;
 
 use crate::checkpoint::{MANIFEST, Manifest, PIECES, PieceId, landmark};
-use crate::{Store, StoreError, evidence, reader, segment};
+use crate::segment::Span;
+use crate::{Store, StoreError, UNREADABLE, evidence, reader, segment};
 use attesting::Attesting;
 use history::History;
 use keeping::Keeping;
@@ -110,7 +113,11 @@ pub struct Archive {
     kept: Manifest,
     /// Those of its pieces that are known to be missing or damaged.
     damaged: BTreeSet<PieceId>,
+    /// The disk could not read the manifest, so `kept` may be older than that.
+    is_manifest_unread: bool,
     history: History,
+    /// The segments that the disk could not read.
+    unread: BTreeSet<Span>,
     /// The last `Report::History`, `Lacking` and `Stored`.
     reported: Option<(BatchIndex, Option<BatchIndex>, BatchIndex)>,
     phase: Phase,
@@ -166,7 +173,9 @@ impl Archive {
             erased: false,
             halt: None,
             damaged: BTreeSet::new(),
+            is_manifest_unread: false,
             history: History::default(),
+            unread: BTreeSet::new(),
             reported: None,
             phase: Phase::Idle,
             mending: Mending::default(),
@@ -244,32 +253,46 @@ impl Archive {
 
     fn open(&mut self) -> Result {
         self.history = reader::spans(&*self.store)?.into_iter().collect();
-        match self.store.get(MANIFEST)?.map(|file| Manifest::decode(self.config.kernel, &file)) {
+        self.unread = rereading::unread(&*self.store)?;
+        self.read_manifest()?;
+        self.recall_stored()?;
+        self.opened = true;
+        Ok(())
+    }
+
+    fn read_manifest(&mut self) -> Result {
+        let file = self.store.get(MANIFEST)?;
+        self.is_manifest_unread = file == Some(UNREADABLE);
+        match file.map(|file| Manifest::decode(self.config.kernel, &file)) {
             Some(Ok(manifest)) => self.kept = manifest,
             Some(Err(_)) => self.remark(Remark::Damaged(MANIFEST.into())),
             None => {}
         }
-        self.recall_stored()?;
-        self.opened = true;
         Ok(())
     }
 
     /// The manifest goes first, so that what a crash leaves is only garbage and loose segments.
     fn erase(&mut self) -> Result {
         self.end_halt()?;
-        self.save_unconfirmed()?;
-        for name in [MANIFEST, pruning::STORED] {
-            if self.store.get(name)?.is_some() {
-                self.store.delete(name)?;
-            }
-        }
-        for folder in [PIECES, landmark::FOLDER, landmark::PIECES, segment::FOLDER] {
-            self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
+        self.delete_all(MANIFEST, &[PIECES, landmark::FOLDER, landmark::PIECES])?;
+        // Without room for that the history stays, until the order is given again at the next start.
+        if self.save_unconfirmed()? {
+            self.delete_all(pruning::STORED, &[segment::FOLDER])?;
         }
         let handled = std::mem::take(&mut self.handled);
         self.restart();
         (self.handled, self.erased) = (handled, true);
         self.report(Report::Erased);
+        Ok(())
+    }
+
+    fn delete_all(&self, file: &str, folders: &[&str]) -> Result {
+        if self.store.get(file)?.is_some() {
+            self.store.delete(file)?;
+        }
+        for folder in folders {
+            self.store.list(folder)?.iter().try_for_each(|name| self.store.delete(name))?;
+        }
         Ok(())
     }
 
@@ -312,7 +335,7 @@ impl Archive {
         const TICKS_BETWEEN: u64 = 8;
         if self.ticks.is_multiple_of(TICKS_BETWEEN)
             && let Some(file) = self.store.get(evidence::FILE)?
-            && file != crate::store::UNREADABLE
+            && file != UNREADABLE
             && evidence::decode(&file).is_err()
         {
             self.remark(Remark::Damaged(evidence::FILE.into()));

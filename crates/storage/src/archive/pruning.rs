@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 
-use super::{Archive, Phase, Remark, Result};
+use super::{Archive, Phase, Remark, Result, rereading};
 use crate::envelope::{self, Kind};
 use crate::segment::{Segment, Span};
 use crate::{Store, StoreError, UNREADABLE, reader};
@@ -107,24 +107,25 @@ impl Archive {
 
     /// Before an erasure, sets aside the segments that count as stored but cannot be read back from the store.
     /// No peer has fetched those, so they may be the last intact copies. Nor has any fetched one that failed to be read.
-    pub(super) fn save_unconfirmed(&mut self) -> Result {
-        let (stored, mut is_reachable) = (self.history.stored(), true);
-        let (shared, others): (Vec<_>, _) =
-            reader::spans(&*self.store)?.into_iter().partition(|span| span.last <= stored);
-        for span in others {
-            if self.history.holding(span.first) != Some(span) && self.may_be_whole(span)? {
-                self.set_aside(&[span])?;
+    /// Says whether there was room.
+    pub(super) fn save_unconfirmed(&mut self) -> Result<bool> {
+        // If the note of how far the store has come cannot be read, any segment may have counted as stored.
+        let noted = self.store.get(STORED)?.map(|file| envelope::unwrap(KIND, &file));
+        let noted = noted.map(|noted| noted.unwrap_or(BatchIndex(u64::MAX))).unwrap_or_default();
+        let stored =
+            self.history.stored().max(self.shared.as_ref().map(|_| noted).unwrap_or_default());
+        let (mut is_reachable, mut room) = (true, true);
+        for span in reader::spans(&*self.store)? {
+            let ours = if span.last <= stored { self.read_segment(span)? } else { None };
+            if let Some((_, ours)) = ours {
+                let found = is_reachable.then(|| self.is_shared(&ours).ok()).flatten();
+                is_reachable = found.is_some();
+                room &= found == Some(true) || self.set_aside(&[span])?;
+            } else if self.history.holding(span.first) != Some(span) && self.may_be_whole(span)? {
+                room &= self.copy_aside(span, rereading::MARK)?;
             }
         }
-        for span in shared {
-            let Some((_, ours)) = self.read_segment(span)? else { continue };
-            let found = is_reachable.then(|| self.is_shared(&ours).ok()).flatten();
-            is_reachable = found.is_some();
-            if found != Some(true) {
-                self.set_aside(&[span])?;
-            }
-        }
-        Ok(())
+        Ok(room)
     }
 
     fn may_be_whole(&self, span: Span) -> Result<bool> {

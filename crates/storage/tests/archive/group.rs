@@ -7,7 +7,9 @@ use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Kernel, KernelId};
 use crank_node::NodeId;
 use crank_node::archive::{Checkpoint, Order, Recorded, Report};
-use crank_storage::{Archive, ArchiveConfig, MemoryStore, Signer, Store, StoreError, Tuning};
+use crank_storage::{
+    Archive, ArchiveConfig, MemoryStore, Signer, Store, StoreError, Tuning, UNREADABLE,
+};
 
 use crate::script::{SANDBOX, SPAN, script, settings};
 
@@ -28,6 +30,8 @@ pub struct Faults {
     /// After so many more puts, there is no room.
     pub fills_after: Option<usize>,
     pub puts: usize,
+    /// The contents that lie on bad sectors, under whatever name.
+    pub unreadable: Vec<Bytes>,
 }
 
 impl Disk {
@@ -41,6 +45,15 @@ impl Disk {
         }
         faults.puts += usize::from(is_put);
         Ok(())
+    }
+
+    /// A file cannot be read until the faults are reset.
+    pub fn jam(&self, name: &str) {
+        self.faults.lock().unwrap().unreadable.push(self.memory.files()[name].clone());
+    }
+
+    pub fn heal(&self) {
+        *self.faults.lock().unwrap() = Faults::default();
     }
 
     pub fn flip(&self, name: &str) {
@@ -58,7 +71,14 @@ impl Store for Disk {
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        self.memory.get(name)
+        let unreadable = &self.faults.lock().unwrap().unreadable;
+        let is_jammed = |file: &Bytes| unreadable.iter().any(|it| it.as_ptr() == file.as_ptr());
+        Ok(self.memory.get(name)?.map(|file| if is_jammed(&file) { UNREADABLE } else { file }))
+    }
+
+    /// Like a hard link, it reads nothing.
+    fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        Ok(self.memory.get(from)?.map(|file| self.put(to, file)).transpose()?.is_some())
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

@@ -79,7 +79,7 @@ fn nothing_is_left_to_the_mount_point_whenever_the_mount_drops() {
 }
 
 /// A lone replica whose segments are all stored, and the name of one that it still has too.
-fn stored_but_not_yet_pruned() -> (Depot, String) {
+pub fn stored_but_not_yet_pruned() -> (Depot, String) {
     let mut depot = Depot::new(1);
     depot.keep_until(20);
     depot.round(0, true).unwrap();
