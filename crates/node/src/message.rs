@@ -150,7 +150,7 @@ pub(crate) enum Obstacle {
     NotSaved,
     #[error("no majority of its replicas has agreed on its last batch")]
     NotAgreed,
-    #[error("its disks are full")]
+    #[error("its disks are full; free some room on them")]
     DisksFull,
 }
 

@@ -164,7 +164,14 @@ impl Node {
 
     /// How each replica here is doing. One that its group has dismissed is no longer here.
     pub fn status(&self) -> Vec<ReplicaStatus> {
-        self.replicas.values().filter(|it| !it.is_retired()).map(Replica::status).collect()
+        let status = |replica: &Replica| {
+            let mut status = replica.status();
+            if let Some(reason) = status.reason.as_mut().filter(|_| self.cx.disk_full) {
+                *reason += " (this node's disk is short of room)";
+            }
+            status
+        };
+        self.replicas.values().filter(|it| !it.is_retired()).map(status).collect()
     }
 
     /// What it has counted since it started.

@@ -55,3 +55,23 @@ fn only_the_map_changes_while_disks_are_short_of_room() {
         assert_eq!(matches!(reply, Reply::Done(_)), is_control, "{reply:?}");
     }
 }
+
+#[test]
+fn a_kernel_that_refuses_input_for_lack_of_room_says_so_and_names_the_disks() {
+    let mut group = Group::start();
+    let fill = |group: &mut Group, is_full| {
+        NODES[..2].iter().for_each(|&node| group.post(node, crank_node::Event::DiskFull(is_full)));
+    };
+    fill(&mut group, true);
+    group.pass(std::time::Duration::from_secs(10));
+    assert!(matches!(group.perform(NODES[2], command()), Reply::Refused(_)));
+    for node in NODES {
+        let status = group.status(node);
+        assert!(status.state != ReplicaState::Serving && status.answers, "{status:?}");
+        let reason = status.reason.unwrap();
+        assert!(reason.contains("its disks are full; free some room"), "{reason}");
+        assert_eq!(reason.contains("this node's disk"), node != NODES[2], "{reason}");
+    }
+    fill(&mut group, false);
+    group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+}
