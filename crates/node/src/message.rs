@@ -109,6 +109,8 @@ pub(crate) struct Testimony {
     pub sealed: Vec<Checkpoint>,
     /// How far its history is whole.
     pub history: BatchIndex,
+    /// How far it is whole apart from gaps that every peer has too.
+    pub held: BatchIndex,
     pub halted: bool,
     pub disk_full: bool,
     /// It could lead at once.
@@ -131,7 +133,7 @@ pub(crate) struct Verdict {
     pub released: BatchIndex,
     /// The agreed root of a checkpoint that the follower has sealed.
     pub checkpoint: Option<Checkpoint>,
-    /// A majority's history holds every batch up to here, and the leader a checkpoint no older.
+    /// A majority's history holds every batch up to here that is not lost, and the leader a checkpoint no older.
     pub archived: BatchIndex,
     /// The group's time, if the leader knows it.
     pub time: Option<Time>,

@@ -78,6 +78,7 @@ impl Replica {
             kept: self.keeper.kept(),
             sealed: self.keeper.sealed().to_vec(),
             history: self.keeper.history,
+            held: self.keeper.held(),
             halted: self.label.halt.is_some(),
             disk_full: cx.disk_full,
             fit: has_kernel && self.is_fit(cx) && self.rejoin.is_caught_up() && !self.is_behind(),

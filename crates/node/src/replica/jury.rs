@@ -113,6 +113,11 @@ impl Jury {
         self.reached_by_majority(ours, |juror| juror.said.history)
     }
 
+    /// How far they are whole apart from gaps that nobody can fill.
+    pub fn held(&self, ours: BatchIndex) -> BatchIndex {
+        self.reached_by_majority(ours, |juror| juror.said.held)
+    }
+
     /// Finds the checkpoints whose root and history a majority has computed. One that anyone has kept was among
     /// them under an earlier count.
     pub fn count_checkpoints(&mut self, kept: Option<Checkpoint>, sealed: &[Checkpoint]) {

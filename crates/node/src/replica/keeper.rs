@@ -97,6 +97,12 @@ impl Keeper {
         self.kept.map_or_else(BatchIndex::default, |kept| kept.batch)
     }
 
+    /// How far our history holds every batch, apart from gaps that every peer has too.
+    pub fn held(&self) -> BatchIndex {
+        let before_gap = self.lacking.map(|gap| BatchIndex(gap.0 - 1));
+        before_gap.unwrap_or(self.kept_batch()).min(self.kept_batch()).max(self.history)
+    }
+
     pub fn sealed(&self) -> &[Checkpoint] {
         &self.sealed
     }

@@ -54,10 +54,15 @@ impl Replica {
     }
 
     /// Tells the archive whom to fetch from: the peers, and until they have all that was before, the former.
+    ///
+    /// A gap that nobody could fill is not waited for, or a former member that is gone would hold up the log. But
+    /// that gap keeps the former from being dismissed, and the leader goes on fetching from those that ask for that.
     pub(super) fn name_donors(&mut self, cx: &mut Context) {
-        let is_owed = self.archived < self.members.since;
-        let former =
-            self.members.former.iter().filter(|&&it| is_owed && !self.members.contains(it));
+        let is_owed = self.archived.max(self.consensus.base()) < self.members.since;
+        self.undismissed.retain(|_, asked| cx.since(*asked) < cx.config.timing.election * 4);
+        let may_give = |node: &&NodeId| is_owed || self.undismissed.contains_key(node);
+        let former = self.members.former.iter().filter(may_give);
+        let former = former.filter(|&&it| !self.members.contains(it));
         let others = self.peers.iter().chain(former).filter(|&&node| node != cx.config.me);
         let is_told = self.donors.as_ref().is_some_and(|told| told.iter().eq(others.clone()));
         if !is_told && self.members.is_known() {
@@ -112,15 +117,18 @@ impl Replica {
         let histories = lead.jury.jurors().map(|(_, juror)| juror.said.history);
         let longest = histories.fold(self.keeper.history, BatchIndex::max);
         // A history may have a gap that nobody can fill.
-        let history = self.archived.max(self.consensus.base().min(longest));
+        let whole = lead.jury.history(self.keeper.history).min(self.archived);
+        let history = whole.max(self.consensus.base().min(longest));
+        let held = self.archived.max(self.consensus.base().min(self.keeper.held()));
         let is_sound = |juror: &Juror| {
             juror.said.fit
                 && juror.heard.is_some_and(|heard| cx.since(heard) < cx.config.timing.election / 2)
                 && juror.said.released.0.saturating_add(KEEPING_UP) >= self.gate.released().0
                 && juror.said.history >= history
+                && juror.said.held >= held
         };
         let is_ready = |&node: &NodeId| match node == cx.config.me {
-            true => self.keeper.history >= history,
+            true => self.keeper.history >= history && self.keeper.held() >= held,
             false => is_sound(lead.jury.juror(node)),
         };
         let wanted = &self.members.wanted;

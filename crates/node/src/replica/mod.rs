@@ -78,6 +78,8 @@ pub struct Replica {
     peers: Vec<NodeId>,
     /// Whom the archive was last told to fetch from.
     donors: Option<Vec<NodeId>>,
+    /// When each former member last asked this leader for a dismissal, in vain.
+    undismissed: BTreeMap<NodeId, Instant>,
     label: Label,
     label_changed: bool,
     /// A halt takes effect at once, but is called one only when it would outlast a restart.
@@ -143,6 +145,7 @@ impl Replica {
             members: Arc::default(),
             peers: Vec::new(),
             donors: None,
+            undismissed: BTreeMap::new(),
             label,
             label_changed: damaged,
             halt_mark: Mark::Settled,

@@ -52,6 +52,8 @@ impl Replica {
             let start = Position { term: self.consensus.term_near(index), index };
             let dismissal = Dismissal { boot, as_of, start, members: Arc::clone(members) };
             cx.send(asker, self.id, Body::Dismissal(dismissal));
+        } else if members.former.contains(&asker) {
+            self.undismissed.insert(asker, cx.now.steady);
         }
     }
 

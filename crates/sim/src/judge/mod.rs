@@ -31,6 +31,7 @@ use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Code, FetchKey, Hash, Input, KernelId, Key, Problem};
 use crank_node::archive::{Order, Report};
 use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
+use crank_storage::segment::Span;
 
 use crate::probe::Probe;
 use crate::world::{Machine, true_time};
@@ -86,6 +87,8 @@ struct Docket {
     sealed: BTreeMap<(NodeId, BatchIndex), Hash>,
     /// The most history that each node's archive has ever held.
     histories: BTreeMap<NodeId, BatchIndex>,
+    /// A segment that has been taken from every replica, and that none is therefore held to.
+    gap: Option<Span>,
 }
 
 impl Judge {
@@ -97,6 +100,7 @@ impl Judge {
             offered: BTreeMap::new(),
             sealed: BTreeMap::new(),
             histories: BTreeMap::new(),
+            gap: None,
         };
         Self {
             clients: Attempts::default(),
@@ -137,6 +141,12 @@ impl Judge {
             true_time(proposal.cut_at, self.skipped).0.checked_sub(batch.time.0)
         });
         lateness.max().unwrap_or(0)
+    }
+
+    /// A segment has been taken from every replica.
+    #[cfg(test)]
+    pub fn lose(&mut self, kernel: KernelId, span: Span) {
+        (self.docket(kernel).gap, self.expects_loss) = (Some(span), true);
     }
 
     pub fn started(&mut self, node: NodeId, steady: Instant) {
@@ -417,10 +427,15 @@ impl Judge {
             self.memory.inspect(at, machine, status.kernel);
             let is_alone = ledger::is_quorum(&status.members, |node| node == by);
             let docket = self.docket(status.kernel);
+            // Beyond a gap an archive's reports do not say what it holds, so its files must.
+            let store = &machine.stores[&status.kernel];
+            let mut history = status.history;
+            if let Some(gap) = docket.gap {
+                history = store.history_across(gap);
+                docket.histories.entry(by).and_modify(|most| *most = history.max(*most));
+            }
             assert!(
-                status.state != ReplicaState::Serving
-                    || status.history >= status.checkpoint
-                    || is_alone,
+                status.state != ReplicaState::Serving || history >= status.checkpoint || is_alone,
                 "n{by} is said to serve, and lacks history that its peers have: {status:?}"
             );
             docket.ledger.pin(status.committed, &format_args!("the commit index of n{by}"));

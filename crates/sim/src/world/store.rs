@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use crank_kernel::BatchIndex;
+use crank_storage::segment::Span;
 use crank_storage::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -37,6 +39,15 @@ pub(crate) struct Files {
 impl FaultyStore {
     pub fn folder(&self) -> MutexGuard<'_, Folder> {
         self.0.lock()
+    }
+
+    /// How far its segments would reach without a gap, if it had this one too.
+    pub fn history_across(&self, gap: Span) -> BatchIndex {
+        let folder = self.folder();
+        let spans = folder.files.contents.keys().filter_map(|name| Span::parse(name));
+        let spans: BTreeSet<_> = spans.chain([gap]).collect();
+        let extend = |end: BatchIndex, it: Span| if it.first == end.next() { it.last } else { end };
+        spans.into_iter().fold(BatchIndex(0), extend)
     }
 
     fn powered(&self) -> Result<MutexGuard<'_, Folder>, StoreError> {
