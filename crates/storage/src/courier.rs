@@ -23,6 +23,9 @@ use crate::{ReadError, Reader, SharedStore, Store, StoreError, reader, tail};
 /// For how many rounds a follower leaves a segment to the leader.
 const PATIENCE_ROUNDS: u32 = 15;
 
+/// For how many rounds a segment may be missing here and in the store before that is reported.
+const GAP_ROUNDS: u32 = 60;
+
 /// After so many rounds without a new segment, the batches since the last are sent as they are.
 const TAIL_ROUNDS: u32 = 5;
 
@@ -50,6 +53,8 @@ pub struct Courier {
     compared: Vec<Span>,
     /// The segments here that are not known to be history, and that the store does not have.
     unmatched: BTreeSet<Span>,
+    /// The first batch that the store has lost and this disk has pruned, and how many rounds ago that was found.
+    lost: Option<(BatchIndex, u32)>,
     /// Rounds since `stored` moved, or since the store last failed.
     still: u32,
     /// Whether the last segment was put there by this courier.
@@ -60,7 +65,7 @@ pub struct Courier {
     sent_tail: (Hash, u32),
 }
 
-/// Why the store is no further. It will be tried again, and meanwhile the disk keeps everything.
+/// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
 #[derive(Debug, thiserror::Error)]
 pub enum CourierError {
     /// The store, or the disk, failed.
@@ -77,6 +82,9 @@ pub enum CourierError {
         "it has lost the segment that begins at batch {0}; put that back, unless a replica does"
     )]
     Lost(BatchIndex),
+    /// The next segment is neither here nor in the store, and has long not come.
+    #[error("neither it nor this node has batch {0}, so later history stays on the disks")]
+    Gap(BatchIndex),
     /// The store has a segment that overlaps the next one, of batches that were given up in a recovery.
     #[error(
         "its {} is of another history; move away its checkpoints, and then its segments, after batch {}",
@@ -106,6 +114,7 @@ impl Courier {
             local_batches,
             compared: Vec::new(),
             unmatched: BTreeSet::new(),
+            lost: None,
             still: 0,
             is_carrying: false,
             pieces: BTreeSet::new(),
@@ -150,7 +159,13 @@ impl Courier {
         }
         // This comes last, so that the archive deletes just after it.
         self.compared = self.compare_due(&kept, &spans, &spares)?;
-        Ok(())
+        let next = self.reached().next();
+        let is_lacking = next <= kept.checkpoint.batch && !spans.iter().any(|it| it.contains(next));
+        match self.lost {
+            Some((batch, _)) => Err(CourierError::Lost(batch)),
+            None if is_lacking && self.still > GAP_ROUNDS => Err(CourierError::Gap(next)),
+            None => Ok(()),
+        }
     }
 
     fn carry(
@@ -162,10 +177,12 @@ impl Courier {
     ) -> Result<()> {
         self.still += 1;
         let end = (kept.checkpoint.batch, kept.summary.digest);
-        if self.stored.is_none_or(|stored| stored.0 >= end.0 && stored != end) {
+        if self.stored.is_none_or(|stored| stored.0 >= end.0 && stored != end)
+            || self.is_put_back()?
+        {
             self.shared.confirm()?;
             tail::begin(&*self.store)?;
-            self.stored = Some(Default::default());
+            (self.stored, self.lost) = (Some(Default::default()), None);
             self.unmatched.clear();
         }
         for _ in 0..SEGMENTS_A_ROUND {
@@ -186,6 +203,14 @@ impl Courier {
             }
         }
         Ok(())
+    }
+
+    /// Looks, now and then, whether the store has what it had lost.
+    fn is_put_back(&mut self) -> Result<bool> {
+        let Some((batch, rounds)) = &mut self.lost else { return Ok(false) };
+        *rounds += 1;
+        Ok(rounds.is_multiple_of(PATIENCE_ROUNDS)
+            && reader::spans(&*self.store)?.iter().any(|span| span.first == *batch))
     }
 
     /// Reads back the oldest segments that are due to be deleted here. Gives none if it finds a wrong file.
@@ -220,7 +245,7 @@ impl Courier {
     }
 
     /// Passes over batches that are not on this disk, to the nearest point at which we can compare, if
-    /// the store has no gap up to there. Says whether it did.
+    /// the store has no gap up to there, or once had none. Says whether it did.
     fn skip_gap(&mut self, spans: &[Span], kept: &Manifest) -> Result<bool> {
         let (gap, once_stored) = (self.reached().next(), self.local.stored()?);
         let mut next = gap;
@@ -246,7 +271,16 @@ impl Courier {
         if spans.iter().any(|span| span.contains(gap)) {
             self.stored = None;
         } else if next <= once_stored {
-            return Err(CourierError::Lost(next));
+            // To wait would not bring it back, and would leave all later history to the disks.
+            let resume = match spans.first() {
+                Some(&first) => self.local.segment(first)?.before().clone(),
+                None => kept.summary.clone(),
+            };
+            if !(next..=once_stored).contains(&resume.batch) {
+                return Err(CourierError::Lost(next));
+            }
+            (self.stored, self.lost) = (Some((resume.batch, resume.digest)), Some((next, 0)));
+            return Ok(true);
         }
         Ok(false)
     }

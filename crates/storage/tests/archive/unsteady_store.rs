@@ -210,3 +210,43 @@ fn a_stored_segment_that_cannot_be_read_is_set_aside_and_not_deleted() {
     depot.group.until(|group| !group.files(0, "history").contains(&name));
     assert_eq!(depot.group.files(0, "given-up").len(), 1);
 }
+
+#[test]
+fn later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment() {
+    let (mut depot, _) = stored_but_not_yet_pruned();
+    let (store, name) = (depot.shared.kernel(KERNEL), depot.stored("history").remove(1));
+    let file = store.get(&name).unwrap().unwrap();
+    store.delete(&name).unwrap();
+    depot.couriers[0] = depot.courier(0);
+    depot.keep_until(60);
+    for _ in 0..40 {
+        assert!(matches!(depot.round(0, true), Err(CourierError::Lost(BatchIndex(5)))));
+    }
+    assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (14, 2));
+    store.put(&name, file).unwrap();
+    assert!((0..20).any(|_| depot.round(0, true).is_ok()));
+}
+
+/// Returns what the last of many rounds came to.
+fn lose_a_segment_before_it_is_sent() -> (Depot, Result<(), CourierError>) {
+    let mut depot = Depot::new(1);
+    depot.keep_until(20);
+    let name = depot.group.files(0, "history").remove(1);
+    depot.group.members[0].disk.delete(&name).unwrap();
+    (0..100).for_each(|_| _ = depot.round(0, true));
+    let result = depot.round(0, true);
+    (depot, result)
+}
+
+#[test]
+fn a_gap_that_holds_up_archiving_is_reported() {
+    assert!(matches!(lose_a_segment_before_it_is_sent().1, Err(CourierError::Gap(_))));
+}
+
+/// The known issue `unsent-gap-stops-archiving`.
+#[test]
+#[should_panic(expected = "later history is not sent")]
+fn history_after_a_segment_that_was_lost_before_it_was_sent_is_stored() {
+    let (depot, _) = lose_a_segment_before_it_is_sent();
+    assert!(depot.stored("history").len() >= 3, "later history is not sent");
+}
