@@ -4,6 +4,7 @@
 //! checksum is checked whenever it is used. A replica that finds one wrong drops its kernel, asks its disk and
 //! its peers for the entry, and loads again. Any intact copy will do, since Raft has only one entry at each position.
 //! If the peers have cut that entry, so does this replica, and it loads their checkpoint.
+//! A replica that has no peers, and whose disk was given the flipped bit too, looks for that bit by trying each.
 
 use std::cell::Cell;
 
@@ -14,29 +15,53 @@ use crate::context::Context;
 use crate::message::Speech;
 use crate::{Effect, Entry, Flip, NodeId, Position, Remark};
 
-/// The entry that is known to be damaged, if any is. Those who only read the log can note one too.
+/// How much is hashed at each heartbeat in search of a flipped bit. That takes a few milliseconds.
+const SEARCH_BYTES: usize = 64 << 20;
+
 #[derive(Default)]
-pub struct Damage(Cell<Option<Position>>);
+pub struct Damage {
+    /// The entry that is known to be damaged, if any is. Those who only read the log can note one too.
+    entry: Cell<Option<Position>>,
+    /// The entry that was last searched for a flipped bit, and how many of its bits have been tried.
+    searched: (Position, usize),
+}
 
 impl Damage {
     pub fn entry(&self) -> Option<Position> {
-        self.0.get()
+        self.entry.get()
     }
 
     /// Whether an entry is intact. If not, that is noted.
     pub fn passes(&self, entry: &Entry) -> bool {
         let is_intact = Batch::is_intact(&entry.batch);
         if !is_intact {
-            self.0.set(Some(entry.position));
+            self.entry.set(Some(entry.position));
         }
         is_intact
+    }
+
+    /// Tries some more bits of a damaged entry, and returns it as it was if one of them makes its checksum right.
+    fn search(&mut self, Entry { position, batch }: &Entry) -> Option<Entry> {
+        let first = if self.searched.0 == *position { self.searched.1 } else { 0 };
+        let end = (8 * batch.len()).min(first + SEARCH_BYTES.div_ceil(batch.len().max(1)));
+        self.searched = (*position, end);
+        let mut bytes = if first < end { batch.to_vec() } else { return None };
+        for bit in first..end {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            if Batch::is_intact(&bytes) {
+                self.searched.1 = bit;
+                return Some(Entry { position: *position, batch: bytes.into() });
+            }
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+        None
     }
 }
 
 impl Replica {
     /// Checks every entry, and says whether all are intact.
     pub(super) fn check_log(&self) -> bool {
-        self.damage.0.set(None);
+        self.damage.entry.set(None);
         let mut entries = self.consensus.entries(self.consensus.base(), BatchIndex(u64::MAX));
         entries.all(|entry| self.damage.passes(entry))
     }
@@ -66,10 +91,14 @@ impl Replica {
         self.drop_kernel(cx);
     }
 
-    pub(super) fn ask_for_damaged(&self, cx: &mut Context) {
+    pub(super) fn ask_for_damaged(&mut self, cx: &mut Context) {
         if let Some(at) = self.damage.entry() {
             cx.effects.push(Effect::Read(self.id, at.index));
             self.peers.iter().for_each(|&peer| self.say(cx, peer, Speech::WantEntry(at)));
+            let ours = self.consensus.entry(at).filter(|_| self.peers.is_empty());
+            if let Some(entry) = ours.and_then(|entry| self.damage.search(entry)) {
+                self.take_entry(cx, entry);
+            }
         }
     }
 

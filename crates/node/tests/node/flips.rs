@@ -117,3 +117,19 @@ fn a_replica_with_the_majoritys_root_and_another_history_keeps_nothing_and_halts
         assert!(group.kept.iter().all(|(keeper, _)| *keeper != node));
     }
 }
+
+#[test]
+fn a_lone_replica_finds_a_bit_that_flipped_before_it_reached_the_disk() {
+    for place in [0, 1, 30, usize::MAX] {
+        let mut group = Group::of(&NODES[..1], Limits::default());
+        log_a_call(&mut group, "flipped");
+        let sound = group.tail(NODES[0]).unwrap();
+        let entry = group.disks.get_mut(&NODES[0]).unwrap().entries.last_mut().unwrap();
+        let mut bytes = entry.batch.to_vec();
+        bytes[place.min(entry.batch.len() - 1)] ^= 16;
+        entry.batch = bytes.into();
+        group.boot(NODES[0]);
+        group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+        assert!(group.tail(NODES[0]).unwrap().starts_with(&sound));
+    }
+}
