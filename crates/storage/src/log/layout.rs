@@ -86,7 +86,8 @@ pub(super) fn header(path: &Path) -> io::Result<Vec<u8>> {
 /// killed leaves its last write in the page cache alone. So does a failed sync, and no later one writes it.
 fn settle(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
-    file.sync_data()?;
+    // This is not to be taken for an error in reading.
+    file.sync_data().map_err(|error| io::Error::new(error.kind(), error))?;
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     Ok(())

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use crank_kernel::KernelId;
@@ -19,12 +20,17 @@ use super::layout::{self, Layout};
 use super::ledger::Ledger;
 use super::stamp::{Salt, Stamp};
 use super::{Log, LogError, LogSizes, OnDamage, engine};
+use crate::store::is_bad_sector;
 use crate::{Damage, folder};
 
 const LOG: &str = "log";
 const DRAFT: &str = "log.draft";
 /// Only the latest is kept, so a failing disk does not fill itself with evidence.
 const SET_ASIDE: &str = "log.damaged";
+
+const BAD_SECTOR: &str = "the disk cannot read one of its files";
+const READ_TRIES: usize = 4;
+const READ_PAUSE: Duration = Duration::from_secs(1);
 
 struct Recovered {
     logs: BTreeMap<KernelId, SavedLog>,
@@ -40,15 +46,19 @@ pub(crate) fn open(
     sizes: LogSizes,
 ) -> Result<(Log, BTreeMap<KernelId, SavedLog>), LogError> {
     let files = folder.join(LOG);
-    let (Recovered { mut logs, ledger, serial }, layout) = match examine(&files, salt, sizes) {
-        Err(LogError::Damaged(_, damage)) if on_damage == OnDamage::SetAside => {
-            let evidence = folder.join(SET_ASIDE);
-            tracing::error!("the log is damaged ({damage}); moving it to {}", evidence.display());
-            create(folder, salt, hosted)?;
-            examine(&files, salt, sizes)?
-        }
-        other => other?,
-    };
+    let (Recovered { mut logs, ledger, serial }, layout) =
+        match examine_patiently(&files, salt, sizes) {
+            Err(LogError::Damaged(_, damage)) if on_damage == OnDamage::SetAside => {
+                let evidence = folder.join(SET_ASIDE);
+                tracing::error!(
+                    "the log is damaged ({damage}); moving it to {}",
+                    evidence.display()
+                );
+                create(folder, salt, hosted)?;
+                examine(&files, salt, sizes)?
+            }
+            other => other?,
+        };
     layout.remove_unused(&files)?;
     let mut log = Log::start(folder, &files, sizes, salt, serial, ledger)?;
     // The node is about to rely on the last write, so damage to that must not pass for a torn tail.
@@ -77,8 +87,29 @@ pub(crate) fn create(folder: &Path, salt: Salt, damaged: &[KernelId]) -> Result<
     Ok(folder::sync(folder)?)
 }
 
+/// A read error may pass. One that does not is damage like any other.
+fn examine_patiently(
+    files: &Path,
+    salt: Salt,
+    sizes: LogSizes,
+) -> Result<(Recovered, Layout), LogError> {
+    for _ in 1..READ_TRIES {
+        match examine(files, salt, sizes) {
+            Err(LogError::Damaged(_, Damage(reason))) if reason == BAD_SECTOR => {
+                thread::sleep(READ_PAUSE)
+            }
+            other => return other,
+        }
+    }
+    examine(files, salt, sizes)
+}
+
 fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<(Recovered, Layout), LogError> {
     let damaged = |reason: String| LogError::Damaged(files.to_owned(), Damage(reason));
+    let failed = |error: io::Error| match is_bad_sector(&error) {
+        true => damaged(BAD_SECTOR.into()),
+        false => error.into(),
+    };
     if !files.try_exists()? {
         return Err(damaged("it is missing".into()));
     }
@@ -87,9 +118,9 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<(Recovered, Layo
         lock.try_lock()
             .map_err(|error| LogError::Failed(format!("it is open already: {error}")))?;
     }
-    let layout = Layout::of(files, salt)?;
+    let layout = Layout::of(files, salt).map_err(failed)?;
     if let Some(current) = &layout.current
-        && !layout::has_header(current)?
+        && !layout::has_header(current).map_err(failed)?
     {
         return Err(damaged(format!("the header of {} is damaged", current.display())));
     }
@@ -99,7 +130,7 @@ fn examine(files: &Path, salt: Salt, sizes: LogSizes) -> Result<(Recovered, Layo
     let (recovered, stamp) = match reading {
         Ok(Ok(found)) => found,
         Ok(Err(raft_engine::Error::Io(error))) => {
-            return Err(error.downcast().map_or_else(LogError::from, |Damage(it)| damaged(it)));
+            return Err(error.downcast().map_or_else(failed, |Damage(it)| damaged(it)));
         }
         Ok(Err(error)) => return Err(damaged(error.to_string())),
         Err(_) => return Err(damaged("its entries do not fit together".into())),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 pub use memory::MemoryStore;
 pub use object::ObjectStore;
+pub(crate) use object::is_bad_sector;
 pub(crate) use on_demand::OnDemand;
 
 /// What a node's own store gives for a file that its disk cannot read. No check passes it, so that file is

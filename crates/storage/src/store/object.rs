@@ -193,7 +193,7 @@ fn io_causes(error: &object_store::Error) -> impl Iterator<Item = &io::Error> {
 }
 
 /// A lack of memory or of file descriptors says nothing about the file.
-fn is_bad_sector(error: &io::Error) -> bool {
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 

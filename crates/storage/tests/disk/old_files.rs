@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{Entry, Position, Write, WriteId};
-use crank_storage::Log;
+use crank_storage::{Log, LogError, OnDamage};
 
 use crate::log::open_log;
 
@@ -75,4 +75,20 @@ fn a_rotten_entry_is_written_anew_from_memory_but_only_as_it_was() {
     });
     log.close().unwrap();
     assert_eq!(open_log(root.path()).unwrap().1[&QUIET].1, entries);
+}
+
+/// A read from the start of `/proc/self/mem` fails as one from a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_log_with_a_file_that_cannot_be_read_is_set_aside_unless_it_is_the_only_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut log, _) = begin(root.path());
+    fill_files(&mut log, 3);
+    log.close().unwrap();
+    fs::remove_file(root.path().join(FIRST_FILE)).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", root.path().join(FIRST_FILE)).unwrap();
+
+    assert!(matches!(open_log(root.path()), Err(LogError::Damaged(..))));
+    let (_, saved) = crate::open(root.path()).open_log(&[QUIET], OnDamage::SetAside).unwrap();
+    assert!(saved[&QUIET].damaged && root.path().join("log.damaged").exists());
 }
