@@ -69,7 +69,7 @@ const ENTRY_BYTES_MAX: usize =
     BATCH_BYTES_MAX + PACKET_INPUT_BYTES_MAX + INPUT_BYTES_MAX + HEADROOM_BYTES;
 
 /// What raft-engine takes in one write.
-const ENGINE_WRITE_BYTES_MAX: usize = i32::MAX as usize;
+pub const ENGINE_WRITE_BYTES_MAX: usize = i32::MAX as usize;
 
 const _: () = {
     assert!(CALL_BYTES_MAX + HEADROOM_BYTES <= INPUT_BYTES_MAX);

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use crank_kernel::KernelId;
-use crank_node::sizes::LOG_WRITE_BYTES_MAX;
+use crank_node::sizes::ENGINE_WRITE_BYTES_MAX;
 use crank_node::{Entry, Write};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// More than the engine wraps around an entry.
+const ENTRY_FRAME_BYTES: usize = 64;
 
 /// A checksum of every live entry and label.
 #[derive(Default)]
@@ -82,11 +85,12 @@ impl Ledger {
 
     /// A change that writes a whole log again, if these are its very entries and one write can hold them.
     pub fn repeat(&self, kernel: KernelId, head: &Head, entries: Vec<Entry>) -> Option<Change> {
-        let (account, bytes) = (self.0.get(&kernel)?, entries.iter().map(|it| it.batch.len()));
+        let account = self.0.get(&kernel)?;
+        let bytes = entries.iter().map(|it| it.batch.len() + ENTRY_FRAME_BYTES);
         let head = postcard::to_allocvec(head).expect("a head encodes");
         let is_same = entries.iter().map(checksum).eq(account.entry_checksums.iter().copied())
             && xxh3_64_with_seed(&head, 0) == account.head_checksum;
-        (is_same && bytes.sum::<usize>() <= LOG_WRITE_BYTES_MAX).then_some(Change {
+        (is_same && bytes.sum::<usize>() <= ENGINE_WRITE_BYTES_MAX).then_some(Change {
             kernel,
             clean: true,
             compact_to: None,
@@ -156,4 +160,21 @@ impl Account {
 
 fn checksum(entry: &Entry) -> u64 {
     xxh3_64_with_seed(&entry.batch, entry.position.index.0 ^ entry.position.term.rotate_left(40))
+}
+
+#[test]
+fn a_log_that_is_larger_than_an_ordinary_write_can_be_written_anew() {
+    use crank_kernel::BatchIndex;
+    use crank_node::sizes::LOG_WRITE_BYTES_MAX;
+
+    let batch = Bytes::from(vec![0; LOG_WRITE_BYTES_MAX / 16]);
+    let entry = |index| {
+        let position = crank_node::Position { term: 1, index: BatchIndex(index) };
+        Entry { position, batch: batch.clone() }
+    };
+    let (kernel, entries) = (KernelId(0), Vec::from_iter((1..=17).map(entry)));
+    let head = Head { first: 1, count: 17, label: None, damaged: false };
+    let mut ledger = Ledger::default();
+    ledger.recover(kernel, &head, &entries);
+    assert!(ledger.repeat(kernel, &head, entries).is_some());
 }
