@@ -40,7 +40,10 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [forwarded-results-pass-quota](forwarded-results-pass-quota.md): Results from another kernel went beyond their quota.
 - [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
 - [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
+- [full-disks-look-well](full-disks-look-well.md): The status looked well while full disks refused every call.
+- [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
+- [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
@@ -54,6 +57,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
+- [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
 - [long-node-number-stops-peers](long-node-number-stops-peers.md): A node that joined after a vouch for the control kernel made its peers crash.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
@@ -156,6 +160,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
+- [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

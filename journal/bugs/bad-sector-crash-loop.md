@@ -25,11 +25,18 @@ A read error may pass, so such a file is not deleted where a rotten one would be
 
 None.
 
-## Still open
+## The log
 
-This covers checkpoints and history. A read error in the log at a start, or in the listing of a folder, still stops the node (read, not reproduced).
+A read error in the log stopped the node at every start too. The log is now read four times over three seconds, and is then taken for damaged: it moves to `log.damaged`, and the replicas are
+rebuilt from their peers. A node with a lone replica still refuses to start, and changes nothing. A failed sync is not taken for damage.
+`a_log_with_a_file_that_cannot_be_read_is_set_aside_unless_it_is_the_only_copy` failed without that. The cost is that an error which outlasts those seconds, and then passes, rebuilds the node's replicas for nothing.
+
+## Limits
+
+A folder that cannot be listed still stops the node, as a failed write does (read, not reproduced).
 
 ## Independent check
 
 The archive's reads of its own store were gone through for an error that passes. One lost data: [unread-segment-erased](unread-segment-erased.md). The rest was only read. A piece is tried again by the scrub.
 A landmark is deleted like a rotten one, and replays must then begin earlier. A manifest that cannot be read at a start is not tried again, so the replica loads from a peer or replays its history.
+Both have since been fixed, as that file tells.

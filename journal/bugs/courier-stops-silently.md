@@ -12,8 +12,7 @@ A courier that found a gap in the store waited for it to be filled, as is right 
 
 ## Fix
 
-A gap below what the disk knows to have been stored is an error, which names the missing batch and is logged and counted like any outage. Archiving of that
-kernel still waits until the segment is put back, and the disks keep all later history meanwhile.
+A gap below what the disk knows to have been stored is an error, which names the missing batch and is logged and counted like any outage.
 
 ## Test
 
@@ -27,6 +26,8 @@ None.
 
 The reproduction no longer shows it (run). By reading, the silence is gone wherever the disk knows that the store once had the segment.
 
-## Still open
+## The rest of it
 
-Later history is not sent until the segment is put back, so the disks grow meanwhile. If the segment is lost on every disk before it was ever sent, archiving waits too, and only the warning about the lost history says why (read, not reproduced).
+Archiving no longer waits. The courier passes over batches that the store once had and this disk has pruned, and goes on sending, comparing and pruning from its own oldest segment. It
+reports the loss at every round until the segment is put back. `later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment` failed without that.
+A segment that was lost before it was ever sent is another matter: see [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md).

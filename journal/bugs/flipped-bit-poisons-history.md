@@ -46,4 +46,4 @@ loaded again. The formats of batches, manifests and peer messages changed.
 ## Independent check
 
 The mending and the export's comparison were read, and no wrong answer was found. A summary that is false in an export was still believed: see
-[false-summary-restored](false-summary-restored.md). A lone replica whose only copy is damaged still waits for good. It cannot drop the batch, which may have been confirmed.
+[false-summary-restored](false-summary-restored.md). A lone replica whose only copy was damaged waited for good: see [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md).

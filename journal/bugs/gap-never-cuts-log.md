@@ -10,7 +10,20 @@ Once a segment was lost on every replica, the log grew in memory and on the disk
 
 A log is cut only as far as a majority's histories are whole, counted from the first batch.
 
-## Still open
+## Fix
 
-No fix was written. The same count decides which learner may vote and whom a replica fetches from, and the simulator's judge demands it of every cut. So it cannot simply skip the gap.
-A second count is needed, of the batches after the last gap that each replica holds, with a judge and a fault to match. Cutting by a replica's own history alone would be simpler, but could leave a batch on one disk.
+Each replica testifies to a second count: how far its history is whole apart from gaps that every peer has denied having. The log is cut by a majority of that count.
+A learner must reach both counts before it votes, since the log no longer holds what came after the gap. A former member is still dismissed by the first count alone, so it keeps its data.
+To cut by a replica's own history would have been simpler, but could leave a batch on one disk.
+
+By reading, that was not enough for a kernel that had ever moved. A gap made its replicas ask the former members again, and one that was gone never denied having the segment. Former
+members are now asked until the log has been cut beyond the change, and after that only while they are alive and wait to be dismissed.
+
+## Test
+
+The stories in `sim/src/stories/gaps.rs`, which failed with the fix taken out. Once a story has taken a segment from every replica, the judge holds each cut to the files that a majority has beyond that gap.
+The seeds do not have that fault.
+
+## Cost
+
+A testimony has one more number, which changes the protocol. If the lost segment's batches were still in the log, they used to stay there, though nothing could put them back into the history. Now they are cut.

@@ -23,9 +23,11 @@ written, so a flip in memory cannot reach the disk this way. Stopping the node w
 
 Writes wait while all logs are read back, after each purge that has failed.
 
-## Still open
+## Limits
 
-A log of over 256 MiB is not written anew, nor is one whose entry is damaged in memory too. Its files stay until it is cut.
+At first a log of over 256 MiB was not written anew. The bound is now that of one atomic write of the engine, 2 GiB, and the node needs about as much memory again while it writes.
+`a_log_that_is_larger_than_an_ordinary_write_can_be_written_anew` failed with the old bound. It checks the decision, and does not write that much.
+A still larger log, or one whose entry is damaged in memory too, keeps its files until it is cut.
 
 ## Independent check
 

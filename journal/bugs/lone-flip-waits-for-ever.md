@@ -1,0 +1,27 @@
+# A lone replica waited for ever for an intact copy of a batch
+
+Reproduction: none but the test. It is what was left of [flipped-bit-poisons-history](flipped-bit-poisons-history.md).
+
+## How it showed
+
+A bit of a batch flipped in memory before the batch was written. The replica asked its disk, which had the same bytes, and had no peer to ask.
+
+## Cause
+
+No intact copy exists, and the batch cannot be dropped, since it may have been confirmed.
+
+## Fix
+
+The replica flips each bit in turn until the batch's checksum of 64 bits is right. It hashes 64 MiB at each heartbeat, so the node's other work goes on.
+
+## Test
+
+`flips::a_lone_replica_finds_a_bit_that_flipped_before_it_reached_the_disk`, which failed with the fix taken out.
+
+## Cost
+
+The search takes one heartbeat for a batch of 2 KiB, and hours for one of a megabyte (computed, not measured). It is repeated at each start until the log is cut.
+
+## Limits
+
+Two flipped bits in one batch cannot be found in this way. A replica that has peers does not search.
