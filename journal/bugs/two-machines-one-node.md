@@ -39,7 +39,8 @@ Each rule has a test of its own: `a_new_disk_is_not_heard_until_there_is_a_recor
 `a_process_that_was_replaced_loses_its_connection_and_is_told_why` and `a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped`.
 All four were seen to fail with the rules taken out. A run by hand with five replicas, in which the old machine was only cut off, spent the same cash twice
 before the fix and not after it.
-The simulator and the model of recovery cannot express the fault: they have one process for each node, and none of the server's handshake.
+The simulator has none of the server's handshake, so its fault `two-machines` runs both processes under a model of these rules. With that model's bar taken out, 2 of 150 seeds lost a
+committed batch, and with it none did.
 
 ## Cost
 
@@ -58,4 +59,3 @@ then led to it, it took the place once, under requests to all four processes, an
 
 By reading: whoever has the join secret can take a node's place as an empty disk, so false news of incarnations gives them nothing more. A
 restored copy of a disk has that disk's number, so its original is not barred, and counts as an old copy if it starts later.
-The simulator still has one process for each node.

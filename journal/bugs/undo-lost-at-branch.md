@@ -26,6 +26,7 @@ That includes a hold whose commit must go to the home.
 ## Test
 
 `typescript::a_handler_that_fails_cleanly_while_its_actor_is_whole_does_so_at_a_branch` runs eight handlers in both languages, whole and split. It failed without the fix.
+The simulator's sagas find the planted bug of this name in 4 of 5 seeds.
 
 ## Cost
 

@@ -26,6 +26,7 @@ fails would be sound, but would stall `charge; undo(refund); fail`, which is the
 ## Test
 
 `undo::an_undo_is_never_taken_for_another_effects` failed without the fix. `undo::a_one_way_message_is_covered_by_an_undo_to_its_receiver` guards what must still fail cleanly.
+The simulator's sagas find the planted bug of this name in 4 of 5 seeds.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 //! Each patch in `crates/sim/planted` puts one bug into a scratch copy of the repository. The simulator
 //! is built there, and must find it. A bug that needs a rare coincidence names the faults that bring it about,
 //! in a line such as `Faults: majority-wipe,rollback` above the diff. Every seed then has those and no others.
+//! One that only the sagas can show has the line `App: sagas`.
 
 use std::fs;
 use std::path::Path;
@@ -44,8 +45,7 @@ impl Options {
                 .with_context(|| format!("the code has moved on: plant {bug} in it anew"))?;
             println!("{bug}");
             let patch = fs::read_to_string(patch)?;
-            let faults = patch.lines().find_map(|line| line.strip_prefix("Faults: "));
-            if !simulate(&scratch, self.seeds, faults)? {
+            if !simulate(&scratch, self.seeds, &patch)? {
                 survivors.push(bug);
             }
         }
@@ -71,13 +71,15 @@ fn copy_repository(scratch: &Path) -> Result<()> {
 }
 
 /// Prints how the search went, and says whether any seed failed.
-fn simulate(scratch: &Path, seeds: u64, faults: Option<&str>) -> Result<bool> {
+fn simulate(scratch: &Path, seeds: u64, patch: &str) -> Result<bool> {
     let build = ["build", "--release", "--package", "crank-sim", "--target-dir", "target"];
     read(cargo(&build).current_dir(scratch))?;
     let simulator = scratch.join("target/release/simulate");
     let arguments = ["--from", "0", "--seeds", &seeds.to_string(), "--failures", FAILURES];
+    let faults = patch.lines().find_map(|line| line.strip_prefix("Faults: "));
+    let app = patch.lines().any(|line| line == "App: sagas").then_some("--sagas");
     let only = faults.into_iter().flat_map(|faults| ["--only", faults]);
-    let output = command(&simulator.to_string_lossy(), &arguments).args(only).output()?;
+    let output = command(&simulator.to_string_lossy(), &arguments).args(only).args(app).output()?;
     let printed = String::from_utf8(output.stdout)?;
 
     let seed = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse::<u64>().ok();

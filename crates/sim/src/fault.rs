@@ -90,6 +90,8 @@ pub enum Fault {
     Flip,
     /// An operator vouches for a kernel that needs no vouch, and reaches only one of its replicas.
     StrayVouch,
+    /// An empty machine replaces one that was only out of reach, and both run as one node for a while.
+    TwoMachines,
 }
 
 /// A set of kinds of fault.

@@ -31,6 +31,7 @@ mod oversized;
 mod probe;
 pub mod rehearsal;
 mod rollout;
+pub mod sagas;
 mod shape;
 mod simulator;
 #[cfg(test)]

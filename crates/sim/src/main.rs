@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::{Instant, SystemTime};
 
 use clap::Parser;
-use crank_sim::{Fault, Faults, Optimize, Report, Shape, Simulator, Sweep, Tracing, tidewater};
+use crank_sim::{
+    Fault, Faults, Optimize, Report, Shape, Simulator, Sweep, Tracing, sagas, tidewater,
+};
 
 /// Runs whole clusters from seeds, through storms of faults, and checks every promise.
 #[derive(Parser)]
@@ -34,6 +36,9 @@ struct Arguments {
     /// Use this cluster, with the production limits, instead of drawing one.
     #[arg(long, num_args = 3, value_names = ["NODES", "KERNELS", "REPLICAS"])]
     cluster: Option<Vec<u32>>,
+    /// Run the app of sagas, and not Tidewater.
+    #[arg(long)]
+    sagas: bool,
     /// Stop after so many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
@@ -82,8 +87,11 @@ impl Arguments {
     fn simulator(&self) -> Simulator {
         // For a few seeds, compiling the module takes longer than running it.
         let few = self.seed.is_some() || self.seeds < 1_000;
-        let app = tidewater::app(if few { Optimize::None } else { Optimize::Speed });
-        let mut simulator = Simulator::new(app, tidewater::workloads);
+        let optimize = if few { Optimize::None } else { Optimize::Speed };
+        let mut simulator = match self.sagas {
+            true => Simulator::new(sagas::app(optimize), sagas::workloads),
+            false => Simulator::new(tidewater::app(optimize), tidewater::workloads),
+        };
         let without: Faults = self.without.iter().copied().collect();
         if let Some(only) = &self.only {
             simulator.forced = &only.iter().copied().collect() - &without;
@@ -111,6 +119,9 @@ impl Arguments {
         }
         if let Some(failure) = failure {
             let mut again = format!("cargo xtask sim --seed {seed} --trace");
+            if self.sagas {
+                again += " --sagas";
+            }
             if let Some(only) = &self.only {
                 again += &format!(" --only {}", list(only));
             }

@@ -25,6 +25,7 @@ pub(crate) enum Probe {
     CrashInArchive,
     CrashWhileRecovering,
     DeletedFileReturned,
+    ReplacedMachineBarred,
     EntriesOverwritten,
     LogCut,
     LogCleared,

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::sync::LazyLock;
 
-use crank_sim::{Fault, Optimize, Simulator, Tracing, tidewater};
+use crank_sim::{Fault, Optimize, Simulator, Tracing, sagas, tidewater};
 
 static SIMULATOR: LazyLock<Simulator> =
     LazyLock::new(|| Simulator::new(tidewater::app(Optimize::None), tidewater::workloads));
@@ -20,6 +20,16 @@ fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
 #[test]
 fn the_first_seeds_pass() {
     assert_all_pass(0..300);
+}
+
+#[test]
+fn sagas_leave_nothing_when_they_fail_whichever_version_runs() {
+    let simulator = Simulator::new(sagas::app(Optimize::None), sagas::workloads);
+    let sweep = simulator.sweep(0..60, 2, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        let failure = report.failure.as_ref().expect("it failed");
+        panic!("{failure}\n    cargo xtask sim --sagas --seed {} --trace", report.seed);
+    }
 }
 
 #[test]

@@ -117,6 +117,11 @@ impl Attempts {
         self.open.remove(&node).unwrap_or_default()
     }
 
+    /// Makes these the operations that a node has to answer, and returns those that were.
+    pub fn replace_open(&mut self, node: NodeId, open: BTreeSet<Ticket>) -> BTreeSet<Ticket> {
+        self.open.insert(node, open).unwrap_or_default()
+    }
+
     /// Checks that an operation is answered only once, and by the node that was asked.
     pub fn close(&mut self, node: NodeId, ticket: Ticket) {
         let open = self.open.entry(node).or_default().remove(&ticket);

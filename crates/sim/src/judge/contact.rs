@@ -18,7 +18,7 @@ pub(crate) struct Contact {
     listeners: BTreeMap<NodeId, Listener>,
 }
 
-struct Listener {
+pub(super) struct Listener {
     started: Instant,
     polled: Instant,
     heard: BTreeMap<NodeId, Instant>,
@@ -27,6 +27,12 @@ struct Listener {
 impl Contact {
     pub fn started(&mut self, node: NodeId, now: Instant) {
         self.listeners.insert(node, Listener { started: now, polled: now, heard: BTreeMap::new() });
+    }
+
+    pub(super) fn replace(&mut self, node: NodeId, listener: Option<Listener>) -> Option<Listener> {
+        let before = self.listeners.remove(&node);
+        self.listeners.extend(listener.map(|it| (node, it)));
+        before
     }
 
     pub fn heard(&mut self, node: NodeId, peer: NodeId, now: Instant) {

@@ -10,6 +10,7 @@
 //! It shares the kernel's code with the cluster, so a kernel that is wrong in the same way everywhere
 //! gets past it. That is for the workloads' own checks to find.
 
+mod absentee;
 mod attempts;
 mod combined;
 mod commands;
@@ -36,6 +37,7 @@ use crank_storage::segment::Span;
 use crate::probe::Probe;
 use crate::world::{Machine, true_time};
 use crate::{App, Probes, Shape};
+pub(crate) use absentee::Absentee;
 use attempts::{Attempt, Attempts};
 use combined::CombinedRead;
 use contact::Contact;

@@ -4,7 +4,7 @@ use crank_kernel::KernelId;
 use crank_node::NodeId;
 use crank_storage::segment;
 
-use super::Nemesis;
+use super::{Move, Nemesis};
 use crate::probe::Probe;
 use crate::{Death, Disk, Fault, World};
 
@@ -42,6 +42,24 @@ impl Nemesis {
         world.probes.reach_if(world.has_moved(), Probe::SpoiledAfterChange);
         world.swap_disk(node, disk);
         kernels.into_iter().for_each(|kernel| self.wounds.wound(world, kernel, node));
+    }
+
+    /// Starts an empty machine in the place of one that runs, if all its groups can bear that. The two take turns.
+    pub(super) fn replace_living(&mut self, world: &mut World, node: NodeId) {
+        let kernels = world.kernels_of(node);
+        let is_bearable = kernels.iter().all(|&kernel| self.wounds.may_wound(world, kernel, node));
+        if !is_bearable || !world.is_up(node) || world.has_double(node) || !self.shut.is_empty() {
+            return;
+        }
+        world.begin_double(node);
+        kernels.into_iter().for_each(|kernel| self.wounds.wound(world, kernel, node));
+        let mut time = world.now();
+        for _ in 0..self.chance.between(1..=8) {
+            time += self.spell(world) / 2;
+            self.agenda.add(time, Move::ChangePlaces(node));
+        }
+        time += self.spell(world);
+        self.agenda.add(time, Move::EndDouble(node));
     }
 
     /// The checkpoints and history stay, and the log loses its end or is set aside whole.

@@ -78,6 +78,9 @@ enum Move {
     MakeRoom(NodeId),
     /// Tell it the placement.
     Inform(NodeId),
+    /// Let its other machine run.
+    ChangePlaces(NodeId),
+    EndDouble(NodeId),
 }
 
 impl Nemesis {
@@ -138,6 +141,7 @@ impl Nemesis {
         self.agenda.add(world.now(), Move::Review);
         world.network.heal();
         for node in world.shape.node_ids() {
+            world.end_double(node);
             world.machine(node).tripwire = None;
             // One that was draining would take no leadership ever again.
             if self.drained.get(&node) == Some(&world.machines[&node].boots) {
@@ -199,6 +203,8 @@ impl Nemesis {
             }
             Move::Hurry(node) => world.machine(node).pace = world.shape.pace,
             Move::Unstick(node) => world.machine(node).is_archive_stuck = false,
+            Move::ChangePlaces(node) => world.change_places(node),
+            Move::EndDouble(node) => world.end_double(node),
             Move::Inform(node) => world.inform(node),
             Move::MakeRoom(node) => world.set_room(node, Room::Plenty),
         }
@@ -323,6 +329,7 @@ impl Nemesis {
             Fault::Wipe | Fault::Rollback | Fault::DamagedLog => {
                 self.spoil_disk(world, fault, node)
             }
+            Fault::TwoMachines => self.replace_living(world, node),
             Fault::Rot => self.rot(world, kernel, group[0]),
             Fault::MajorityWipe => self.wipe_majority(world, kernel),
             Fault::SlowDisk | Fault::SlowRuns | Fault::SlowArchive => {

@@ -63,6 +63,10 @@ impl Wounds {
 
 impl Wound {
     fn has_healed(&mut self, world: &World, kernel: KernelId, node: NodeId) -> bool {
+        if world.has_double(node) {
+            self.frontier = world.judge.frontier(kernel);
+            return false;
+        }
         let machine = &world.machines[&node];
         let Some(status) = world.status(node, kernel) else {
             return machine.is_settled() && machine.retired.contains(&kernel);

@@ -54,6 +54,7 @@ impl World {
 
     /// Ends a node's process. Of its unsynced writes, the first few may survive.
     pub fn stop(&mut self, node: NodeId, death: Death) {
+        self.end_double(node);
         let machine = self.machines.get_mut(&node).expect("there is such a node");
         if machine.process.is_none() {
             return;

@@ -10,6 +10,7 @@ use crank_node::{Config, Event, NodeId, Placement, ReplicaStatus, Shard};
 use crank_storage::{Archive, ArchiveConfig};
 
 use super::clocks::Clocks;
+use super::doubles::Disks;
 use super::log::Log;
 use super::shards::Sharded;
 use super::store::FaultyStore;
@@ -26,6 +27,7 @@ pub(crate) struct Machine {
     pub placement: Placement,
     /// The kernels whose replicas have said, on this disk, that they have left their groups.
     pub retired: BTreeSet<KernelId>,
+    pub disks: Disks,
     pub pace: Pace,
     pub room: Room,
     /// Its archives finish no order for now.
@@ -75,6 +77,7 @@ impl Machine {
             stores: shape.placement.kernels().map(|kernel| (kernel, Arc::default())).collect(),
             placement: shape.placement.clone(),
             retired: BTreeSet::new(),
+            disks: Disks::default(),
             pace: shape.pace,
             room: Room::Plenty,
             is_archive_stuck: false,

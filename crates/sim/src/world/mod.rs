@@ -6,6 +6,7 @@
 
 mod clocks;
 mod controls;
+mod doubles;
 mod log;
 mod machine;
 mod network;
@@ -66,6 +67,7 @@ pub struct World {
     chance: Chance,
     agenda: Agenda<Step>,
     outside: Outside,
+    doubles: BTreeMap<NodeId, doubles::Double>,
     replies: VecDeque<(Ticket, Option<Reply>)>,
 }
 
@@ -111,6 +113,7 @@ impl World {
             now: Duration::ZERO,
             agenda: Agenda::new(),
             outside: Outside::default(),
+            doubles: BTreeMap::new(),
             replies: VecDeque::new(),
             chance,
             shape,
@@ -192,15 +195,14 @@ impl World {
 
     fn step(&mut self, step: Step) {
         match step {
-            Step::Arrive(letter) => {
-                let Letter { from, to, message } = *letter;
-                self.post(to, Event::Message(from, message));
-            }
+            Step::Arrive(letter) => self.arrive(*letter),
             Step::Alarm { dead, peer } => self.post(peer, Event::PeerLost(dead)),
             Step::Chore(node, boot, chore) => {
                 let machine = &self.machines[&node];
                 if machine.boots == boot && machine.process.is_some() {
                     self.carry_out(node, chore);
+                } else {
+                    self.put_off(node, boot, chore);
                 }
             }
             Step::Inspect => {
@@ -304,7 +306,10 @@ impl World {
             Effect::Send(to, message) if to == node => {
                 self.post(node, Event::Message(node, message))
             }
-            Effect::Send(to, message) => self.send(Letter { from: node, to, message }),
+            Effect::Send(to, message) => {
+                let disks = self.machines[&node].disks.clone();
+                self.send(Letter { from: node, to, message, disks });
+            }
             Effect::Reply(ticket, reply) => {
                 self.tell(format_args!("n{node} answers #{} {reply:?}", ticket.0));
                 self.judge.answered(self.now, node, ticket, &reply, &mut self.probes);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_node::{Message, NodeId};
 
+use super::doubles::Disks;
 use crate::Chance;
 
 /// How many messages are kept to be echoed.
@@ -17,6 +18,7 @@ pub(crate) struct Letter {
     pub from: NodeId,
     pub to: NodeId,
     pub message: Message,
+    pub disks: Disks,
 }
 
 /// The odds of each mishap, for every message.

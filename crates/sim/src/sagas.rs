@@ -1,0 +1,134 @@
+//! Workloads for an app whose requests fail midway, and whose next version changes what its messages mean.
+//!
+//! Tidewater writes no undo, and its versions send the same messages. So it cannot show an undo that is taken for
+//! another's, nor a message that runs on the wrong version after a rollback. The app is in `tests/sagas`.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::Outcome;
+use serde_json::{Value, json};
+
+use crate::{Action, Aftermath, App, Call, Chance, Ended, Optimize, Workload};
+
+const ACCOUNTS: [&str; 3] = ["a0", "a1", "a2"];
+const POOL_CASH: u64 = 1_000_000;
+
+/// The app, and its next version.
+pub fn app(optimize: Optimize) -> App {
+    App::new(crank_forge::app("sagas"), optimize).with_next(crank_forge::app("sagas-next"))
+}
+
+/// One seed's workloads.
+pub fn workloads(_: &mut Chance) -> Vec<Box<dyn Workload>> {
+    vec![Box::new(Sagas::default()), Box::new(Spending)]
+}
+
+/// Runs scripts of entries and undos. One that returns has made each entry once, and one that fails has left none.
+#[derive(Default)]
+struct Sagas {
+    drawn: u64,
+}
+
+/// Spends from a split actor, mostly to fail afterwards. That must never stall, nor leave anything spent.
+struct Spending;
+
+impl Workload for Sagas {
+    fn set_up(&mut self, _: &mut Chance) -> Vec<Call> {
+        Vec::new()
+    }
+
+    fn next(&mut self, chance: &mut Chance) -> Action {
+        self.drawn += 1;
+        let is_plain = !chance.one_in(3);
+        let steps: Vec<_> =
+            (0..chance.between(1..=4)).map(|it| step(chance, it, is_plain)).collect();
+        let script =
+            json!({"name": self.drawn.to_string(), "steps": steps, "fails": chance.one_in(2)});
+        Action::Call(Call::new("saga", &saga(chance), "run", script))
+    }
+
+    fn check(&self, aftermath: &Aftermath<'_>) {
+        // A script runs twice if its client repeats it after its key is forgotten.
+        let mut sums = BTreeMap::new();
+        for Ended { call, result, .. } in aftermath.ended() {
+            let name = call.argument["name"].as_str().expect("a script has a name");
+            let (_, sum) = sums.entry(name).or_insert((call, Some(0)));
+            match result {
+                Err(Outcome::Failed(_)) => {}
+                // An operator may have decided that a stalled one has returned.
+                Err(_) | Ok(Value::Null) => {
+                    assert!(!is_plain(&call.argument), "promise 1: {call:?} ended as {result:?}");
+                    *sum = None;
+                }
+                Ok(entered) => *sum = sum.zip(entered.as_u64()).map(|(sum, it)| sum + it),
+            }
+        }
+        for (name, (call, sum)) in sums {
+            let Some(sum) = sum else { continue };
+            let read = |account| aftermath.read(&Call::new("account", account, "sum", json!(name)));
+            let left: u64 = ACCOUNTS.into_iter().filter_map(|account| read(account).as_u64()).sum();
+            assert_eq!(left, sum, "promise 1: the entries are not what was answered to {call:?}");
+        }
+    }
+}
+
+impl Workload for Spending {
+    fn set_up(&mut self, _: &mut Chance) -> Vec<Call> {
+        vec![pool("open", json!(POOL_CASH))]
+    }
+
+    fn next(&mut self, chance: &mut Chance) -> Action {
+        if chance.one_in(5) {
+            return Action::Call(pool(
+                chance.pick(&["split", "split", "split", "merge"]),
+                Value::Null,
+            ));
+        }
+        // What fails is often more than a branch has, so that it must ask its home.
+        let fails = !chance.one_in(3);
+        let amount = chance.between(1..=if fails { POOL_CASH } else { 1_000 });
+        Action::Call(Call::new("saga", &saga(chance), "spend", json!([amount, fails])))
+    }
+
+    fn check(&self, aftermath: &Aftermath<'_>) {
+        let mut cash = POOL_CASH;
+        for Ended { call, result, .. } in aftermath.ended() {
+            match result {
+                _ if call.method != "spend" => {}
+                Ok(_) => cash -= call.argument[0].as_u64().expect("it is an amount"),
+                Err(Outcome::Failed(_)) => {}
+                Err(outcome) => panic!("promise 1: {call:?} ended as {outcome:?}"),
+            }
+        }
+        assert_eq!(aftermath.read(&pool("cash", Value::Null)), cash, "promise 1: the pool's cash");
+    }
+}
+
+/// No two sets of a script's entries have the same sum, with or without their fees.
+fn step(chance: &mut Chance, place: u64, is_plain: bool) -> Value {
+    let crossed = json!({"Crossed": {"call_first": chance.one_in(2)}});
+    let forms =
+        [json!("Attached"), json!("UndoBefore"), json!("UndoAfter"), json!("OneWay"), crossed];
+    let form = chance.pick(&forms[..if is_plain { 4 } else { 5 }]);
+    let mut time = |is_due| if is_due || chance.one_in(2) { chance.scale(1..=2_000) } else { 0 };
+    // The pause commits a plain step's undo, before the next step writes one that could be taken for it.
+    let (delay_ms, pause_ms) = (time(false), time(is_plain));
+    json!({
+        "account": chance.pick(&ACCOUNTS), "amount": 64u64 << (2 * place), "delay_ms": delay_ms, "pause_ms": pause_ms,
+        "is_refused": form != "OneWay" && chance.one_in(6), "form": form,
+    })
+}
+
+/// Whether no undo in a script can be taken for another's, so that it must not stall.
+fn is_plain(script: &Value) -> bool {
+    let mut steps = script["steps"].as_array().into_iter().flatten();
+    steps.all(|step| step["form"].is_string() && step["pause_ms"] != 0)
+}
+
+fn saga(chance: &mut Chance) -> String {
+    format!("s{}", chance.between(0..=7))
+}
+
+fn pool(method: &str, argument: Value) -> Call {
+    Call::new("pool", "pool", method, argument)
+}
