@@ -65,7 +65,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
+- [one-full-disk-stops-healing](one-full-disk-stops-healing.md): One node with a full disk stopped all healing.
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
+- [orders-report-falsely](orders-report-falsely.md): Operators' commands said what was not so.
 - [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
@@ -107,6 +109,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
+- [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.

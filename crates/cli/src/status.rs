@@ -150,6 +150,7 @@ fn state(node: &Node) -> &'static str {
     match &*node.standing {
         _ if !node.up => "DOWN",
         "draining" => "draining",
+        "removing" => "removing",
         _ => "up",
     }
 }

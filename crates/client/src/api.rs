@@ -75,7 +75,7 @@ pub struct Node {
     /// What it may fail together with. Empty if it names nothing.
     #[serde(default)]
     pub zone: String,
-    /// `active` or `draining`.
+    /// `active`, `draining` or `removing`.
     #[serde(default)]
     pub standing: String,
     /// The seconds that its certificate has left, if it should have been renewed long ago.

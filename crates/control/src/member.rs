@@ -45,6 +45,8 @@ pub enum Standing {
     Draining,
     /// It no longer belongs. Its number is never used again.
     Removed,
+    /// It drains, and is removed once it holds nothing.
+    Removing,
 }
 
 impl Map {
@@ -88,6 +90,7 @@ impl fmt::Display for Standing {
             Self::Active => "active",
             Self::Draining => "draining",
             Self::Removed => "removed",
+            Self::Removing => "removing",
         })
     }
 }

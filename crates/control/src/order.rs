@@ -4,7 +4,7 @@
 //! order whose answer was lost is simply given again.
 
 use crank_kernel::{Code, KernelId, Problem};
-use crank_node::{NodeId, ReplicaState};
+use crank_node::NodeId;
 
 use crate::{Fact, Group, Map, Member, Policy, Standing, Survey, check_replicas};
 
@@ -15,7 +15,7 @@ pub enum Order {
     Drain(NodeId),
     /// Let a draining node take replicas again.
     Activate(NodeId),
-    /// Forget a node that holds nothing.
+    /// Forget a node, as soon as it holds nothing.
     Remove(NodeId),
     /// Move a kernel's replica from the first node to the second, and pin the kernel.
     Move(KernelId, NodeId, NodeId),
@@ -39,7 +39,7 @@ impl Order {
             Self::Activate(node) => stand(map, node, Standing::Active),
             Self::Remove(node) => match map.held_by(node).count() {
                 0 => stand(map, node, Standing::Removed),
-                held => refuse(format!("node {node} still holds {held} replicas; drain it first")),
+                _ => stand(map, node, Standing::Removing),
             },
             Self::Move(kernel, from, to) => shift(map, kernel, from, to),
             Self::Lead(kernel, node) if !group(map, kernel)?.wanted.contains(&node) => refuse(
@@ -108,7 +108,7 @@ fn can_spare(
             && survey.is_up(holder)
             && map.node(holder).is_some_and(|it| it.standing != Standing::Removed);
         let stays = group.wanted.contains(&holder) && !group.joining.contains(&holder);
-        let serves = survey.of(holder, kernel).is_some_and(|it| it.state == ReplicaState::Serving);
+        let serves = survey.serves(holder, kernel);
         serving += usize::from(is_there && stays && serves);
         failing += usize::from(!is_there || (stays && !serves));
     }
@@ -122,7 +122,7 @@ fn stand(map: &Map, node: NodeId, standing: Standing) -> Facts {
     match member.standing {
         same if same == standing => Ok(Vec::new()),
         // It holds nothing, or soon will not. So a removal that was cut short can begin again.
-        Standing::Removed if standing == Standing::Draining => Ok(Vec::new()),
+        Standing::Removed if standing != Standing::Active => Ok(Vec::new()),
         Standing::Removed => refuse(format!("node {node} was removed")),
         Standing::Active if map.active() <= needed => refuse(format!(
             "without node {node} there are too few nodes for {needed} replicas; add a node first"

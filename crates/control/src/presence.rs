@@ -1,4 +1,4 @@
-//! For how long each node has been up, or down.
+//! For how long each node has been up, down or free of a full disk, and each move under way.
 //!
 //! Only the steward keeps this, and only in memory. A new steward starts every clock afresh, which can
 //! delay healing but never hasten it.
@@ -6,17 +6,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crank_kernel::KernelId;
 use crank_node::{Instant, NodeId};
 
 use crate::{Map, Survey, is_outage};
 
 /// A node that has answered for less long may be about to go again, or be the first of many newcomers.
 const STEADY: Duration = Duration::from_secs(3);
+/// A move is overdue after the grace, and never sooner than this.
+const MOVE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Presence {
     /// Whether each node is up, and since when.
     nodes: BTreeMap<NodeId, (bool, Instant)>,
+    /// When each node was last short of room.
+    short_of_room: BTreeMap<NodeId, Instant>,
+    /// The epoch of each kernel that is moving, and since when it has had that.
+    moves: BTreeMap<KernelId, (u64, Instant)>,
+    grace: Duration,
     /// When a node was last seen in the map for the first time.
     grew: Instant,
     now: Instant,
@@ -26,6 +34,14 @@ pub struct Presence {
 impl Presence {
     pub fn note(&mut self, map: &Map, survey: &Survey, now: Instant) {
         (self.now, self.is_outage) = (now, is_outage(map, |node| survey.is_up(node)));
+        self.grace = Duration::from_secs(map.policy().heal_after_s.into());
+        self.short_of_room.extend(survey.short_of_room.iter().map(|&node| (node, now)));
+        let timed = |(kernel, _)| {
+            let epoch = map.epoch(kernel);
+            let known = self.moves.get(&kernel).filter(|(timed, _)| *timed == epoch);
+            (kernel, known.copied().unwrap_or((epoch, now)))
+        };
+        self.moves = map.groups().filter(|(_, group)| group.is_moving()).map(timed).collect();
         for (node, _) in map.nodes() {
             let is_up = survey.is_up(node);
             let seen = self.nodes.entry(node).or_insert_with(|| {
@@ -39,14 +55,26 @@ impl Presence {
         }
     }
 
-    /// Whether a node can be given replicas.
+    /// Whether a node has been up for a while.
     pub fn is_steady(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|&(is_up, since)| is_up && self.now - since >= STEADY)
     }
 
-    /// Whether a node has been down for longer than this.
-    pub fn is_lost(&self, node: NodeId, grace: Duration) -> bool {
-        self.nodes.get(&node).is_some_and(|&(is_up, since)| !is_up && self.now - since > grace)
+    /// Whether a node has been down for longer than the grace.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|&(is_up, since)| !is_up && self.now - since > self.grace)
+    }
+
+    /// Whether a node's disk has had room throughout the grace. One that a replica filled has room again
+    /// once that is gone, and must not be given it straight back.
+    pub fn has_room(&self, node: NodeId) -> bool {
+        self.short_of_room.get(&node).is_none_or(|&last| self.now - last > self.grace)
+    }
+
+    /// Whether a kernel's move has lasted so long that it may never end.
+    pub fn is_overdue(&self, kernel: KernelId) -> bool {
+        let patience = self.grace.max(MOVE_PATIENCE);
+        self.moves.get(&kernel).is_some_and(|&(_, since)| self.now - since > patience)
     }
 
     /// Whether more newcomers may be on their way.

@@ -2,7 +2,7 @@
 //!
 //! A move costs its kernel a checkpoint and a history over the network, so moves are rationed: one for a
 //! kernel, one into a node, and so many in the cluster. The kernels that miss most replicas go first,
-//! and evening out gets what is left.
+//! and evening out gets what is left. A move that is overdue holds up no other.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use crank_node::{Instant, NodeId, ReplicaState};
 use crate::founding::control_size;
 use crate::layout::Layout;
 use crate::presence::Presence;
-use crate::{Fact, Group, Map, Standing, Survey, balance};
+use crate::{Fact, Group, Map, Member, Standing, Survey, balance};
 
 /// A replica that halts again this soon after its repair is left for an operator to look at meanwhile.
 const REPAIR_PAUSE: Duration = Duration::from_secs(3600);
@@ -39,7 +39,11 @@ impl Steward {
     /// Takes in a survey, and says what should change.
     pub fn decide(&mut self, map: &Map, survey: &Survey, now: Instant) -> Decisions {
         self.presence.note(map, survey, now);
-        let mut layout = Layout::new(map, |node| self.presence.is_steady(node));
+        let overdue = map.groups().filter(|&(kernel, _)| self.presence.is_overdue(kernel));
+        let slow: BTreeSet<_> = overdue.flat_map(|(_, group)| &group.joining).collect();
+        let mut layout = Layout::new(map, |node| {
+            self.presence.is_steady(node) && self.presence.has_room(node) && !slow.contains(&node)
+        });
         layout.edit(map.control(), |group| group.size = control_size(map.active()));
 
         let mut led: Vec<_> =
@@ -53,34 +57,45 @@ impl Steward {
             let group = layout.group(kernel);
             if survey.leader(map, kernel).is_some_and(|it| it.settled == Some(map.epoch(kernel))) {
                 layout.edit(kernel, Group::settle);
-            } else if group.is_moving() && group.joining.iter().all(|&node| survey.is_up(node)) {
+            } else if group.is_moving()
+                && group.joining.iter().all(|&node| survey.is_up(node))
+                && !self.presence.is_overdue(kernel)
+            {
                 // Only a move that can make progress counts, or a few stuck ones would stop all healing.
                 budget = budget.saturating_sub(1);
             }
         }
         for &kernel in &led {
-            budget -= usize::from(budget > 0 && self.mend(map, &mut layout, kernel));
+            budget -= usize::from(budget > 0 && self.mend(map, survey, &mut layout, kernel));
         }
         if map.policy().balance && !self.presence.is_outage && !self.presence.is_growing() {
             let is_led: BTreeSet<_> = led.into_iter().collect();
             let is_whole = |it| is_led.contains(&it) && survey.missing(map, it) == 0;
             balance::even_out(&mut layout, is_whole, budget);
         }
-        Decisions { facts: layout.changes().collect(), repairs: self.repairs(map, survey, now) }
+        let facts = layout.changes().chain(removals(map)).collect();
+        Decisions { facts, repairs: self.repairs(map, survey, now) }
     }
 
     /// Takes a kernel off a node where it cannot stay, or nearer to its size. Whether it did.
-    fn mend(&self, map: &Map, layout: &mut Layout, kernel: KernelId) -> bool {
-        let grace = Duration::from_secs(map.policy().heal_after_s.into());
-        let is_lost = |node| self.presence.is_lost(node, grace);
-        let must_go =
-            |node| is_lost(node) || map.node(node).is_none_or(|it| it.standing != Standing::Active);
+    fn mend(&self, map: &Map, survey: &Survey, layout: &mut Layout, kernel: KernelId) -> bool {
         let group = layout.group(kernel);
-        // A move is seen through before the next, unless it is the move itself that cannot end.
-        let candidates = if group.is_moving() { &group.joining } else { &group.wanted };
+        let must_go = |node| {
+            self.presence.is_lost(node)
+                || map.node(node).is_none_or(|it| it.standing != Standing::Active)
+                || (group.joining.contains(&node) && survey.short_of_room.contains(&node))
+        };
+        // A move is seen through before the next, unless it is the move itself that may never end.
+        let is_awaited = group.is_moving() && !self.presence.is_overdue(kernel);
+        let candidates = if is_awaited { &group.joining } else { &group.wanted };
+        let is_shrinking = group.wanted.len() > group.size && !group.is_moving();
         let worst = candidates.iter().copied().max_by_key(|&node| {
-            let is_down = !self.presence.is_steady(node);
-            (must_go(node), is_lost(node), is_down, layout.present_home(kernel, node))
+            let (is_down, is_idle) = (!survey.is_up(node), !survey.serves(node, kernel));
+            // The smaller group needs a majority of its own, so those that cannot vote go first.
+            let is_useless = (is_shrinking && is_down, is_shrinking && is_idle);
+            let is_unsteady = !self.presence.is_steady(node);
+            let urgency = (must_go(node), self.presence.is_lost(node), is_down, is_unsteady);
+            (is_useless, urgency, layout.present_home(kernel, node))
         });
         let Some(worst) = worst.filter(|&node| must_go(node) || !group.is_moving()) else {
             return false;
@@ -118,4 +133,15 @@ impl Steward {
         }
         repairs
     }
+}
+
+/// Finishes the removal of nodes that now hold nothing.
+fn removals(map: &Map) -> impl Iterator<Item = Fact> {
+    let is_due = |(node, member): &(NodeId, &Member)| {
+        member.standing == Standing::Removing && map.held_by(*node).next().is_none()
+    };
+    let remove = |(node, member): (NodeId, &Member)| {
+        Fact::Node(node, Member { standing: Standing::Removed, ..member.clone() })
+    };
+    map.nodes().filter(is_due).map(remove)
 }

@@ -7,9 +7,14 @@ use crank_node::{NodeId, ReplicaState};
 
 use crate::Map;
 
-/// The nodes that answered, and their replicas.
+/// What all nodes said.
 #[derive(Debug, Clone, Default)]
-pub struct Survey(pub BTreeMap<NodeId, BTreeMap<KernelId, Sighting>>);
+pub struct Survey {
+    /// The nodes that answered, and their replicas.
+    pub nodes: BTreeMap<NodeId, BTreeMap<KernelId, Sighting>>,
+    /// Those of them whose disks are short of room.
+    pub short_of_room: BTreeSet<NodeId>,
+}
 
 /// What one replica said.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,11 +29,11 @@ pub struct Sighting {
 
 impl Survey {
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
-        self.0.contains_key(&node)
+        self.nodes.contains_key(&node)
     }
 
     pub(crate) fn of(&self, node: NodeId, kernel: KernelId) -> Option<&Sighting> {
-        self.0.get(&node)?.get(&kernel)
+        self.nodes.get(&node)?.get(&kernel)
     }
 
     /// What a kernel's leader said. Without a leader, its members cannot change.
@@ -37,11 +42,14 @@ impl Survey {
         holders.filter_map(|node| self.of(node, kernel)).find(|sighting| sighting.leads)
     }
 
+    pub(crate) fn serves(&self, node: NodeId, kernel: KernelId) -> bool {
+        self.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Serving)
+    }
+
     /// How many of a kernel's wanted replicas do not serve.
     pub(crate) fn missing(&self, map: &Map, kernel: KernelId) -> usize {
-        let serves =
-            |node| self.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Serving);
-        map.group(kernel).iter().flat_map(|group| &group.wanted).filter(|&&it| !serves(it)).count()
+        let wanted = map.group(kernel).into_iter().flat_map(|group| &group.wanted);
+        wanted.filter(|&&node| !self.serves(node, kernel)).count()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where a node answers questions about itself, whether they come through its own door or a peer's.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -121,7 +122,9 @@ impl Desk {
         }
         let replicas = self.inbox.status().await;
         let certificate_left_s = peers.certificate_overdue_s();
-        NodeStatus { version, replicas, reading: self.metrics.pulse.latest(), certificate_left_s }
+        let (reading, is_disk_short) =
+            (self.metrics.pulse.latest(), self.metrics.disk_short.load(Relaxed));
+        NodeStatus { version, replicas, reading, certificate_left_s, is_disk_short }
     }
 
     async fn intervene(

@@ -42,6 +42,7 @@ pub struct NodeStatus {
     pub reading: Reading,
     /// The seconds that its certificate has left, if it should have been renewed long ago.
     pub certificate_left_s: Option<u64>,
+    pub is_disk_short: bool,
 }
 
 /// Asks, and asks for others.
@@ -163,6 +164,10 @@ impl Survey {
 
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &[ReplicaStatus])> {
         self.0.iter().map(|(&node, status)| (node, &*status.replicas))
+    }
+
+    pub fn short_of_room(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(|(_, status)| status.is_disk_short).map(|(&node, _)| node)
     }
 
     pub fn reading(&self, node: NodeId) -> Option<&Reading> {

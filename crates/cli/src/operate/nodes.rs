@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use crank_client::Method;
-use crank_client::api::Kernel;
+use crank_client::api::{Cluster, Kernel};
 use serde_json::{Value, json};
 
 use super::order::Orders;
@@ -40,16 +40,14 @@ pub struct Nodes {
 
 impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
-        let (nodes, orders, done): (_, &[_], _) = match &self {
+        let (nodes, order, done) = match &self {
             Self::List(remote) => return list(remote, report).await,
-            Self::Drain(nodes) => (nodes, &["drain"], "drained"),
-            Self::Activate(nodes) => (nodes, &["activate"], "active"),
-            Self::Remove { nodes, force: false } => (nodes, &["drain", "remove"], "removed"),
-            Self::Remove { nodes, force: true } => (nodes, &["expel"], "removed"),
+            Self::Drain(nodes) => (nodes, "drain", "drained"),
+            Self::Activate(nodes) => (nodes, "activate", "active"),
+            Self::Remove { nodes, force: false } => (nodes, "remove", "removed"),
+            Self::Remove { nodes, force: true } => (nodes, "expel", "removed"),
         };
-        for order in orders {
-            nodes.order(order).await?;
-        }
+        nodes.order(order).await?;
         let names: Vec<_> = nodes.nodes.iter().map(u64::to_string).collect();
         let words = format!("node {} is {done}", names.join(", "));
         nodes.orders.report(report, json!({"nodes": nodes.nodes}), words);
@@ -58,7 +56,7 @@ impl Command {
 }
 
 impl Nodes {
-    /// Gives an order about each, and waits for any replicas to leave them.
+    /// Gives an order about each, and waits until it has been carried out.
     async fn order(&self, order: &str) -> Result<()> {
         let remaining = |kernel: &Kernel| {
             let holders = kernel.wanted.iter().chain(&kernel.leaving);
@@ -77,7 +75,22 @@ impl Nodes {
                 }
             };
         }
-        self.orders.wait(version, |_, kernel| remaining(kernel)).await
+        let standing = match order {
+            "activate" => "active",
+            "drain" => "draining",
+            _ => "removing",
+        };
+        let standings = |cluster: &Cluster| -> Vec<_> {
+            let named = cluster.nodes.iter().filter(|node| self.nodes.contains(&node.id));
+            named.map(|node| node.standing.clone()).collect()
+        };
+        let stands = |cluster: &Cluster| standings(cluster).iter().all(|it| it == standing);
+        // The control kernel has the last step of a removal.
+        let remaining = |cluster: &Cluster, kernel: &Kernel| {
+            let removes = order == "remove" && kernel.id as usize == cluster.kernels.len();
+            remaining(kernel) + if removes { standings(cluster).len() } else { 0 }
+        };
+        self.orders.wait(version, stands, remaining).await
     }
 }
 

@@ -40,19 +40,23 @@ impl Orders {
     pub async fn require_majorities(&self, is_concerned: impl Fn(&Kernel) -> bool) -> Result<()> {
         let remaining =
             |_: &Cluster, it: &Kernel| usize::from(is_concerned(it) && has_lost_majority(it));
-        self.watch(0, remaining).await.context("nothing was changed")
+        self.watch(0, remaining, |_| true).await.context("nothing was changed")
     }
 
     /// Until a map of that version or later shows that no kernel has a replica that remains to be seen to.
+    /// Fails if it shows that the order no longer `stands`.
     pub async fn wait(
         &self,
         version: u64,
+        stands: impl Fn(&Cluster) -> bool,
         remaining: impl Fn(&Cluster, &Kernel) -> usize,
     ) -> Result<()> {
         if self.no_wait {
             return Ok(());
         }
-        self.watch(version, remaining).await.context("the order is saved, but cannot be finished")
+        self.watch(version, remaining, stands)
+            .await
+            .context("the order was saved, but cannot be finished")
     }
 
     /// Fails if a kernel that it waits for stays without a leader, since only a leader changes its members.
@@ -60,10 +64,19 @@ impl Orders {
         &self,
         version: u64,
         remaining: impl Fn(&Cluster, &Kernel) -> usize,
+        stands: impl Fn(&Cluster) -> bool,
     ) -> Result<()> {
-        let (mut said, mut leaderless) = (Instant::now(), BTreeMap::new());
+        let (mut said, mut leaderless, mut urls) = (Instant::now(), BTreeMap::new(), Vec::new());
         loop {
-            let cluster: Cluster = self.remote.insist(Method::GET, "/v1/cluster", "").await?;
+            let cluster = self.describe(&urls).await?;
+            urls =
+                cluster.nodes.iter().filter(|it| it.up).filter_map(|it| it.url.clone()).collect();
+            if cluster.version >= version && !stands(&cluster) {
+                bail!(
+                    "a later order has replaced it, or a node that it names is down, draining or short of \
+                     room; `crank status` shows how things are now"
+                );
+            }
             for kernel in cluster.all_kernels() {
                 let is_lost = has_lost_majority(kernel);
                 let since = leaderless.remove(&kernel.id).filter(|&(_, was)| was == is_lost);
@@ -90,6 +103,21 @@ impl Orders {
             }
             tokio::time::sleep(POLL_PAUSE).await;
         }
+    }
+
+    /// Turns to the others if the node that was asked has stopped, as it does once it is removed.
+    async fn describe(&self, others: &[String]) -> Result<Cluster> {
+        let answer = self.remote.insist(Method::GET, "/v1/cluster", "").await;
+        for url in others.iter().filter(|_| answer.is_err()) {
+            let node = self.remote.endpoint(url)?;
+            let asked = node.exchange(Method::GET, "/v1/cluster", &[], String::new());
+            if let Ok(Ok(response)) = tokio::time::timeout(self.remote.timeout(), asked).await
+                && let Ok(cluster) = response.json()
+            {
+                return Ok(cluster);
+            }
+        }
+        answer
     }
 
     pub fn report(&self, report: Report, mut what: Value, done: impl Display) {

@@ -96,7 +96,13 @@ impl Move {
             Self::Auto(_) => false,
         };
         let remaining = |_: &Cluster, it: &Kernel| usize::from(it.id == *kernel && is_pending(it));
-        orders.wait(version, remaining).await?;
+        let is_wanted = |it: &Kernel| match &self {
+            Self::Replica { from, to, .. } => it.wanted.contains(to) && !it.wanted.contains(from),
+            Self::Leader { to, .. } => it.wanted.first() == Some(to),
+            Self::Auto(_) => true,
+        };
+        let stands = |all: &Cluster| all.all_kernels().all(|it| it.id != *kernel || is_wanted(it));
+        orders.wait(version, stands, remaining).await?;
         orders.report(report, json!({"kernel": kernel}), format!("kernel {kernel} {done}"));
         Ok(())
     }
@@ -110,13 +116,16 @@ impl Replicas {
             None => ("/v1/replicas".to_owned(), "every kernel".to_owned()),
         };
         let version = orders.give(&path, json!({"replicas": replicas})).await?;
-        let remaining = |cluster: &Cluster, it: &Kernel| match kernel
-            .map_or((it.id as usize) < cluster.kernels.len(), |id| it.id == id)
-        {
+        let is_meant = |cluster: &Cluster, it: &Kernel| {
+            kernel.map_or((it.id as usize) < cluster.kernels.len(), |id| it.id == id)
+        };
+        let remaining = |cluster: &Cluster, it: &Kernel| match is_meant(cluster, it) {
             true => it.size.abs_diff(it.wanted.len()) + usize::from(it.is_moving()),
             false => 0,
         };
-        orders.wait(version, remaining).await?;
+        let stands =
+            |all: &Cluster| all.all_kernels().all(|it| !is_meant(all, it) || it.size == replicas);
+        orders.wait(version, stands, remaining).await?;
         let done = format!("{whom} has {replicas} replicas");
         orders.report(report, json!({"kernel": kernel, "replicas": replicas}), done);
         Ok(())

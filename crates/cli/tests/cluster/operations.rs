@@ -73,6 +73,30 @@ fn it_grows_from_five_nodes_to_nine_and_shrinks_back() {
 }
 
 #[test]
+fn an_order_that_is_given_up_says_so_and_a_removal_ends_with_nobody_waiting() {
+    let mut cluster = start(8, 1);
+    assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
+    crank(&cluster, &["policy", "--balance", "false", "--heal-after-s", "3"]);
+    cluster.kill(&[2]).unwrap();
+    for order in [&["leader", "--to", "2"][..], &["replica", "--from", "3", "--to", "2"]] {
+        let ran = cluster.crank().arg("move").args(order).args(["--kernel", "0"]).output().unwrap();
+        assert_eq!(ran.status.code(), Some(1), "{ran:?}");
+        at_rest(&mut cluster, "the dead node to be left", |it| !it.kernels[0].wanted.contains(&2));
+    }
+
+    let holders = hosts(&cluster.describe().unwrap().kernels[0]);
+    let leaver = holders.into_iter().find(|&node| node != 1).unwrap();
+    cluster.expect_to_end(&[leaver]);
+    crank(&cluster, &["nodes", "remove", "--no-wait", &leaver.to_string()]);
+    cluster.wait_until_ended(leaver).unwrap();
+
+    cluster.expect_to_end(&[1]);
+    let mut through_itself = cluster.crank();
+    through_itself.args(["nodes", "remove", "1"]).env("CRANK_URL", &cluster.node(1).url);
+    assert!(through_itself.status().unwrap().success());
+}
+
+#[test]
 fn a_destroyed_node_is_healed_with_no_command_even_if_it_led_the_control_plane() {
     let mut cluster = start(5, 4);
     crank(&cluster, &["policy", "--heal-after-s", "2"]);

@@ -147,5 +147,8 @@ pub fn sightings(survey: &Survey) -> crank_control::Survey {
     let nodes = survey.nodes().map(|(node, replicas)| {
         (node, replicas.iter().map(|replica| (replica.kernel, sighting(node, replica))).collect())
     });
-    crank_control::Survey(nodes.collect())
+    crank_control::Survey {
+        nodes: nodes.collect(),
+        short_of_room: survey.short_of_room().collect(),
+    }
 }

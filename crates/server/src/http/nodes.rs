@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use crank_control::{Fact, Map, Order, Policy};
+use crank_control::{Fact, Map, Order, Policy, Standing};
 use crank_kernel::{Code, KernelId, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
@@ -19,7 +19,6 @@ use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{Author, Door, Shared};
 use crate::control::{Unamended, sightings};
-use crate::peer::is_removed;
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
 const EXPEL_SURVEYS: u32 = 4;
@@ -66,7 +65,7 @@ pub fn routes() -> Vec<Route> {
         "balance": switch, "repair_halted": switch,
     });
     let node = object(json!({
-        "id": number(), "up": switch, "standing": {"enum": ["active", "draining"]}, "zone": text(),
+        "id": number(), "up": switch, "standing": {"enum": ["active", "draining", "removing"]}, "zone": text(),
         "peer": text(), "url": text(), "release": text(), "rules": number(),
         "kernels": list_of(number()), "leads": list_of(number()),
     }));
@@ -77,7 +76,11 @@ pub fn routes() -> Vec<Route> {
             .answers("As this node sees them now.", object(json!({"nodes": list_of(node)}))),
         order(on_node("/v1/nodes/{node}/drain", Order::Drain), "drain", "Move all off a node"),
         order(on_node("/v1/nodes/{node}/activate", Order::Activate), "activate", "End a drain"),
-        order(on_node("/v1/nodes/{node}/remove", Order::Remove), "remove", "Forget an empty node"),
+        order(
+            on_node("/v1/nodes/{node}/remove", Order::Remove),
+            "remove",
+            "Drain a node, then forget it",
+        ),
         order(
             Route::post("/v1/nodes/{node}/expel", Need::Administer, expel),
             "expel",
@@ -240,7 +243,11 @@ fn spare_last_issuer(
     seeds: &[(NodeId, bool)],
 ) -> Result<(), Problem> {
     let Some(node) = leaver else { return Ok(()) };
-    if seeds.iter().any(|&(seed, has_key)| has_key && seed != node && !is_removed(map, seed)) {
+    let goes = |seed| {
+        let standing = map.node(seed).map(|it| it.standing);
+        seed == node || matches!(standing, Some(Standing::Removing | Standing::Removed))
+    };
+    if seeds.iter().any(|&(seed, has_key)| has_key && !goes(seed)) {
         return Ok(());
     }
     let detail = format!(

@@ -98,7 +98,9 @@ impl Scrape<'_> {
             "Who this node is.",
             &[("node", &self.me), ("zone", &zone), ("release", &env!("CARGO_PKG_VERSION"))],
         );
-        let is_draining = member.is_some_and(|member| member.standing == Standing::Draining);
+        let is_draining = member.is_some_and(|member| {
+            matches!(member.standing, Standing::Draining | Standing::Removing)
+        });
         let is_short = metrics.disk_short.load(Relaxed);
         for (name, help, sample) in [
             ("crank_node_replicas", "Replicas that it holds.", self.replicas.len() as u64),

@@ -1,185 +1,13 @@
-//! The steward on a toy cluster, whose kernels take a few seconds to do as the map says.
+//! The steward on a toy cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+mod stuck_moves;
+mod world;
 
-use crank_control::{
-    Charter, Delta, Fact, Map, Order, Policy, Profile, Sighting, Standing, Steward, Survey, Version,
-};
-use crank_kernel::{Era, KernelId, Settings};
-use crank_node::{Instant, NodeId, ReplicaState};
+use crank_control::{Delta, Order, Policy, Profile, Standing, Steward, Version};
+use crank_kernel::{Era, KernelId};
+use crank_node::NodeId;
 
-const GRACE_S: u32 = 20;
-
-struct World {
-    map: Map,
-    steward: Steward,
-    second: u64,
-    zones: u64,
-    down: BTreeSet<NodeId>,
-    halted: BTreeSet<(NodeId, KernelId)>,
-    /// Each kernel's real members, and the epoch that they are of.
-    voters: BTreeMap<KernelId, (u64, Vec<NodeId>)>,
-    random: fastrand::Rng,
-    /// Replicas that were given to a node, and repairs that were ordered.
-    moves: usize,
-    repairs: usize,
-}
-
-fn profile(number: u64, zones: u64) -> Profile {
-    let (peer, zone) = (format!("host-{number}:7501"), format!("zone-{}", number % zones));
-    Profile { url: format!("http://{peer}"), peer, zone, release: "1".to_owned(), rules: 1 }
-}
-
-impl World {
-    fn found(seed: u64, (nodes, zones): (u64, u64), kernels: u32, replicas: usize) -> Self {
-        let charter = Charter { name: "toy".to_owned(), id: seed, kernel: Settings::new(kernels) };
-        let map = Map::found(charter, (1..=nodes).map(|it| profile(it, zones)).collect(), replicas);
-        let voters = map.groups().map(|(id, group)| (id, (0, group.wanted.clone()))).collect();
-        let (steward, second, down, halted, moves, repairs) = Default::default();
-        let random = fastrand::Rng::with_seed(seed);
-        let mut world =
-            Self { map, steward, second, zones, down, halted, voters, random, moves, repairs };
-        world.order(Order::Set(Policy { heal_after_s: GRACE_S, ..*world.map.policy() }));
-        world.check_even();
-        world.rest();
-        assert_eq!(world.moves, 0, "a new cluster is even already");
-        world
-    }
-
-    fn amend(&mut self, facts: Vec<Fact>) {
-        self.map.apply(self.map.propose(facts));
-    }
-
-    fn order(&mut self, order: Order) {
-        self.amend(order.facts(&self.map).unwrap());
-        assert_eq!(order.facts(&self.map), Ok(Vec::new()), "{order:?} can be given again");
-    }
-
-    fn grow(&mut self, numbers: impl Iterator<Item = u64>) {
-        numbers.for_each(|it| self.amend(self.map.admit(&profile(it, self.zones)).unwrap()));
-    }
-
-    fn has_majority(&self, members: &[NodeId]) -> bool {
-        members.iter().filter(|node| !self.down.contains(node)).count() * 2 > members.len()
-    }
-
-    /// What the nodes say, once the kernels have had a chance to change their members.
-    fn survey(&mut self) -> Survey {
-        let up = self.map.nodes().map(|(node, _)| node).filter(|node| !self.down.contains(node));
-        let mut survey = Survey(up.map(|node| (node, BTreeMap::new())).collect());
-        for (kernel, group) in self.map.groups() {
-            let is_led = self.has_majority(&self.voters[&kernel].1);
-            let can_change = is_led
-                && self.has_majority(&group.wanted)
-                && group.joining.iter().all(|node| !self.down.contains(node));
-            if can_change && self.random.usize(..3) == 0 {
-                self.voters.insert(kernel, (self.map.epoch(kernel), group.wanted.clone()));
-            }
-            let (epoch, voters) = &self.voters[&kernel];
-            let leader = voters.iter().find(|node| is_led && survey.0.contains_key(node)).copied();
-            for node in group.holders() {
-                let state = match voters.contains(&node) && is_led {
-                    true if self.halted.contains(&(node, kernel)) => ReplicaState::Halted,
-                    true => ReplicaState::Serving,
-                    false => ReplicaState::CatchingUp,
-                };
-                let sighting =
-                    Sighting { state, leads: leader == Some(node), settled: Some(*epoch) };
-                survey.0.entry(node).and_modify(|replicas| _ = replicas.insert(kernel, sighting));
-            }
-        }
-        survey
-    }
-
-    /// Whether the node was expelled.
-    fn expel(&mut self, node: u64, survey: &Survey) -> bool {
-        self.map.expel(NodeId(node), survey).map(|facts| self.amend(facts)).is_ok()
-    }
-
-    /// One second. Whether the steward changed anything.
-    fn step(&mut self) -> bool {
-        self.second += 1;
-        let (survey, now) = (self.survey(), Instant(Duration::from_secs(self.second)));
-        let decisions = self.steward.decide(&self.map, &survey, now);
-        self.repairs += decisions.repairs.len();
-        self.halted.retain(|replica| !decisions.repairs.contains(replica));
-        decisions.facts.iter().for_each(|fact| self.check(fact));
-        let changed = !decisions.facts.is_empty();
-        self.amend(decisions.facts);
-        changed
-    }
-
-    /// What must hold of every decision.
-    fn check(&mut self, fact: &Fact) {
-        let Fact::Group(kernel, group) = fact else { panic!("the steward decided {fact}") };
-        let holders: BTreeSet<_> = group.holders().collect();
-        assert_eq!(holders.len(), group.holders().count(), "{fact}");
-        assert!(self.voters[kernel].1.iter().all(|voter| holders.contains(voter)), "{fact}");
-        let before = self.map.group(*kernel).unwrap();
-        for node in group.wanted.iter().filter(|node| !before.wanted.contains(node)) {
-            let standing = self.map.node(*node).unwrap().standing;
-            assert!(standing == Standing::Active && !self.down.contains(node), "{fact}");
-            assert!(before.has_run, "{fact}");
-            self.moves += 1;
-        }
-    }
-
-    /// Until nothing has changed for longer than the grace. Returns the seconds to the last change,
-    /// and the most moves that were under way at once.
-    fn rest(&mut self) -> (u64, usize) {
-        let (start, mut last, mut most) = (self.second, self.second, 0);
-        while self.second < last + u64::from(GRACE_S) * 2 {
-            last = if self.step() { self.second } else { last };
-            most = most.max(self.map.groups().filter(|(_, group)| group.is_moving()).count());
-            assert!(self.second < start + 5000, "it never comes to rest");
-        }
-        (last - start, most)
-    }
-
-    fn zone(&self, node: NodeId) -> &str {
-        &self.map.node(node).unwrap().profile.zone
-    }
-
-    /// Replicas are only on good nodes, in as many zones as can be, and even within each zone.
-    fn check_even(&self) {
-        let good = self.map.nodes().filter(|(_, member)| member.standing == Standing::Active);
-        let good = good.map(|(node, _)| node).filter(|node| !self.down.contains(node));
-        let mut loads: BTreeMap<_, _> = good.map(|node| (node, 0)).collect();
-        for (kernel, group) in self.map.groups() {
-            assert!(!group.is_moving() && group.wanted.len() == group.size, "{kernel} {group}");
-            for node in &group.wanted {
-                let load = loads.get_mut(node).unwrap_or_else(|| panic!("{kernel} {group}"));
-                *load += usize::from(kernel != self.map.control());
-            }
-        }
-        for (kernel, group) in self.map.groups() {
-            let in_zone =
-                |node| group.wanted.iter().filter(|&&it| self.zone(it) == self.zone(node)).count();
-            let most = group.wanted.iter().map(|&node| in_zone(node)).max().unwrap();
-            let is_better = |node: &&NodeId| !group.holds(**node) && in_zone(**node) + 1 < most;
-            assert_eq!(loads.keys().find(is_better), None, "{kernel} {group}");
-        }
-        for zone in loads.keys().map(|&node| self.zone(node)).collect::<BTreeSet<_>>() {
-            let there = loads.iter().filter(|(node, _)| self.zone(**node) == zone);
-            assert!(spread(there.map(|(_, load)| *load)) <= 1, "{zone} in {loads:?}");
-        }
-    }
-
-    fn spread_of_leads(&self) -> usize {
-        let led_by = |node| {
-            let groups = self.map.groups().filter(|(kernel, _)| *kernel != self.map.control());
-            groups.filter(|(_, group)| group.wanted[0] == node).count()
-        };
-        let nodes = self.map.nodes().filter(|(node, _)| !self.down.contains(node));
-        spread(nodes.map(|(node, _)| led_by(node)))
-    }
-}
-
-fn spread(counts: impl Iterator<Item = usize>) -> usize {
-    let counts: BTreeSet<_> = counts.collect();
-    counts.last().unwrap() - counts.first().unwrap()
-}
+use world::{GRACE_S, World, profile};
 
 #[test]
 fn growing_moves_only_what_the_newcomers_take_and_shrinking_only_what_they_hold() {
@@ -190,8 +18,10 @@ fn growing_moves_only_what_the_newcomers_take_and_shrinking_only_what_they_hold(
     assert_eq!((world.moves, at_once, world.spread_of_leads()), (4 * 6, 2, 0));
 
     (6..=9).for_each(|node| world.order(Order::Drain(NodeId(node))));
-    assert!(Order::Remove(NodeId(6)).facts(&world.map).is_err());
+    world.order(Order::Remove(NodeId(6)));
+    assert_eq!(world.map.node(NodeId(6)).unwrap().standing, Standing::Removing);
     world.rest();
+    assert_eq!(world.map.node(NodeId(6)).unwrap().standing, Standing::Removed);
     (6..=9).for_each(|node| world.order(Order::Remove(NodeId(node))));
     world.check_even();
     assert!(world.moves <= 2 * 4 * 6 + 1 && world.spread_of_leads() <= 1, "{}", world.moves);

@@ -1,0 +1,76 @@
+//! Moves that cannot end, and what they must not hold up.
+
+use crank_control::{Order, Steward};
+use crank_kernel::KernelId;
+use crank_node::NodeId;
+
+use crate::world::World;
+
+fn wanted_on(world: &World, node: u64) -> usize {
+    world.map.groups().filter(|(_, group)| group.wanted.contains(&NodeId(node))).count()
+}
+
+#[test]
+fn newcomers_that_never_finish_a_copy_hold_up_no_healing() {
+    for newcomers in [7..=7, 7..=9] {
+        let mut world = World::found(1, (6, 1), 8, 3);
+        world.hung.extend(newcomers.clone().map(NodeId));
+        world.grow(newcomers);
+        world.rest();
+        world.down.insert(NodeId(2));
+        world.rest();
+        assert_eq!(wanted_on(&world, 2), 0);
+    }
+}
+
+#[test]
+fn a_replica_that_fills_its_new_home_goes_elsewhere() {
+    let mut world = World::found(1, (6, 1), 8, 3);
+    world.hung.insert(NodeId(7));
+    world.grow(7..=7);
+    while wanted_on(&world, 7) == 0 {
+        world.step();
+    }
+    world.full.insert(NodeId(7));
+    world.down.insert(NodeId(2));
+    world.rest();
+    assert_eq!([2, 7].map(|node| world.map.held_by(NodeId(node)).count()), [0, 0]);
+
+    world.hung.clear();
+    world.full.clear();
+    world.rest();
+    world.check_even();
+}
+
+#[test]
+fn a_new_steward_that_shrinks_a_group_drops_the_dead_replica_first() {
+    for dead in (1..=6).map(NodeId) {
+        let mut world = World::found(1, (6, 1), 8, 3);
+        world.down.insert(dead);
+        world.steward = Steward::default();
+        world.order(Order::Resize(None, 1));
+        for _ in 0..10 {
+            world.step();
+            for (kernel, group) in world.map.groups().filter(|(_, it)| it.size == 1) {
+                assert!(
+                    group.wanted.len() == 3 || !group.wanted.contains(&dead),
+                    "{kernel} {group}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_group_whose_kept_replica_dies_while_it_shrinks_is_healed() {
+    let (mut world, kernel) = (World::found(1, (6, 1), 1, 3), KernelId(0));
+    world.order(Order::Resize(Some(kernel), 1));
+    world.step();
+    let group = world.map.group(kernel).unwrap();
+    assert_eq!((group.wanted.len(), world.voters[&kernel].1.len()), (2, 3));
+    let dead = group.wanted[0];
+    world.down.insert(dead);
+    world.rest();
+    let group = world.map.group(kernel).unwrap();
+    assert!(group.wanted.len() == 1 && !group.is_moving() && !group.holds(dead), "{group}");
+}
