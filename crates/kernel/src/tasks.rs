@@ -1,8 +1,10 @@
 //! The waiting tasks, and how many of them each module has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
+
+use crank_abi::VatId;
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::id::TaskId;
@@ -16,21 +18,25 @@ pub(crate) struct Tasks {
     /// Derived. There are seldom more than two.
     counts: Vec<(Hash, u64)>,
     usage: Usage,
+    /// Derived. By vat, those that [wait for an escrow](Task::awaits_escrow).
+    undecided: BTreeMap<VatId, u64>,
 }
 
 impl Tasks {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = HashedTable::<TaskId, Arc<Task>>::restore(Section::Tasks, saved)?;
-        let (mut counts, mut usage) = (Vec::new(), Usage::new());
+        let (mut counts, mut usage, mut undecided) = (Vec::new(), Usage::new(), BTreeMap::new());
         for (_, task) in table.sorted() {
             count(&mut counts, task, 1);
+            count_undecided(&mut undecided, task, 1);
             usage.add(task.origin, task.weight());
         }
-        Ok(Self { table, counts, usage })
+        Ok(Self { table, counts, usage, undecided })
     }
 
     pub fn insert(&mut self, task: Arc<Task>) {
         count(&mut self.counts, &task, 1);
+        count_undecided(&mut self.undecided, &task, 1);
         self.usage.add(task.origin, task.weight());
         let earlier = self.table.insert(&{ task.id }, task);
         assert!(earlier.is_none(), "a task is out of the table while it runs");
@@ -39,6 +45,7 @@ impl Tasks {
     pub fn remove(&mut self, id: &TaskId) -> Option<Arc<Task>> {
         let task = self.table.remove(id)?;
         count(&mut self.counts, &task, -1);
+        count_undecided(&mut self.undecided, &task, -1);
         self.usage.remove(task.origin, task.weight());
         Some(task)
     }
@@ -52,6 +59,11 @@ impl Tasks {
         self.counts.iter().find(|(other, _)| *other == module).map_or(0, |(_, count)| *count)
     }
 
+    /// How many changes wait in a vat for their actor's other parts.
+    pub fn undecided_in(&self, vat: VatId) -> u64 {
+        self.undecided.get(&vat).copied().unwrap_or(0)
+    }
+
     pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
         self.table.scrub(budget, |task| task.check())
     }
@@ -63,6 +75,14 @@ fn count(counts: &mut Vec<(Hash, u64)>, task: &Task, change: i64) {
         Some(place) if counts[place].1 == 1 && change < 0 => _ = counts.swap_remove(place),
         Some(place) => counts[place].1 = counts[place].1.strict_add_signed(change),
         None => counts.push((*module, 1)),
+    }
+}
+
+fn count_undecided(undecided: &mut BTreeMap<VatId, u64>, task: &Task, change: i64) {
+    if task.awaits_escrow() {
+        let vat = task.start.lane.to;
+        let count = undecided.remove(&vat).unwrap_or(0).strict_add_signed(change);
+        undecided.extend((count > 0).then_some((vat, count)));
     }
 }
 
@@ -80,9 +100,10 @@ impl Part for Tasks {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, counts, usage } = self;
+        let Self { table, counts, usage, undecided } = self;
         table.list(listing);
         listing.unsaved("Tasks::usage", || usage.describe());
+        listing.unsaved("Tasks::undecided", || undecided);
         listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));
     }
 }

@@ -94,6 +94,7 @@ impl<'a, S: Store> Branch<'a, S> {
                     self.store.set_account(&asset, &account);
                 }
             }
+            Message::Probe { probed_ms } => self.store.send_home(&Message::Ready { probed_ms }),
             Message::Shares { spend } => self.take_shares(spend),
             Message::Grant { asset, rights } => {
                 let mut account = Account { recall: None, ..self.store.account(&asset) };

@@ -167,6 +167,8 @@ impl<'a, S: Store> Home<'a, S> {
             Message::Rebuild { recovery, step, from } => {
                 recovery::rebuild_home(self.store, recovery, step, &from)
             }
+            Message::Probe { probed_ms } => self.lifecycle().probe(probed_ms),
+            Message::Ready { probed_ms } => self.lifecycle().ready(probed_ms),
             Message::HandOut { generation, from, left } => {
                 self.lifecycle().hand_out(generation, &from, left)
             }

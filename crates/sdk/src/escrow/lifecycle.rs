@@ -3,6 +3,9 @@
 //! The rule uses only counts of changes and batch time, so it is the same on every replica and in a replay.
 //! An actor splits within half a second of passing its rate. It merges after ten seconds at an eighth of that
 //! rate, so one whose load hovers near either limit stays as it is.
+//!
+//! A split actor needs every kernel for its reads and its large changes. So before it splits by itself it *probes* them,
+//! and stays whole until all have answered.
 
 use super::account::{Account, Recall, Rights, recent_max};
 use super::message::{Changes, Message};
@@ -15,6 +18,8 @@ const HOT_WINDOW_MS: u64 = 500;
 const COOL_WINDOW_MS: u64 = 10_000;
 /// It merges when its rate is this many times lower than the one that splits it.
 const COOL_RATIO: u64 = 8;
+/// If the answers to a probe take longer, a kernel that answered early may have gone down since.
+const PROBE_MS_MAX: u64 = 5_000;
 /// The pause between two pages of a split, which makes a second for 2,000 assets.
 const PAGE_PAUSE_MS: u64 = 25;
 
@@ -52,7 +57,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         Ok(())
     }
 
-    /// Counts a change, and splits the actor if it is hot.
+    /// Counts a change, and begins a probe if the actor is hot.
     pub(super) fn count_change(mut self, changes: &Changes) {
         self.count();
         let rate = self.status.changes * (1000 / HOT_WINDOW_MS);
@@ -60,7 +65,32 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             // Assets have different units, so only the smallest amount of a change says anything of them all.
             let least = changes.iter().map(|(_, change)| change.saturating_abs()).min();
             self.status.useful_share = recent_max(self.status.useful_share, least.unwrap_or(0));
-            if rate > self.split_above && self.store.kernels() > 1 {
+            if rate > self.split_above && !self.status.is_probing() && self.store.kernels() > 1 {
+                let probed_ms = self.store.now_ms();
+                (self.status.probed_ms, self.status.awaited_counts) =
+                    (probed_ms, self.store.kernels());
+                // A request is refused if its first crank sends to a kernel that is swamped, so this one does not.
+                self.store.send_home(&Message::Probe { probed_ms });
+            }
+        }
+        self.save();
+    }
+
+    pub(super) fn probe(self, probed_ms: u64) {
+        if self.status.is_probing() && self.status.probed_ms == probed_ms {
+            self.store.send_branches(0..self.status.awaited_counts, &Message::Probe { probed_ms });
+        }
+    }
+
+    /// One more kernel has answered a probe. With the last the actor splits, unless that has taken too long.
+    pub(super) fn ready(mut self, probed_ms: u64) {
+        if !self.status.is_probing() || self.status.probed_ms != probed_ms {
+            return;
+        }
+        self.status.awaited_counts -= 1;
+        if self.status.awaited_counts == 0 {
+            self.status.probed_ms = 0;
+            if self.store.now_ms() - probed_ms <= PROBE_MS_MAX {
                 self.open_branches();
                 self.check_later();
             }
@@ -139,7 +169,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     fn count(&mut self) {
         let now_ms = self.store.now_ms();
         if self.status.branches == 0 && now_ms - self.status.since_ms >= HOT_WINDOW_MS {
-            self.status = Status { since_ms: now_ms, changes: 0, useful_share: 0, ..self.status };
+            let useful_share = if self.status.is_probing() { self.status.useful_share } else { 0 };
+            self.status = Status { since_ms: now_ms, changes: 0, useful_share, ..self.status };
         }
         self.status.changes += 1;
     }
@@ -168,8 +199,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
         let (count, room) =
             (i64::from(branches), if is_all { branch_net_max(branches) } else { 0 });
         let Status { useful_share, recovery, .. } = self.status;
-        self.status =
-            Status { generation, branches, branch_room: room, useful_share: 0, ..self.status };
+        let status = self.status.without_probe();
+        self.status = Status { generation, branches, branch_room: room, useful_share: 0, ..status };
         let (left, mut page, mut recalled) = (accounts.len(), Vec::new(), Vec::new());
         for (asset, mut account) in accounts {
             let rights = account.rights(i64::MAX);

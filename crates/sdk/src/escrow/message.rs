@@ -51,6 +51,10 @@ pub enum Message {
     /// To any part, from its kernel: an operator has closed the incident of this hold's task.
     Abandon { name: String, commits: bool },
 
+    /// To the home, from itself, and from there to each branch that it would open: is that kernel up?
+    Probe { probed_ms: u64 },
+    /// To the home: the answer to that.
+    Ready { probed_ms: u64 },
     /// To a branch: begin with these rights to spend, and with no rights at all to the `recalled` assets.
     Open {
         generation: u64,

@@ -28,6 +28,9 @@ const PAGE_AMOUNTS: usize = 100;
 pub fn hear_of_loss(store: &mut impl Store, status: Status) {
     if status.generation > 0 || status.branches > 0 {
         begin(store, status);
+    } else if status.is_probing() {
+        // The answers may be among what was lost.
+        store.set_status(Some(&status.without_probe()));
     }
 }
 

@@ -153,7 +153,7 @@ fn usual_account(row: &[u8]) -> Option<Account> {
     members.is_done().then_some(account)
 }
 
-/// Reads a status, unless a count, a merge or a recovery is under way.
+/// Reads a status, unless a probe, a count, a merge or a recovery is under way.
 #[inline(always)]
 fn usual_status(row: &[u8]) -> Option<Status> {
     let mut members = Integers::new(row);

@@ -37,7 +37,7 @@ pub struct Status {
     /// How many pages of accounts the closing branch has sent or, at the home, how many of those have come.
     #[serde(default, skip_serializing_if = "is_default")]
     pub pages: u32,
-    /// At the home: how many branches have yet to say how busy they are or, in a recovery, that they are gone.
+    /// At the home: how many branches have yet to answer a probe, to say how busy they are or, in a recovery, that they are gone.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,
     /// The number of the last recovery from lost batches, or 0.
@@ -46,6 +46,9 @@ pub struct Status {
     /// At a home that is about to split: how much an asset must have for each branch to be worth handing out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub useful_share: i64,
+    /// At a home that is about to split: when it began to probe the kernels.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub probed_ms: u64,
     /// At the home: how many former branches have yet to say that they have heard of a `destroy`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub uncleared: u32,
@@ -67,6 +70,16 @@ pub enum Stage {
 }
 
 impl Status {
+    /// Whether this is a whole actor that waits for the answers to a probe.
+    pub fn is_probing(&self) -> bool {
+        self.branches == 0 && self.awaited_counts > 0
+    }
+
+    /// A whole actor's status, with its probe given up.
+    pub fn without_probe(self) -> Self {
+        Self { awaited_counts: 0, probed_ms: 0, ..self }
+    }
+
     /// The room that the home began with, less that of its branches.
     pub fn home_room(&self) -> i64 {
         i64::MAX - i64::from(self.branches) * self.branch_room

@@ -61,6 +61,8 @@ export function hear(number: number, message: ToBranch): void {
     rebuildBranch(number, message.rebuild.recovery, message.rebuild.step, message.rebuild.from);
   } else if ("surrender" in message) {
     surrender(number, message.surrender.recovery);
+  } else if ("probe" in message) {
+    store.sendHome({ ready: message.probe });
   } else if ("open" in message) {
     // Only lost batches can have an open branch opened again.
     if (store.status() !== undefined) return stop();

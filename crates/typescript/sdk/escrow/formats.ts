@@ -32,6 +32,8 @@ export type ToHome =
   | { revert: { changes: Changes } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
+  | { probe: { probed_ms: number } }
+  | { ready: { probed_ms: number } }
   | { hand_out: { generation: number; from: string; left: number } }
   | { check_load: { generation: number } }
   | { counted: { generation: number; changes: number } }
@@ -45,6 +47,7 @@ export type ToHome =
   | "recover";
 
 export type ToBranch =
+  | { probe: { probed_ms: number } }
   | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[]; recovery: number } }
   | { shares: { spend: [string, bigint][] } }
   | { grant: { asset: string; rights: Rights } }
@@ -95,6 +98,8 @@ const messages = someOf({
   revert: allOf({ changes }),
   end_hold: allOf({ changes, commits: flag, recovery }),
   abandon: allOf({ name: text, commits: flag }),
+  probe: allOf({ probed_ms: count }),
+  ready: allOf({ probed_ms: count }),
   open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery }),
   hand_out: allOf({ generation, from: text, left: count }),
   shares: allOf({ spend: byAsset(amount) }),
@@ -115,7 +120,7 @@ const messages = someOf({
 
 export const ACCOUNT = compile(account);
 export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, uncleared: count }),
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, probed_ms: count, uncleared: count }),
 );
 export const AMOUNT = compile(amount);
 export const HELD = compile(allOf({ changes, recovery }));
@@ -146,6 +151,7 @@ export function shortStatus(status: Status): Partial<Status> {
     awaited_counts: status.awaited_counts || undefined,
     recovery: status.recovery || undefined,
     useful_share: status.useful_share || undefined,
+    probed_ms: status.probed_ms || undefined,
     uncleared: status.uncleared || undefined,
   };
 }

@@ -126,6 +126,10 @@ export class Home {
         store.addMoved(asset, owned);
       }
       new Lifecycle(this.status).absorbed(message.absorb.holds);
+    } else if ("probe" in message) {
+      new Lifecycle(this.status).probe(message.probe.probed_ms);
+    } else if ("ready" in message) {
+      new Lifecycle(this.status).ready(message.ready.probed_ms);
     } else if ("hand_out" in message) {
       new Lifecycle(this.status).handOut(message.hand_out.generation, message.hand_out.from, message.hand_out.left);
     } else if ("check_load" in message) {

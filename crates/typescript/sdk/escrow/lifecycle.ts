@@ -13,6 +13,8 @@ const HOT_WINDOW_MS = 500;
 const COOL_WINDOW_MS = 10_000;
 /** It merges when its rate is this many times lower than the one that splits it. */
 const COOL_RATIO = 8;
+/** If the answers to a probe take longer, a kernel that answered early may have gone down since. */
+const PROBE_MS_MAX = 5_000;
 /** How many assets a split hands out at a time, and the pause between two such pages. */
 const PAGE_SHARES = 50, PAGE_PAUSE_MS = 25;
 /** The longest id that the kernel allows. */
@@ -39,7 +41,7 @@ export class Lifecycle {
     store.setStatus(this.status);
   }
 
-  /** Counts a change, and splits the actor if it is hot. */
+  /** Counts a change, and begins a probe if the actor is hot. */
   countChange(changes: Changes): void {
     const { status } = this;
     if (status.branches === 0 && scene.nowMs - status.since_ms >= HOT_WINDOW_MS) this.countFromNow();
@@ -48,7 +50,27 @@ export class Lifecycle {
       // Assets have different units, so only the smallest amount of a change says anything of them all.
       const sizes = changes.map((change) => sizeOf(change[1]));
       status.useful_share = recentMax(status.useful_share, sizes.reduce((least, size) => (size < least ? size : least), sizes[0] ?? 0n));
-      if (rate > splitAbove && store.kernels() > 1) {
+      if (rate > splitAbove && !this.isProbing() && store.kernels() > 1) {
+        [status.probed_ms, status.awaited_counts] = [scene.nowMs, store.kernels()];
+        // A request is refused if its first crank sends to a kernel that is swamped, so this one does not.
+        store.sendHome({ probe: { probed_ms: scene.nowMs } });
+      }
+    }
+    store.setStatus(status);
+  }
+
+  probe(probedMs: number): void {
+    if (!this.isProbing() || this.status.probed_ms !== probedMs) return;
+    store.sendBranches(0, this.status.awaited_counts, { probe: { probed_ms: probedMs } });
+  }
+
+  /** One more kernel has answered a probe. With the last the actor splits, unless that has taken too long. */
+  ready(probedMs: number): void {
+    const { status } = this;
+    if (!this.isProbing() || status.probed_ms !== probedMs) return;
+    if (--status.awaited_counts === 0) {
+      status.probed_ms = 0;
+      if (scene.nowMs - probedMs <= PROBE_MS_MAX) {
         this.openBranches();
         this.checkLater();
       }
@@ -105,6 +127,11 @@ export class Lifecycle {
     store.setStatus(this.status);
   }
 
+  /** Whether this is a whole actor that waits for the answers to a probe. */
+  private isProbing(): boolean {
+    return this.status.branches === 0 && this.status.awaited_counts > 0;
+  }
+
   private isSteadyIn(generation: number): boolean {
     return this.status.branches > 0 && this.status.stage === "steady" && this.status.generation === generation;
   }
@@ -112,7 +139,7 @@ export class Lifecycle {
   private countFromNow(): void {
     this.status.since_ms = scene.nowMs;
     this.status.changes = 0;
-    this.status.useful_share = 0n;
+    if (!this.isProbing()) this.status.useful_share = 0n;
   }
 
   private checkLater(): void {
@@ -129,7 +156,7 @@ export class Lifecycle {
     const [accounts, isAll] = store.firstPage(branches);
     const [count, room] = [BigInt(branches), isAll ? branchNetMax(branches) : 0n];
     const { useful_share, recovery } = this.status, recalled: string[] = [];
-    Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n });
+    Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n, awaited_counts: 0, probed_ms: 0 });
     for (const [asset, account] of accounts) {
       const rights = freeRights(account, AMOUNT_MAX);
       if (rights.room < count * room || rights.spend / (2n * count) < useful_share) {

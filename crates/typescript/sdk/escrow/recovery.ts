@@ -17,6 +17,8 @@ type Next = { step: Step; from: string } | undefined;
 /** At the home: its kernel says that batches were lost. An actor that has never split has no part in that. */
 export function hearOfLoss(status: Status): void {
   if (status.generation > 0 || status.branches > 0) begin(status);
+  // The answers to a probe may be among what was lost.
+  else if (status.awaited_counts > 0) store.setStatus({ ...status, awaited_counts: 0, probed_ms: 0 });
 }
 
 /** At a branch: the same. Its rights may be ones that it has since given back, so it uses none from now on. */

@@ -313,7 +313,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         seen = world.seen;
     }
     let messages = "change end_hold open grant recall return check_load count counted close absorb \
-                    recover surrender report rebuild corrected surrendered hand_out shares";
+                    recover surrender report rebuild corrected surrendered hand_out shares probe ready";
     let answers = ["there is too little few", "full would overflow", "undone", "read again"];
     for kind in messages.split(' ').chain(answers) {
         assert!(seen.contains(kind), "`{kind}` never came up, among {seen:?}");
