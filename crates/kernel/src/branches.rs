@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{ActorName, Place};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::{Halt, check_size};
+use crate::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
 use crate::state::State;
 use crate::work::Work;
 use crate::{Answer, Attempt, Code, Fault, Invocation, NAME_BYTES_MAX, Problem, Source};
@@ -68,11 +69,23 @@ pub(crate) struct Branches<'a> {
     wanted: Cell<Option<BranchRead>>,
     was_asked: Cell<bool>,
     kernels: u32,
+    fuel: u64,
 }
 
 impl<'a> Branches<'a> {
     pub fn new(given: Option<&'a BranchResults>, kernels: u32) -> Self {
-        Self { given, wanted: Cell::new(None), was_asked: Cell::new(false), kernels }
+        let fuel = if given.is_some() { SPLIT_VIEW_FUEL } else { CRANK_FUEL };
+        Self { given, wanted: Cell::new(None), was_asked: Cell::new(false), kernels, fuel }
+    }
+
+    /// For the view of a branch, which has none of its own.
+    fn of_branch() -> Self {
+        Self { fuel: SPLIT_VIEW_FUEL, ..Self::new(None, 0) }
+    }
+
+    /// The most that the run may spend.
+    pub fn fuel(&self) -> u64 {
+        self.fuel
     }
 
     /// Ends the run, unless the results that it asks for were given.
@@ -197,7 +210,8 @@ impl State {
         let to = Address { id: &id, ..home.to };
         match self.apps.resolve(Some(caller), to, home.method) {
             Ok(target) if target.kind == MethodKind::View => {
-                Ok(match self.run_view(&target, caller, Envelope { to, ..home }, None, fuel)? {
+                let (envelope, branches) = (Envelope { to, ..home }, Branches::of_branch());
+                Ok(match self.run_view(&target, caller, envelope, &branches, fuel)? {
                     Answer::View(Ok(result)) => Answer::Branch(result),
                     failed => failed,
                 })

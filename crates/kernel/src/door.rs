@@ -172,7 +172,7 @@ impl State {
             Err(problem) => return Ok(Answer::Refused(problem)),
         };
         let branches = Branches::new(given, self.mail.slots.kernels);
-        let answer = self.run_view(&target, caller, envelope, Some(&branches), fuel)?;
+        let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
         if branches.was_asked() && self.has_yet_to_hear_of_loss(target.vat)? {
             let detail = "this kernel was reopened, and the actor has yet to recover; retry later";
             return Ok(Answer::Refused(Problem::new(Code::Unavailable, detail)));
@@ -186,13 +186,13 @@ impl State {
         target: &Target<'_>,
         caller: Caller<'_>,
         Envelope { to, method, argument }: Envelope<'_>,
-        branches: Option<&Branches<'_>>,
+        branches: &Branches<'_>,
         fuel: &mut u64,
     ) -> Result<Answer, Fault> {
         let (mut entry, name) = (Vec::with_capacity(256), ActorName::new(target.vat, to));
         let cause = Cause::Start { caller, method, argument };
         let lens = Lens { state: self, program: target.program, actor: to, name: &name };
-        let (spent, result) = lens.view(&mut entry, cause, None, branches)?;
+        let (spent, result) = lens.view(&mut entry, cause, None, Some(branches))?;
         *fuel += spent;
         Ok(Answer::View(result.map(Bytes::from)))
     }

@@ -64,6 +64,11 @@ pub(crate) trait Answers {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt>;
+
+    /// The most that the guest may spend.
+    fn fuel(&self) -> u64 {
+        CRANK_FUEL
+    }
 }
 
 /// How a guest's run went: its fuel, and its image if it waits.
@@ -76,8 +81,9 @@ pub(crate) fn run_guest(
     image: Option<&crank_sandbox::Image>,
     answers: &mut impl Answers,
 ) -> Result<Ran, Fault> {
+    let fuel = answers.fuel();
     let mut host = Decoder { answers, halt: None, converted: 0 };
-    let run = module.run(entry, image, CRANK_FUEL, &mut host)?;
+    let run = module.run(entry, image, fuel, &mut host)?;
     let end = match (host.halt, run.end) {
         (Some(halt), _) => Err(halt.into_failure()?),
         (None, End::Done) => Ok(None),
@@ -222,6 +228,10 @@ impl Answers for View<'_> {
             Some(_) => Err(answered_twice()),
             None => Ok(0),
         }
+    }
+
+    fn fuel(&self) -> u64 {
+        self.reader.branches.map_or(CRANK_FUEL, Branches::fuel)
     }
 }
 

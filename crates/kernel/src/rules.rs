@@ -39,6 +39,8 @@ impl Rules {
 
 /// The most that one crank or view may spend: about 100 ms of work.
 pub const CRANK_FUEL: u64 = 500_000_000;
+/// The same for a view of a split actor. To read and add up its parts costs more than to read it whole.
+pub(crate) const SPLIT_VIEW_FUEL: u64 = 4 * CRANK_FUEL;
 /// What the migrations of one crank or view may spend besides.
 pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
 /// A good budget for a batch: 1 to 2 ms of work. It is advice; the logged budget is what counts.

@@ -7,6 +7,11 @@ use super::status::{Stage, Status, branch_net_max};
 use super::store::Store;
 use super::totals::Page;
 
+/// What the results of all branches may have in one read, and what one result may have.
+const READ_BYTES_MAX: (u32, u32) = (14 << 20, 1 << 20);
+/// The most that an amount takes in a result, apart from its name.
+const AMOUNT_BYTES: u32 = 13;
+
 /// One branch, for the length of a crank. It need not be open: messages may come after it has closed.
 pub struct Branch<'a, S> {
     store: &'a mut S,
@@ -49,6 +54,9 @@ impl<'a, S: Store> Branch<'a, S> {
         }
         status.changes += 1;
         status.holds += i64::from(action == Action::Hold);
+        if action == Action::Apply {
+            self.count_owned(&mut status, changes, &accounts)?;
+        }
         self.save(&status, changes, &accounts)
     }
 
@@ -68,6 +76,9 @@ impl<'a, S: Store> Branch<'a, S> {
             accounts.push(account);
         }
         status.holds -= 1;
+        if commits {
+            self.count_owned(&mut status, changes, &accounts)?;
+        }
         self.save(&status, changes, &accounts)
     }
 
@@ -126,6 +137,28 @@ impl<'a, S: Store> Branch<'a, S> {
 
     fn open_status(&self) -> Option<Status> {
         self.status.filter(|status| status.stage == Stage::Steady)
+    }
+
+    /// Counts the assets that these changes have given it or left it without. It takes on no more than a read can carry.
+    fn count_owned(
+        &self,
+        status: &mut Status,
+        changes: &Changes,
+        accounts: &[Account],
+    ) -> Result<(), AskHome> {
+        let before = status.owned_bytes;
+        for ((asset, change), account) in changes.iter().zip(accounts) {
+            let bytes = asset.len() as u32 + AMOUNT_BYTES;
+            if account.owned == *change {
+                status.owned_bytes += bytes;
+            } else if account.owned == 0 {
+                status.owned_bytes = status.owned_bytes.saturating_sub(bytes);
+            }
+        }
+        // A sixty-fourth is left for the rest of the result.
+        let limit = || (READ_BYTES_MAX.0 / self.store.kernels()).min(READ_BYTES_MAX.1) / 64 * 63;
+        let is_full = status.owned_bytes > before && status.owned_bytes > limit();
+        if is_full { Err(AskHome { lacking: None }) } else { Ok(()) }
     }
 
     fn save(self, status: &Status, changes: &Changes, accounts: &[Account]) -> Result<(), AskHome> {

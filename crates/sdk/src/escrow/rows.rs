@@ -166,6 +166,7 @@ fn usual_status(row: &[u8]) -> Option<Status> {
         branches: members.take("branches").unwrap_or(0),
         recovery: members.take("recovery").unwrap_or(0),
         useful_share: members.take("useful_share").unwrap_or(0),
+        owned_bytes: members.take("owned_bytes").unwrap_or(0),
         ..Status::default()
     };
     members.is_done().then_some(status)
@@ -215,6 +216,7 @@ mod tests {
                     recovery,
                     branches,
                     useful_share: other,
+                    owned_bytes: size as u32,
                     ..status
                 },
                 usual_status,

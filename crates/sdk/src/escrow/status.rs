@@ -46,6 +46,9 @@ pub struct Status {
     /// At a home that is about to split: how much an asset must have for each branch to be worth handing out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub useful_share: i64,
+    /// At a branch: the most that the amounts which it owns take in the result of a read.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub owned_bytes: u32,
     /// At a home that is about to split: when it began to probe the kernels.
     #[serde(default, skip_serializing_if = "is_default")]
     pub probed_ms: u64,

@@ -7,6 +7,8 @@
 //! All parts are read again during a recovery, and if they cannot be of one moment: the home has pages that the branch
 //! had not sent, or a sum is negative.
 
+use std::collections::VecDeque;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +69,7 @@ impl Part {
     }
 
     /// Adds the branches to the home's own part. Gives nothing if they must be read again.
-    pub fn combine<Name: AsRef<str>>(
+    pub fn combine<Name: AsRef<str> + Into<String>>(
         mut self,
         home: &Status,
         mut branch: impl FnMut(u32) -> Part<Name>,
@@ -75,6 +77,7 @@ impl Part {
         if home.stage == Stage::Recovering {
             return None;
         }
+        let mut lists = VecDeque::new();
         for number in 0..home.branches {
             let part = branch(number);
             let taken = if number + 1 == home.branches { home.pages } else { 0 };
@@ -82,41 +85,55 @@ impl Part {
             // Otherwise it has closed, or has yet to open. Whatever an earlier branch there owned has reached the home.
             if part.generation == home.generation {
                 (pages, self.holds) = (part.pages, self.holds + part.holds);
-                self.add(&part.owned);
+                lists.push_back(part.owned);
             }
-            for page in part.sent.iter().filter(|page| page.generation == home.generation) {
+            for page in part.sent.into_iter().filter(|page| page.generation == home.generation) {
                 pages = pages.max(page.number + 1);
                 if page.number >= taken {
                     self.holds += page.holds;
-                    self.add(&page.owned);
+                    lists.push_back(page.owned);
                 }
             }
             if pages < taken {
                 return None;
             }
         }
+        self.owned = add(self.owned, sum(lists));
         self.owned.iter().all(|(_, amount)| *amount >= 0).then_some(self)
     }
+}
 
-    /// Walks both lists once, since a large actor has thousands of assets at each of its branches.
-    fn add(&mut self, other: &[(impl AsRef<str>, i64)]) {
-        let (known, mut place) = (self.owned.len(), 0);
-        for (asset, amount) in other {
-            let asset = asset.as_ref();
-            loop {
-                // Equality comes first, since it is the usual case and the cheaper test.
-                match self.owned[..known].get_mut(place) {
-                    Some((name, sum)) if equal(name.as_bytes(), asset.as_bytes()) => {
-                        (*sum, place) = (sum.wrapping_add(*amount), place + 1);
-                        break;
-                    }
-                    Some((name, _)) if name.as_str() < asset => place += 1,
-                    _ => break self.owned.push((asset.to_owned(), *amount)),
-                }
-            }
-        }
-        if self.owned.len() > known {
-            self.owned.sort_by(|left, right| left.0.cmp(&right.0));
-        }
+/// Adds up lists in pairs, so that no amount is passed over once for every branch.
+fn sum<Name: AsRef<str>>(mut lists: VecDeque<Vec<(Name, i64)>>) -> Vec<(Name, i64)> {
+    loop {
+        let first = lists.pop_front().unwrap_or_default();
+        let Some(second) = lists.pop_front() else { return first };
+        lists.push_back(add(first, second));
     }
+}
+
+/// Adds two lists that are in the order of their names.
+fn add<Name: AsRef<str>>(
+    left: Vec<(Name, i64)>,
+    right: Vec<(impl AsRef<str> + Into<Name>, i64)>,
+) -> Vec<(Name, i64)> {
+    if right.is_empty() {
+        return left;
+    }
+    let (mut sums, mut left) = (Vec::with_capacity(left.len().max(right.len())), left.into_iter());
+    for (asset, amount) in right {
+        // Equality comes first, since it is the usual case and the cheaper test.
+        let sum = loop {
+            match left.as_slice().first().map(|(name, _)| name.as_ref()) {
+                Some(name) if equal(name.as_bytes(), asset.as_ref().as_bytes()) => {
+                    break left.next().map(|(name, sum)| (name, sum.wrapping_add(amount)));
+                }
+                Some(name) if name < asset.as_ref() => sums.extend(left.next()),
+                _ => break Some((asset.into(), amount)),
+            }
+        };
+        sums.extend(sum);
+    }
+    sums.extend(left);
+    sums
 }

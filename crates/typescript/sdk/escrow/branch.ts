@@ -16,6 +16,10 @@ export interface AskHome {
 const ASK_HOME: AskHome = { lacking: null };
 /** The limit in the largest cluster. */
 const LEAST_NET_MAX = branchNetMax(1 << 16);
+/** What the results of all branches may have in one read. This is far less than in Rust, for want of fuel to add them up. */
+const READ_BYTES_MAX = 512 << 10;
+/** The most that an amount takes in a result, apart from its name. */
+const AMOUNT_BYTES = 13;
 
 /** Applies or holds all of the changes, and gives the number of the last recovery, or writes nothing. */
 export function attempt(action: Action, changes: Changes): AskHome | number {
@@ -29,6 +33,7 @@ export function attempt(action: Action, changes: Changes): AskHome | number {
   }
   status.changes++;
   if (action === "hold") status.holds++;
+  else if (!countOwned(status, changes, accounts)) return ASK_HOME;
   return save(status, changes, accounts) ?? status.recovery;
 }
 
@@ -46,6 +51,7 @@ export function end(changes: Changes, commits: boolean, recovery: number): AskHo
     accounts.push(account);
   }
   status.holds--;
+  if (commits && !countOwned(status, changes, accounts)) return ASK_HOME;
   return save(status, changes, accounts);
 }
 
@@ -96,6 +102,16 @@ function takeShares(shares: [string, bigint][]): void {
     receive(account, { spend, room: 0n });
     store.setAccount(asset, account);
   }
+}
+
+/** Counts the assets that these changes have given it or left it without, and says whether a read can carry them. */
+function countOwned(status: Status, changes: Changes, accounts: Account[]): boolean {
+  const before = status.owned_bytes;
+  for (let place = 0; place < changes.length; place++) {
+    const { owned } = accounts[place], sign = owned === changes[place][1] ? 1 : owned === 0n ? -1 : 0;
+    if (sign !== 0) status.owned_bytes = Math.max(status.owned_bytes + sign * (store.byteLength(changes[place][0]) + AMOUNT_BYTES), 0);
+  }
+  return status.owned_bytes <= before || status.owned_bytes <= READ_BYTES_MAX / store.kernels();
 }
 
 function save(status: Status, changes: Changes, accounts: Account[]): AskHome | undefined {

@@ -24,6 +24,8 @@ export interface Status {
   recovery: number;
   /** At a home that is about to split: how much an asset must have for each branch to be worth handing out. */
   useful_share: bigint;
+  /** At a branch: the most that the amounts which it owns take in the result of a read. */
+  owned_bytes: number;
   /** At a home that is about to split: when it began to probe the kernels. */
   probed_ms: number;
   /** At the home: how many former branches have yet to say that they have heard of a `destroy`. */
@@ -31,7 +33,7 @@ export interface Status {
 }
 
 export function newStatus(): Status {
-  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, probed_ms: 0, uncleared: 0 };
+  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, owned_bytes: 0, probed_ms: 0, uncleared: 0 };
 }
 
 /** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^60. */
