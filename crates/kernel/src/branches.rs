@@ -14,6 +14,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use crank_abi::{Address, Caller, Envelope, Location, MethodKind, VatId, branch_id, home_id};
+use minicbor::Decoder;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Place};
@@ -238,6 +239,40 @@ impl State {
             }
         }
         self.view(principal, envelope, Some(&given), fuel)
+    }
+}
+
+/// What the kernel needs of the status that the escrow library keeps at a home.
+pub(crate) struct Status {
+    /// The branches are on the kernels below this number.
+    pub branches: u32,
+    pub has_split: bool,
+    /// How many former branches have yet to say that they have heard of a `destroy`.
+    pub uncleared: u32,
+}
+
+impl Status {
+    /// One that cannot be read may have a branch anywhere.
+    pub fn read(row: &[u8], kernels: u32) -> Self {
+        let members = || {
+            let (mut row, mut branches, mut generation, mut uncleared) =
+                (Decoder::new(row), 0, 0, 0);
+            for _ in 0..row.map().ok()?? {
+                match row.str().ok()? {
+                    "branches" => branches = row.u32().ok()?,
+                    "generation" => generation = row.u64().ok()?,
+                    "uncleared" => uncleared = row.u32().ok()?,
+                    _ => row.skip().ok()?,
+                }
+            }
+            Some((branches, generation, uncleared))
+        };
+        let (branches, generation, uncleared) = members().unwrap_or((kernels, 0, 0));
+        Self {
+            branches: branches.min(kernels),
+            has_split: branches > 0 || generation > 0,
+            uncleared,
+        }
     }
 }
 

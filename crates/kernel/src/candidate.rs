@@ -20,7 +20,7 @@ use crate::apps::Program;
 use crate::crank::Crank;
 use crate::encoding::decode;
 use crate::id::TaskId;
-use crate::message::{Manner, Start};
+use crate::message::Start;
 use crate::shape::Lens;
 use crate::task::{Phase, Task, open_start};
 use crate::writer::Writer;
@@ -207,7 +207,7 @@ impl Crank<'_> {
     fn refusal(&self, candidate: &Program, start: &Start<'_>) -> Option<Failure> {
         let (Manifest { name: app, .. }, to) = (&candidate.manifest, start.envelope.to);
         let method = candidate.manifest.actor_type(to.actor_type)?.method(start.envelope.method)?;
-        let caller = (!matches!(start.manner, Manner::Timer(_))).then_some(start.caller)?;
+        let caller = (!start.manner.is_timer()).then_some(start.caller)?;
         self.state.apps.check_access(caller, app, to, method).err()
     }
 

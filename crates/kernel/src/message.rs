@@ -108,6 +108,15 @@ pub(crate) enum Manner {
     Call(Handle),
     OneWay,
     Timer(TimerId),
+    /// A timer has fallen due at a branch that has closed, and [is passed to its home](crate::branch_timers).
+    BranchTimer,
+}
+
+impl Manner {
+    /// An actor's timer may run any of its methods.
+    pub fn is_timer(self) -> bool {
+        matches!(self, Self::Timer(_) | Self::BranchTimer)
+    }
 }
 
 /// The right to answer once. Guests never see one, so they can neither forge nor copy it.

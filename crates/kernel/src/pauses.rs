@@ -6,10 +6,9 @@
 //! was down meanwhile. The pause has taken effect once those kernels have received all that was sent them by then.
 
 use crank_abi::{Address, VatId, branch_id, home_id};
-use minicbor::Decoder;
 
 use crate::actors::{ActorName, RowName};
-use crate::branches::{ESCROW_VIEW, STATUS};
+use crate::branches::{ESCROW_VIEW, STATUS, Status};
 use crate::parcel::Frame;
 use crate::shape::unmark;
 use crate::state::State;
@@ -111,31 +110,5 @@ impl State {
         let id = branch_id(&home.id, kernel.0);
         let rule = self.apps.vat_rule(&home.actor_type).expect("the home has a vat");
         Vat { id: rule.vat_of(&id), name: rule.vat_name(Address { id: &id, ..home.address() }) }
-    }
-}
-
-/// What the kernel needs of the status that the escrow library keeps at a home.
-struct Status {
-    /// The branches are on the kernels below this number.
-    branches: u32,
-    has_split: bool,
-}
-
-impl Status {
-    /// One that cannot be read may have a branch anywhere.
-    fn read(row: &[u8], kernels: u32) -> Self {
-        let members = || {
-            let (mut row, mut branches, mut generation) = (Decoder::new(row), 0, 0);
-            for _ in 0..row.map().ok()?? {
-                match row.str().ok()? {
-                    "branches" => branches = row.u32().ok()?,
-                    "generation" => generation = row.u64().ok()?,
-                    _ => row.skip().ok()?,
-                }
-            }
-            Some((branches, generation))
-        };
-        let (branches, generation) = members().unwrap_or((kernels, 0));
-        Self { branches: branches.min(kernels), has_split: branches > 0 || generation > 0 }
     }
 }

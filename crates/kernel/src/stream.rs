@@ -359,7 +359,7 @@ impl Streams {
                     Body::Reply(..)
                         | Body::Start(Start {
                             caller: Caller::Actor(_),
-                            manner: Manner::Call(_) | Manner::OneWay,
+                            manner: Manner::Call(_) | Manner::OneWay | Manner::BranchTimer,
                             ..
                         })
                 )

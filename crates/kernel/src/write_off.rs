@@ -181,7 +181,7 @@ impl Crank<'_> {
                 return Ok(true);
             }
             Manner::Call(handle) => Some(handle),
-            Manner::OneWay => None,
+            Manner::OneWay | Manner::BranchTimer => None,
             Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => None,
             Manner::Timer(_) => return Ok(false),
         };

@@ -1,8 +1,8 @@
 //! Destroying an actor that has an escrow, so that nothing of it reaches a later actor of the same name.
 //!
 //! It must be whole and have no open hold, which would later free what its successor never set aside. Its former branches
-//! may still have timers and rows of its handlers, so each is told to drop them. Until all have answered, a change that
-//! one passes to the home may come from such a timer, and fails.
+//! may still have timers and rows of its handlers, so each is told to drop them. Until all have answered, the kernel drops
+//! the timers that they pass to the home. A change that one passes on may come from a handler of the old actor, and fails.
 //!
 //! A recovery needs the counts of what was moved to agree, even if one end has lost the `destroy`. So every part keeps its own.
 
@@ -36,7 +36,7 @@ pub fn cleared(store: &mut impl Store, status: Status) {
     }
 }
 
-/// Whether a change may come from a timer of an actor that was destroyed. A branch that lacks a right is open, so it has heard.
+/// Whether a change may come from a handler of an actor that was destroyed. A branch that lacks a right is open, so it has heard.
 pub fn may_be_predecessors(home: &Status, lacking: Option<usize>) -> bool {
     home.uncleared > 0 && lacking.is_none()
 }

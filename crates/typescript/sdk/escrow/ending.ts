@@ -30,7 +30,7 @@ export function cleared(): void {
   if (status?.uncleared) store.setStatus({ ...status, uncleared: status.uncleared - 1 });
 }
 
-/** Whether a change may come from a timer of an actor that was destroyed. A branch that lacks a right is open, so it has heard. */
+/** Whether a change may come from a handler of an actor that was destroyed. A branch that lacks a right is open, so it has heard. */
 export function mayBePredecessors(lacking: number | null): boolean {
   return lacking === null && !!store.status()?.uncleared;
 }
