@@ -120,6 +120,15 @@ impl Congestion {
         told.filter(|(_, teller)| *teller == peer).map(|(vat, _)| vat).collect()
     }
 
+    /// One of our vats is busy, whatever a peer has sent it. Says whether that is news to the peer.
+    pub fn warn(&mut self, vat: VatId, peer: KernelId) -> bool {
+        let is_news = !self.warnings.contains(&(vat, peer));
+        if is_news {
+            self.warnings.insert((vat, peer), Warning { load: Load::Busy, grown: 0 });
+        }
+        is_news
+    }
+
     /// Whether a vat was busy when a peer last told us of it.
     pub fn is_busy(&self, vat: VatId, peer: KernelId) -> bool {
         self.busy.contains(&(vat, peer))

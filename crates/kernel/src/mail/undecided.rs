@@ -21,7 +21,7 @@ impl Mail {
         } else if count > 0 && count >= self.backlog_limit(vat) {
             self.congestion.heard(vat, self.id, Load::Busy);
             for peer in (0..self.slots.kernels).map(KernelId).filter(|peer| *peer != self.id) {
-                if self.congestion.passed_on(vat, peer) {
+                if self.congestion.warn(vat, peer) {
                     self.streams.send(peer, Frame::Load(vat, Load::Busy));
                 }
             }

@@ -35,8 +35,8 @@ pub struct Request<'a> {
     pub lacking: Option<(u32, usize)>,
     /// The recovery under which a branch has asked.
     pub recovery: Option<u64>,
-    /// How long it will be until they are tried again, should they have to wait.
-    pub pause_ms: u64,
+    /// How long their recalled assets must stay at the home for the next try to find them, should they have to wait.
+    pub stay_ms: u64,
 }
 
 /// What the home makes of a [`Request`].
@@ -207,18 +207,20 @@ impl<'a, S: Store> Home<'a, S> {
 
     #[inline(never)]
     fn refuse_or_recall(&mut self, request: Request<'_>, accounts: &mut [Account]) -> Decision {
-        let pairs = request.changes.iter().zip(accounts);
-        let is_lacking = |change: i64, account: &Account| !self.rights(account).allow(change);
-        let mut lacking: Vec<_> =
-            pairs.filter(|((_, change), it)| is_lacking(*change, it)).collect();
-        let Some(certain) = lacking.iter().position(|(_, account)| self.has_all_rights(account))
-        else {
-            for ((asset, change), account) in lacking {
-                self.keep_at_home(asset, account, *change, request.pause_ms);
+        let changes = request.changes;
+        let certain = changes.iter().zip(&*accounts).position(|((_, change), account)| {
+            !self.rights(account).allow(*change) && self.has_all_rights(account)
+        });
+        let Some(certain) = certain else {
+            for ((asset, change), account) in changes.iter().zip(accounts) {
+                // An asset that has come stays too, or it could be handed out again before the others are here.
+                if account.recall.is_some() || !self.rights(account).allow(*change) {
+                    self.keep_at_home(asset, account, *change, request.stay_ms);
+                }
             }
             return Decision::Wait;
         };
-        let ((asset, change), account) = lacking.swap_remove(certain);
+        let ((asset, change), account) = (&changes[certain], &mut accounts[certain]);
         if account.recall.is_some() {
             self.keep_at_home(asset, account, *change, 0);
         }
@@ -228,14 +230,14 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     /// Recalls an asset unless that is done, and keeps it here for the next try.
-    fn keep_at_home(&mut self, asset: &str, account: &mut Account, change: i64, pause_ms: u64) {
+    fn keep_at_home(&mut self, asset: &str, account: &mut Account, change: i64, stay_ms: u64) {
         let Status { generation, branches, .. } = self.status;
         let recall = account.recall.get_or_insert_with(|| {
             let message = Message::Recall { generation, asset: asset.into() };
             self.store.send_branches(0..branches, &message);
             Recall { generation, awaited: branches, ..Recall::default() }
         });
-        recall.until_ms = recall.until_ms.max(self.store.now_ms() + pause_ms + STAY_HOME_MS);
+        recall.until_ms = recall.until_ms.max(self.store.now_ms() + stay_ms + STAY_HOME_MS);
         recall.note(change);
         self.store.set_account(asset, account);
     }

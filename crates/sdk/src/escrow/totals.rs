@@ -7,14 +7,12 @@
 //! All parts are read again during a recovery, and if they cannot be of one moment: the home has pages that the branch
 //! had not sent, or a sum is negative.
 
-use std::collections::VecDeque;
-
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::status::{Stage, Status};
 use super::store::Store;
-use crate::bytes::equal;
+use super::sums::Sums;
 
 /// What one part owns. A branch's names are borrowed from its result, since copies would cost too much fuel.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -68,72 +66,47 @@ impl Part {
         Self { generation, pages, sent: store.pages().collect(), holds, owned }.narrow(only)
     }
 
-    /// Adds the branches to the home's own part. Gives nothing if they must be read again.
-    pub fn combine<Name: AsRef<str> + Into<String>>(
+    /// Has each branch added to the home's own part, in turn, so that only one is in memory. Gives nothing if they must be read again.
+    pub fn combine(
         mut self,
         home: &Status,
-        mut branch: impl FnMut(u32) -> Part<Name>,
+        mut add: impl FnMut(u32, &mut Combined<'_>) -> Option<()>,
     ) -> Option<Self> {
         if home.stage == Stage::Recovering {
             return None;
         }
-        let mut lists = VecDeque::new();
-        for number in 0..home.branches {
-            let part = branch(number);
-            let taken = if number + 1 == home.branches { home.pages } else { 0 };
-            let mut pages = 0;
-            // Otherwise it has closed, or has yet to open. Whatever an earlier branch there owned has reached the home.
-            if part.generation == home.generation {
-                (pages, self.holds) = (part.pages, self.holds + part.holds);
-                lists.push_back(part.owned);
-            }
-            for page in part.sent.into_iter().filter(|page| page.generation == home.generation) {
-                pages = pages.max(page.number + 1);
-                if page.number >= taken {
-                    self.holds += page.holds;
-                    lists.push_back(page.owned);
-                }
-            }
-            if pages < taken {
-                return None;
-            }
-        }
-        self.owned = add(self.owned, sum(lists));
+        let mut combined = Combined { home, holds: self.holds, sums: Sums::new(self.owned) };
+        (0..home.branches).try_for_each(|number| add(number, &mut combined))?;
+        (self.holds, self.owned) = (combined.holds, combined.sums.into_sorted());
         self.owned.iter().all(|(_, amount)| *amount >= 0).then_some(self)
     }
 }
 
-/// Adds up lists in pairs, so that no amount is passed over once for every branch.
-fn sum<Name: AsRef<str>>(mut lists: VecDeque<Vec<(Name, i64)>>) -> Vec<(Name, i64)> {
-    loop {
-        let first = lists.pop_front().unwrap_or_default();
-        let Some(second) = lists.pop_front() else { return first };
-        lists.push_back(add(first, second));
-    }
+/// The home's part, and the branches that have been added to it so far.
+pub struct Combined<'a> {
+    home: &'a Status,
+    holds: i64,
+    sums: Sums,
 }
 
-/// Adds two lists that are in the order of their names.
-fn add<Name: AsRef<str>>(
-    left: Vec<(Name, i64)>,
-    right: Vec<(impl AsRef<str> + Into<Name>, i64)>,
-) -> Vec<(Name, i64)> {
-    if right.is_empty() {
-        return left;
-    }
-    let (mut sums, mut left) = (Vec::with_capacity(left.len().max(right.len())), left.into_iter());
-    for (asset, amount) in right {
-        // Equality comes first, since it is the usual case and the cheaper test.
-        let sum = loop {
-            match left.as_slice().first().map(|(name, _)| name.as_ref()) {
-                Some(name) if equal(name.as_bytes(), asset.as_ref().as_bytes()) => {
-                    break left.next().map(|(name, sum)| (name, sum.wrapping_add(amount)));
-                }
-                Some(name) if name < asset.as_ref() => sums.extend(left.next()),
-                _ => break Some((asset.into(), amount)),
+impl Combined<'_> {
+    /// Adds a branch. Gives nothing if it cannot be of the same moment as the home.
+    pub fn add(&mut self, number: u32, part: &Part<impl AsRef<str>>) -> Option<()> {
+        let home = self.home;
+        let taken = if number + 1 == home.branches { home.pages } else { 0 };
+        let mut pages = 0;
+        // Otherwise it has closed, or has yet to open. Whatever an earlier branch there owned has reached the home.
+        if part.generation == home.generation {
+            (pages, self.holds) = (part.pages, self.holds + part.holds);
+            self.sums.add(&part.owned);
+        }
+        for page in part.sent.iter().filter(|page| page.generation == home.generation) {
+            pages = pages.max(page.number + 1);
+            if page.number >= taken {
+                self.holds += page.holds;
+                self.sums.add(&page.owned);
             }
-        };
-        sums.extend(sum);
+        }
+        (pages >= taken).then_some(())
     }
-    sums.extend(left);
-    sums
 }

@@ -14,7 +14,7 @@ use crate::memory::{HOME, Memory, Rows, place_of};
 use crate::message::{Action, Changes, Message, Refusal};
 use crate::rules::{Broken, require};
 use crate::status::Stage;
-use crate::totals::Part;
+use crate::totals::{Combined, Part};
 use crate::world::{
     Amounts, Mistake, Reached, Read, Size, Step, Task, World, amounts_of, changes_of,
 };
@@ -127,7 +127,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 let (mut store, changes) =
                     (self.memory(world.parts[HOME], world), &changes_of(amounts));
                 let request =
-                    Request { action, changes, lacking: None, recovery: None, pause_ms: 0 };
+                    Request { action, changes, lacking: None, recovery: None, stay_ms: 0 };
                 let decision = Home::load(&mut store, u64::MAX).attempt(request);
                 if decision == Decision::Wait && store.sent.is_empty() {
                     world.check_wait(amounts)?;
@@ -138,7 +138,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             // With nothing under way, a read is accepted at once and is exact.
             let parts: Vec<_> = world.parts.iter().map(|rows| self.read(*rows, world)).collect();
             let status = world.parts[HOME].status.unwrap_or_default();
-            let sum = parts[HOME].clone().combine(&status, |it| parts[it as usize].clone());
+            let sum =
+                parts[HOME].clone().combine(&status, |it, sum| sum.add(it, &parts[it as usize]));
             let sum = sum.map(|sum| (amounts_of(&sum.owned).map(i128::from), sum.holds));
             require(sum == Some((world.truth, world.holds().count() as i64)), Broken::WrongRead)?;
         }
@@ -228,7 +229,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         lacking: Option<usize>,
     ) -> Result<(), Broken> {
         let (changes, asker) = (&changes_of(amounts), lacking.map(|place| (part as u32, place)));
-        let request = Request { action, changes, lacking: asker, recovery: None, pause_ms: 0 };
+        let request = Request { action, changes, lacking: asker, recovery: None, stay_ms: 0 };
         let attempt = |store: &mut _| Home::load(store, self.size.split_above).attempt(request);
         let (decision, has_effects) = self.crank(world, HOME, attempt);
         match &decision {
@@ -313,7 +314,9 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         if parts.len() < status.branches as usize {
             return Ok(());
         }
-        let branch = |number| parts[number as usize].clone().expect("every branch was read");
+        let branch = |number, sum: &mut Combined<'_>| {
+            sum.add(number, parts[number as usize].as_ref().expect("every branch was read"))
+        };
         let Some(sum) = self.read(rows, world).combine(&status, branch) else {
             self.note(
                 if status.stage == Stage::Steady { Reached::WrongSum } else { Reached::ReadAgain },

@@ -23,6 +23,8 @@ mod recovery;
 mod status;
 #[path = "../../src/escrow/store.rs"]
 mod store;
+#[path = "../../src/escrow/sums.rs"]
+mod sums;
 #[path = "../../src/escrow/totals.rs"]
 mod totals;
 

@@ -17,7 +17,7 @@ const ASK_HOME: AskHome = { lacking: null };
 /** The limit in the largest cluster. */
 const LEAST_NET_MAX = branchNetMax(1 << 16);
 /** What the results of all branches may have in one read. This is far less than in Rust, for want of fuel to add them up. */
-const READ_BYTES_MAX = 512 << 10;
+const READ_BYTES_MAX = 256 << 10;
 /** The most that an amount takes in a result, apart from its name. */
 const AMOUNT_BYTES = 13;
 

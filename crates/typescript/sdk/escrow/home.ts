@@ -43,14 +43,14 @@ export interface Request {
 export class Home {
   private readonly status = store.status() ?? newStatus();
 
-  /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again after `pauseMs`. */
-  attempt({ action, changes, lacking, recovery }: Request, pauseMs: number): Verdict | "wait" {
+  /** Applies or holds all of the changes, or none. `"wait"` says that rights are on their way back: try again within `stayMs`. */
+  attempt({ action, changes, lacking, recovery }: Request, stayMs: number): Verdict | "wait" {
     if (recovery !== undefined && recovery !== this.status.recovery) return { Ok: this.status.recovery };
     if (this.status.stage === "recovering") return "wait";
     const accounts = changes.map((change) => this.account(change[0]));
     if (!accounts.every((account, place) => allow(this.rights(account), changes[place][1]))) {
       store.setBookkeeping(true);
-      const decision = this.refuseOrRecall(changes, accounts, pauseMs);
+      const decision = this.refuseOrRecall(changes, accounts, stayMs);
       store.setBookkeeping(false);
       return decision;
     }
@@ -156,13 +156,17 @@ export class Home {
     return this.status.branches === 0 || (account.recall?.awaited === 0 && this.status.stage !== "moving");
   }
 
-  private refuseOrRecall(changes: Changes, accounts: Account[], pauseMs: number): Verdict | "wait" {
-    const lacking = changes
-      .map(([asset, change], place) => ({ asset, change, account: accounts[place] }))
-      .filter(({ change, account }) => !allow(this.rights(account), change));
-    const certain = lacking.find(({ account }) => this.hasAllRights(account));
+  private refuseOrRecall(changes: Changes, accounts: Account[], stayMs: number): Verdict | "wait" {
+    const all = changes.map(([asset, change], place) => {
+      const account = accounts[place];
+      return { asset, change, account, isLacking: !allow(this.rights(account), change) };
+    });
+    const certain = all.find(({ account, isLacking }) => isLacking && this.hasAllRights(account));
     if (certain === undefined) {
-      for (const { asset, account, change } of lacking) this.keepAtHome(asset, account, change, pauseMs);
+      for (const { asset, account, change, isLacking } of all) {
+        // An asset that has come stays too, or it could be handed out again before the others are here.
+        if (account.recall !== undefined || isLacking) this.keepAtHome(asset, account, change, stayMs);
+      }
       return "wait";
     }
     const { asset, account, change } = certain;
@@ -172,11 +176,11 @@ export class Home {
   }
 
   /** Recalls an asset unless that is done, and keeps it here for the next try. */
-  private keepAtHome(asset: string, account: Account, change: bigint, pauseMs: number): void {
+  private keepAtHome(asset: string, account: Account, change: bigint, stayMs: number): void {
     const { generation, branches } = this.status;
     if (account.recall === undefined) store.sendBranches(0, branches, { recall: { generation, asset } });
     const recall = (account.recall ??= newRecall(generation, branches));
-    recall.until_ms = Math.max(recall.until_ms, scene.nowMs + pauseMs + STAY_HOME_MS);
+    recall.until_ms = Math.max(recall.until_ms, scene.nowMs + stayMs + STAY_HOME_MS);
     recall.large_change = recentMax(recall.large_change, sizeOf(change));
     store.setAccount(asset, account);
   }

@@ -23,6 +23,8 @@ import { combine, readPart, VIEW } from "./totals.ts";
 
 /** The shortest and the longest pause between two looks at whether a wait is over. */
 const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [8, 1000];
+/** On a busy kernel a look can be late. A change allows for as much as it has waited so far, up to this. */
+const LATENESS_MS_MAX = 30_000;
 
 /** Gives a type that was just registered its escrow. */
 export function addEscrow(actorType: string): void {
@@ -135,7 +137,8 @@ async function askHome(action: Action, changes: Changes, lacking: number | null)
 }
 
 function decideAtHome(request: Request): Verdict | Promise<Verdict> {
-  const beganMs = scene.nowMs, attempt = () => new Home().attempt(request, pauseMs(beganMs));
+  const beganMs = scene.nowMs;
+  const attempt = () => new Home().attempt(request, pauseMs(beganMs) + Math.min(scene.nowMs - beganMs, LATENESS_MS_MAX));
   const retry = async () => {
     for (;;) {
       tell(begin(Ask.Interlude));

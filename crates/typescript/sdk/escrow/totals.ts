@@ -41,7 +41,6 @@ export function combine(only: string | null): Sum {
 
 /** Gives nothing if they must be read again. */
 function addBranches(home: Status, only: string | null): Sum | undefined {
-  const parts = Array.from({ length: home.branches }, (_, number) => branchResult(number));
   if (home.stage === "recovering") return undefined;
   const own = readPart(only), sum = { holds: own.holds, owned: new Map(own.owned) };
   const add = ({ holds, owned }: Part | Page) => {
@@ -51,7 +50,8 @@ function addBranches(home: Status, only: string | null): Sum | undefined {
       if (only === null || only === asset) sum.owned.set(asset, wrap((sum.owned.get(asset) ?? 0n) + amount));
     }
   };
-  for (const [number, part] of parts.entries()) {
+  for (let number = 0; number < home.branches; number++) {
+    const part = branchResult(number);
     const taken = number + 1 === home.branches ? home.pages : 0;
     // Otherwise it has closed, or has yet to open. Whatever an earlier branch there owned has reached the home.
     const isOpen = part.generation === home.generation;
