@@ -9,6 +9,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [archive-waits-for-control-plane](archive-waits-for-control-plane.md): Nothing was archived until the control plane had named the store.
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file made a node exit at every start.
 - [balance-never-had](balance-never-had.md): A read of a busy firm showed cash that it never had.
+- [balance-out-of-fuel](balance-out-of-fuel.md): A firm that could be read whole could not be read once it had split.
+- [branch-timer-fires-after-destroy](branch-timer-fires-after-destroy.md): A timer at a former branch fired after its actor was destroyed.
 - [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
 - [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
@@ -76,6 +78,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
+- [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
@@ -111,6 +114,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
+- [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
 - [stalled-retry-applies-twice](stalled-retry-applies-twice.md): A retry ran again what had stalled midway.

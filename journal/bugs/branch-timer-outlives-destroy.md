@@ -15,8 +15,7 @@ A handler set a timer at a branch. The concert merged, was destroyed, and was op
 To destroy an actor that has ever split tells the branch on every kernel to drop all that it has (`escrow/ending.rs` and `ending.ts`). A timer may fire before that message
 comes, for instance on a kernel that is cut off. So until all have answered, a change that a branch passes to the home fails, and that timer becomes a dead letter.
 
-One gap is left. What such a timer does apart from the escrow still happens, if it fires before its kernel has heard of the `destroy`.
-That is the known issue `branch-timer-fires-after-destroy`, whose test is in `kernel/shops`. A `destroy` would have to wait for every kernel to end it.
+What such a timer did apart from the escrow still happened. [A later fix](branch-timer-fires-after-destroy.md) ended that, and the dead letter with it.
 
 ## Test
 

@@ -11,14 +11,21 @@ use crate::typescript::typescript;
 
 pub const SHOP: &str = "shop/a";
 
-/// For each language, a cluster with an open shop, and a till on another kernel than the shop's.
-pub fn shops(stock: &[(String, i64)]) -> [(Cluster, usize, String); 2] {
-    let mut twin = Cluster::new(2, &[], Calm, 0);
+/// For each language, a cluster with an open shop.
+pub fn shops_on(kernels: u32, stock: &[(String, i64)]) -> [Cluster; 2] {
+    let mut twin = Cluster::new(kernels, &[], Calm, 0);
     twin.deploy(&typescript()).unwrap();
-    [Cluster::new(2, &["shops"], Calm, 0), twin].map(|mut cluster| {
+    [Cluster::new(kernels, &["shops"], Calm, 0), twin].map(|mut cluster| {
         let mut pages = stock.chunks(400);
-        cluster.call(SHOP, "open", &pages.next()).bytes();
+        cluster.call(SHOP, "open", &pages.next().unwrap_or_default()).bytes();
         pages.for_each(|page| _ = cluster.call(SHOP, "deposit", &page).bytes());
+        cluster
+    })
+}
+
+/// The same with two kernels, and a till on another kernel than the shop's.
+pub fn shops(stock: &[(String, i64)]) -> [(Cluster, usize, String); 2] {
+    shops_on(2, stock).map(|cluster| {
         let away = 1 - cluster.home(&ActorId::new("shop", "a"));
         let till = format!("till/{}", cluster.id_on(away, "till", "t"));
         (cluster, away, till)
@@ -122,21 +129,44 @@ fn a_timer_at_a_branch_outlives_a_merge_but_not_its_actor_even_if_its_kernel_is_
     }
 }
 
-/// This is the known issue `branch-timer-fires-after-destroy`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the timer has fired")]
 fn a_timer_at_a_branch_that_is_cut_off_does_not_fire_after_its_actor_was_destroyed() {
-    let [(mut cluster, away, till), _] = shops(&[("seats".into(), 100)]);
-    run(&mut cluster, "split");
-    cluster.call(&till, "later", &order("seats", 2, 30_000)).bytes();
-    run(&mut cluster, "merge");
-    cluster.network.cut_off = Some(KernelId(away as u32));
-    cluster.call(SHOP, "close", &()).bytes();
-    cluster.time.0 += 60_000;
-    (0..30).for_each(|_| cluster.step());
-    cluster.network.cut_off = None;
-    cluster.drain();
-    assert!(cluster.all_incidents().is_empty(), "the timer has fired");
+    for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        cluster.call(&till, "later", &order("seats", 2, 30_000)).bytes();
+        run(&mut cluster, "merge");
+        cluster.network.cut_off = Some(KernelId(away as u32));
+        cluster.call(SHOP, "close", &()).bytes();
+        cluster.time.0 += 60_000;
+        (0..30).for_each(|_| cluster.step());
+        cluster.network.cut_off = None;
+        cluster.drain();
+        assert!(cluster.all_incidents().is_empty(), "the timer has fired");
+    }
+}
+
+#[test]
+fn a_successors_timer_at_a_former_branch_fires_though_another_kernel_has_not_heard_of_the_destroy()
+{
+    for mut cluster in shops_on(4, &[("seats".into(), 100)]) {
+        let till = format!("till/{}", cluster.id_on(3, "till", "t"));
+        ["split", "merge"].into_iter().for_each(|method| run(&mut cluster, method));
+        let silent = usize::from(cluster.home(&ActorId::new("shop", "a")) == 0);
+        cluster.network.cut_off = Some(KernelId(silent as u32));
+        cluster.call(SHOP, "close", &()).bytes();
+        cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
+        cluster.call(SHOP, "split", &()).bytes();
+        (0..60).for_each(|_| cluster.step());
+        cluster.call(&till, "later", &order("seats", 2, 30_000)).bytes();
+        let merge = cluster.start(SHOP, "merge", &());
+        for _ in 0..2 {
+            (0..60).for_each(|_| cluster.step());
+            cluster.time.0 += 60_000;
+        }
+        cluster.network.cut_off = None;
+        cluster.wait(merge).bytes();
+        assert_eq!(seats(&cluster), 12);
+    }
 }
 
 #[test]

@@ -140,6 +140,12 @@ impl Shop {
         Stock { amounts: totals.amounts, holds: totals.holds, is_split: ctx.escrow().is_split() }
     }
 
+    /// How many different assets it owns.
+    #[view]
+    fn kinds(&self, ctx: Context<Self>) -> u32 {
+        ctx.escrow().totals().amounts.len() as u32
+    }
+
     #[view]
     fn total(&self, ctx: Context<Self>, asset: String) -> u64 {
         ctx.escrow().total(&asset)

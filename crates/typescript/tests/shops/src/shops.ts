@@ -90,6 +90,11 @@ export class Shop {
     return { ...ctx.escrow.totals(), is_split: ctx.escrow.isSplit };
   }
 
+  /** How many different assets it owns. */
+  @view kinds(): u32 {
+    return Object.keys(ctx.escrow.totals().amounts).length;
+  }
+
   @view total(asset: string): u64 {
     return ctx.escrow.total(asset);
   }
