@@ -219,6 +219,35 @@ impl World<'_> {
         self.parts.insert(branch, part);
     }
 
+    /// A branch forgets all, and every part hears of it.
+    fn lose_branch(&mut self, shop: &str, kernel: u32) {
+        self.actors.remove(&branch_id(shop, kernel));
+        for part in (0..KERNELS).map(|it| branch_id(shop, it)).chain([shop.into()]) {
+            self.call(&part, &part, "escrow", &json!("lost"));
+        }
+    }
+
+    /// Has a new shop spend a credit that is then lost. That is too rare to be left to chance.
+    fn spend_a_lost_credit(&mut self, random: &mut StdRng) {
+        let order = |change: i64| json!({"shop": "c", "changes": [["new", change]], "pause_ms": 0, "commits": true, "other": ""});
+        let mut settle = |world: &mut Self| {
+            for _ in 0..200 {
+                world.now_ms += 1;
+                world.step(random);
+            }
+        };
+        self.lanes.clear();
+        self.alarms.clear();
+        self.call("", "c", "open", &json!([]));
+        self.call("", "c", "split", &Value::Null);
+        settle(self);
+        self.call("", &branch_id("c", 0), "change", &order(5));
+        self.call("", "c", "change", &order(-5));
+        settle(self);
+        self.lose_branch("c", 0);
+        settle(self);
+    }
+
     /// What a client might do, with amounts near both ends of the range.
     fn act(&mut self, random: &mut StdRng) {
         let [shop, other] = [(); 2].map(|()| *SHOPS.choose(random).unwrap());
@@ -247,11 +276,7 @@ impl World<'_> {
             2 => self.call("", shop, "deposit", &json!([["full", 20], ["few", 40]])),
             3 => self.call(other, &nearest, "escrow_part", &json!("few")),
             4 if self.loses_batches => {
-                // A branch forgets all, and every part hears of it.
-                self.actors.remove(&branch_id(shop, kernel));
-                for part in (0..KERNELS).map(|it| branch_id(shop, it)).chain([shop.into()]) {
-                    self.call(&part, &part, "escrow", &json!("lost"));
-                }
+                self.lose_branch(shop, kernel);
                 None
             }
             4..30 => self.call("", shop, "stock", &Value::Null),
@@ -310,6 +335,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
             world.act(&mut random);
             (0..random.random_range(0..8)).for_each(|_| world.step(&mut random));
         }
+        world.spend_a_lost_credit(&mut random);
         seen = world.seen;
     }
     let messages = "change end_hold open grant recall return check_load count counted close absorb \
