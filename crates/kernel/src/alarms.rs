@@ -1,19 +1,25 @@
 //! The messages of timers, sleeps and timeouts, until they fall due.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 
-use crate::Fault;
+use crank_abi::VatId;
+
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::message::{Body, Message};
 use crate::rules::ALARM_ENTRY_BYTES;
 use crate::table::Table;
 use crate::task::Due;
 use crate::usage::{Origin, Usage};
+use crate::{Fault, Time};
 
 pub(crate) struct Alarms {
     table: Table<Due, Message>,
     /// Of the timers. A sleep or a timeout counts as a part of its task.
     usage: Usage,
+    /// Derived: each vat's alarms, and the first of each vat.
+    by_vat: BTreeSet<(VatId, Due)>,
+    firsts: BTreeSet<(Due, VatId)>,
 }
 
 impl Alarms {
@@ -22,13 +28,24 @@ impl Alarms {
         for (origin, bytes) in table.range(..).filter_map(|(_, message)| timer_usage(message)) {
             usage.add(origin, bytes);
         }
-        Ok(Self { table, usage })
+        let by_vat: BTreeSet<_> = table.range(..).map(|(due, it)| (it.lane.to, *due)).collect();
+        let mut last = None;
+        let firsts = by_vat.iter().filter(|(vat, _)| last.replace(*vat) != Some(*vat));
+        let firsts = firsts.map(|&(vat, due)| (due, vat)).collect();
+        Ok(Self { table, usage, by_vat, firsts })
     }
 
     pub fn insert(&mut self, due: Due, message: Message) {
         if let Some((origin, bytes)) = timer_usage(&message) {
             self.usage.add(origin, bytes);
         }
+        let vat = message.lane.to;
+        let first = self.of_vat(vat).next();
+        if first.is_none_or(|first| due < first) {
+            first.inspect(|&first| _ = self.firsts.remove(&(first, vat)));
+            self.firsts.insert((due, vat));
+        }
+        self.by_vat.insert((vat, due));
         assert!(self.table.insert(due, message).is_none(), "each alarm has its own number");
     }
 
@@ -37,7 +54,34 @@ impl Alarms {
         if let Some((origin, bytes)) = timer_usage(&message) {
             self.usage.remove(origin, bytes);
         }
+        let vat = message.lane.to;
+        self.by_vat.remove(&(vat, *due));
+        if self.firsts.remove(&(*due, vat)) {
+            let next = self.of_vat(vat).next();
+            self.firsts.extend(next.map(|next| (next, vat)));
+        }
         Some(message)
+    }
+
+    /// Takes out up to `most` alarms that are due, in the order in which they fell due. If there are more, each
+    /// vat gets an even share, so that no vat's alarms wait behind all those of another.
+    pub fn take_due(&mut self, now: Time, most: usize) -> Vec<Message> {
+        let is_due = |due: &Due| due.0 <= now;
+        let all = self.table.range(..).map(|(due, _)| *due);
+        let mut chosen: Vec<_> = all.take_while(is_due).take(most + 1).collect();
+        if chosen.len() > most {
+            let vats = self.firsts.iter().take_while(|(due, _)| is_due(due)).take(most);
+            let share = most / vats.clone().count();
+            let shares = vats.flat_map(|&(_, vat)| self.of_vat(vat).take_while(is_due).take(share));
+            chosen = shares.collect();
+            chosen.sort_unstable();
+        }
+        chosen.iter().map(|due| self.remove(due).expect("just found")).collect()
+    }
+
+    fn of_vat(&self, vat: VatId) -> impl Iterator<Item = Due> {
+        let from = self.by_vat.range((vat, (Time(0), 0))..);
+        from.take_while(move |(of, _)| *of == vat).map(|(_, due)| *due)
     }
 
     /// Inserts or, with no message, removes.
@@ -77,8 +121,9 @@ impl Part for Alarms {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, usage } = self;
+        let Self { table, usage, by_vat, firsts } = self;
         table.list(listing);
         listing.unsaved("Alarms::usage", || usage.describe());
+        listing.unsaved("the alarms of each vat", || (by_vat, firsts));
     }
 }

@@ -56,6 +56,7 @@ pub(crate) enum Section {
     PendingReleases = 27,
     Heirs = 28,
     LargeValues = 30,
+    Rests = 35,
     Registry = 40,
     Feed = 50,
     FeedExtent = 51,

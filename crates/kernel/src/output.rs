@@ -45,7 +45,7 @@ pub struct Outputs {
 pub struct Pressure {
     /// The kernel's time.
     pub time: Time,
-    /// Whether a batch with no inputs would find work.
+    /// Whether a batch with no inputs would find work, or a vat rests until some batches have passed.
     pub runnable: bool,
     /// When a timer, sleep or timeout next falls due.
     pub next_due: Option<Time>,

@@ -4,26 +4,28 @@
 //! exists only while it holds messages. The run queue is one of these, and so is the outbox in
 //! which messages for another kernel wait for room in the stream.
 
-use std::collections::BTreeMap;
+mod rests;
+mod saved;
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
+use self::rests::Rests;
+use crate::KernelId;
 use crate::changes::{Changes, Register, Tracked};
-use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::checkpoint::Section;
 use crate::fifo::Fifo;
 use crate::lookup::Lookup;
 use crate::message::{Lane, Message, Sender};
 use crate::rotation::{Rotation, Turn};
 use crate::table::Table;
-use crate::{Fault, KernelId};
 
 /// A run queue that is no longer than this leaves its messages young until a checkpoint, which then takes under a
 /// millisecond for them. It is more than one flooded vat ever has waiting from another kernel.
 const YOUNG_MAX: usize = 20_000;
 
-/// Invariants: no vat or lane here is empty; `rotation` holds the vats that are not suspended.
+/// Invariants: no vat or lane here is empty; `rotation` holds the vats that are neither suspended nor resting.
 pub(crate) struct Queue {
     /// The kernel that these messages are for.
     kernel: KernelId,
@@ -39,6 +41,7 @@ pub(crate) struct Queue {
     young: Vec<usize>,
     /// Vats that take messages but get no turns.
     suspended: Table<(KernelId, VatId), ()>,
+    rests: Rests,
     vat_turns: Changes<(KernelId, VatId), VatTurn>,
     lane_turns: Changes<(KernelId, Lane), Turn>,
     messages: Changes<(KernelId, u64), Message>,
@@ -54,6 +57,8 @@ struct Clock {
     round: u64,
     /// The last ticket. Messages are numbered from the same count.
     ticket: u64,
+    /// The time by which rests end. It stands still while nobody rests.
+    batches: u64,
 }
 
 impl Clock {
@@ -101,6 +106,7 @@ impl Queue {
             lane_places: Lookup::new(),
             young: Vec::new(),
             suspended: Table::of(Section::SuspendedVats, []),
+            rests: Rests::of(kernel, []),
             vat_turns: Changes::new(Section::VatTurns),
             lane_turns: Changes::new(Section::LaneTurns),
             messages: Changes::new(Section::Messages),
@@ -152,7 +158,7 @@ impl Queue {
         let place =
             self.vats.insert(VatQueue::new(Tracked::young(VatTurn { turn, lane_round: 0 })));
         self.vat_places.add(vat, place);
-        if !self.is_suspended(vat) {
+        if self.gets_turns(vat) {
             self.rotation.join(place, turn);
         }
         place
@@ -260,15 +266,54 @@ impl Queue {
 
     /// Lets a suspended vat line up again, as a newcomer.
     pub fn resume(&mut self, vat: VatId) {
-        let key = (self.kernel, vat);
-        if self.suspended.remove(&key).is_some()
-            && let Some(&place) = self.vat_places.get(&vat)
-        {
-            let turn = Turn::after(self.clock.round, self.clock.next_ticket());
-            self.rotation.join(place, turn);
-            let tracked = &mut self.vats[place].turn;
-            self.vat_turns.replace(&key, tracked, VatTurn { turn, ..**tracked });
+        if self.suspended.remove(&(self.kernel, vat)).is_some() {
+            self.line_up(vat, |_, newcomer| newcomer);
         }
+    }
+
+    /// Gives a vat no turns for so many batches, and as many again for each other vat that rests. So all
+    /// that rest have one share of the batches between them. Not to be called between `front` and `pop`.
+    pub fn rest(&mut self, vat: VatId, batches: u64) {
+        self.rests.begin(vat, self.clock.batches + batches * (self.rests.len() + 1));
+        if let Some(&place) = self.vat_places.get(&vat) {
+            self.rotation.leave(place);
+        }
+    }
+
+    /// Lets so many batches pass for the vats that rest. One whose rest is over still owes the rounds that it overspent.
+    pub fn pass_batches(&mut self, batches: u64) {
+        if self.has_rests() {
+            self.clock.batches += batches;
+            self.end_rests(self.clock.batches);
+        }
+    }
+
+    /// Ends the rests that would last until then at most.
+    pub fn end_rests(&mut self, until: u64) {
+        while let Some(vat) = self.rests.end_one(until) {
+            self.line_up(vat, Turn::max);
+        }
+    }
+
+    pub fn has_rests(&self) -> bool {
+        self.rests.len() > 0
+    }
+
+    /// Puts a vat back in the rotation, if it belongs there. `choose` gets its old turn and a newcomer's.
+    fn line_up(&mut self, vat: VatId, choose: fn(Turn, Turn) -> Turn) {
+        if let Some(&place) = self.vat_places.get(&vat)
+            && self.gets_turns(vat)
+        {
+            let tracked = &mut self.vats[place].turn;
+            let turn =
+                choose(tracked.turn, Turn::after(self.clock.round, self.clock.next_ticket()));
+            self.rotation.join(place, turn);
+            self.vat_turns.replace(&(self.kernel, vat), tracked, VatTurn { turn, ..**tracked });
+        }
+    }
+
+    fn gets_turns(&self, vat: VatId) -> bool {
+        !self.is_suspended(vat) && !self.rests.contains(vat)
     }
 
     pub fn is_suspended(&self, vat: VatId) -> bool {
@@ -325,124 +370,6 @@ impl Queue {
 
     pub fn messages(&self) -> impl Iterator<Item = &Message> {
         self.lanes.iter().flat_map(|(_, lane)| lane.messages.iter()).map(|(_, message)| &**message)
-    }
-
-    /// Every queue of a checkpoint, by the kernel that it is for.
-    pub fn restore_all(
-        saved: &mut Saved,
-        vat_backlog_max: u64,
-    ) -> Result<BTreeMap<KernelId, Self>, Fault> {
-        let damaged = || Fault::Damaged("the records of a queue do not fit together".into());
-        let mut suspended = BTreeMap::<KernelId, Vec<_>>::new();
-        for (key, ()) in saved.take::<(KernelId, VatId), ()>(Section::SuspendedVats)? {
-            suspended.entry(key.0).or_default().push((key, ()));
-        }
-        let mut clocks = saved.take::<KernelId, Clock>(Section::Queues)?;
-        let kernels: Vec<_> = clocks.keys().chain(suspended.keys()).copied().collect();
-        let mut queues = BTreeMap::new();
-        for kernel in kernels {
-            queues.entry(kernel).or_insert_with(|| Self {
-                clock: Register::new(Section::Queues, kernel, clocks.remove(&kernel)),
-                suspended: Table::of(
-                    Section::SuspendedVats,
-                    suspended.remove(&kernel).unwrap_or_default(),
-                ),
-                ..Self::new(kernel, vat_backlog_max)
-            });
-        }
-
-        for ((kernel, vat), turn) in saved.take::<(KernelId, VatId), VatTurn>(Section::VatTurns)? {
-            let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            if !queue.is_suspended(vat) {
-                queue.rotation.join(queue.vats.vacant_key(), turn.turn);
-            }
-            queue.vat_places.add(vat, queue.vats.insert(VatQueue::new(Tracked::saved(turn))));
-        }
-        for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
-            let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
-            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: Fifo::new() };
-            let place = queue.lanes.insert(waiting);
-            queue.vats[vat].rotation.join(place, turn);
-            queue.lane_places.add(lane, place);
-        }
-        for ((kernel, number), message) in
-            saved.take::<(KernelId, u64), Message>(Section::Messages)?
-        {
-            let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            let lane = *queue.lane_places.get(&message.lane).ok_or_else(damaged)?;
-            let vat = *queue.vat_places.get(&message.lane.to).ok_or_else(damaged)?;
-            queue.vats[vat].backlog += message.weight();
-            queue.len += 1;
-            queue.lanes[lane].messages.push_back((number, Tracked::saved(message)));
-        }
-        for queue in queues.values_mut() {
-            let backlogs = || queue.vats.iter().map(|(_, vat)| vat.backlog);
-            let empty_lane = queue.lanes.iter().any(|(_, lane)| lane.messages.is_empty());
-            if empty_lane || backlogs().any(|backlog| backlog == 0) {
-                return Err(damaged());
-            }
-            queue.spread_backlog = backlogs().map(|backlog| backlog.min(vat_backlog_max)).sum();
-        }
-        Ok(queues)
-    }
-}
-
-impl Part for Queue {
-    fn checkpoint(&mut self, delta: &mut Delta) {
-        self.adopt_young();
-        self.clock.checkpoint(delta);
-        self.suspended.checkpoint(delta);
-        self.vat_turns.checkpoint(delta);
-        self.lane_turns.checkpoint(delta);
-        self.messages.checkpoint(delta);
-    }
-
-    fn list(&self, listing: &mut Listing) {
-        // What is passed over only tells the next checkpoint what has changed.
-        let Self {
-            kernel,
-            clock,
-            rotation,
-            vats,
-            lanes,
-            vat_places,
-            lane_places,
-            suspended,
-            vat_backlog_max,
-            spread_backlog,
-            len,
-            young: _,
-            vat_turns: _,
-            lane_turns: _,
-            messages: _,
-        } = self;
-        clock.list(listing);
-        suspended.list(listing);
-        let (mut vat_at, mut lane_at) = (BTreeMap::new(), BTreeMap::new());
-        let first_lanes = vat_places.unordered(0).filter_map(|&(to, vat)| {
-            vats[vat].first_lane.map(|(from, place)| (Lane { to, from }, place))
-        });
-        for (lane, place) in lane_places.unordered(0).copied().chain(first_lanes) {
-            let LaneQueue { turn, messages } = &lanes[place];
-            listing.push(Section::LaneTurns, &(kernel, lane), &**turn);
-            for (number, message) in messages.iter() {
-                listing.push(Section::Messages, &(kernel, number), &**message);
-            }
-            lane_at.insert(place, lane);
-        }
-        for (vat, place) in
-            vat_places.unordered(0).map(|(vat, at)| (vat, *at)).collect::<BTreeMap<_, _>>()
-        {
-            let VatQueue { turn, rotation, backlog, first_lane: _ } = &vats[place];
-            listing.push(Section::VatTurns, &(kernel, vat), &**turn);
-            listing.unsaved("a vat's queue", || (vat, backlog, rotation.order(&lane_at)));
-            vat_at.insert(place, vat);
-        }
-        listing.unsaved("Queue::rotation", || (kernel, rotation.order(&vat_at)));
-        listing.unsaved("a queue's size", || {
-            (vats.len(), lanes.len(), len, vat_backlog_max, spread_backlog)
-        });
     }
 }
 

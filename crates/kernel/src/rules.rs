@@ -47,6 +47,11 @@ pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
 pub const BATCH_FUEL: u64 = 8_000_000;
 /// What a vat or a lane may spend before the next one's turn: a few ordinary deliveries.
 pub const TURN_FUEL: u64 = 100_000;
+/// A crank that costs more than this, and more than its batch's budget, makes its vat rest.
+pub(crate) const COSTLY_FUEL: u64 = 8_000_000;
+/// For a rest, a batch with nothing to do counts as so many. The longest crank is then followed by a few of them,
+/// which is more than a leader had cut before it could know of the inputs that came meanwhile.
+pub(crate) const IDLE_BATCH_WORTH: u64 = 16;
 
 /// What every crank costs, even one that runs no code, so that every budget runs out.
 pub(crate) const BASE_FUEL: u64 = 4_000;
@@ -88,7 +93,7 @@ pub(crate) const EARLY_REPLY_BYTES_MAX: usize = 4096;
 pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 
 /// How many timers, sleeps and timeouts one batch moves into lanes. The rest wait for the next.
-pub(crate) const ALARMS_PER_BATCH_MAX: u64 = 2048;
+pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
 /// How much a kernel keeps of dead letters, and what an incident, or a call in one, weighs besides its bytes.

@@ -1,4 +1,4 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -98,7 +98,11 @@ fn lanes_keep_their_order_and_a_restored_queue_takes_the_same_turns() {
                 }
             }
             92 => both.into_iter().for_each(|queue| queue.suspend(VatId(to))),
-            93..98 => both.into_iter().for_each(|queue| queue.resume(VatId(to))),
+            93 if !both[0].rests.contains(VatId(to)) => {
+                both.into_iter().for_each(|queue| queue.rest(VatId(to), from + 1));
+            }
+            93 | 94 => both.into_iter().for_each(|queue| queue.pass_batches(from + 2)),
+            95..98 => both.into_iter().for_each(|queue| queue.resume(VatId(to))),
             _ => {
                 shadow.follow(&mut restored);
                 let mut queues = Queue::restore_all(&mut shadow.saved(), LIMIT).unwrap();

@@ -1,7 +1,7 @@
 //! A flood delays nobody but its target.
 
-use crank_kernel::{Code, KernelId, TURN_FUEL};
-use probe_actors::Step::{Call, Count, Emit, Sleep};
+use crank_kernel::{BATCH_FUEL, CRANK_FUEL, Code, KernelId, TURN_FUEL};
+use probe_actors::Step::{After, Call, Count, Emit, Send, Sleep, Spin, Within};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ticket, encode};
@@ -199,11 +199,73 @@ fn two_kernels_that_flood_each_other_both_drain() {
 #[test]
 fn a_flood_is_reported_even_if_its_target_keeps_pace() {
     let mut cluster = Cluster::new(1, &["tidewater"], Weather::Calm, 0);
-    cluster.fuel = Some(crank_kernel::BATCH_FUEL);
+    cluster.fuel = Some(BATCH_FUEL);
     let firm = open_firm(&mut cluster, 0);
     assert!(cluster.outputs().all(|outputs| outputs.flood_fuel == 0));
     let ticket = start_flood(&mut cluster, "d", &firm, 20_000, 0);
     cluster.wait(ticket).bytes();
     let sum = |part: fn(&crank_kernel::Outputs) -> u64| cluster.outputs().map(part).sum::<u64>();
     assert!(sum(|outputs| outputs.flood_fuel) > sum(|outputs| outputs.fuel_used) / 100 * 99);
+}
+
+/// Runs batches as a leader cuts them for a kernel that is behind, each with a few requests for other actors.
+/// Returns the fuel that was spent on costly cranks, and the most that one of those requests waited for.
+fn serve_neighbours(cluster: &mut Cluster, batches: u64) -> (u64, u64) {
+    cluster.fuel = Some(BATCH_FUEL);
+    let (mut open, mut spent, mut longest) = (Vec::new(), 0, 0);
+    for batch in 0..batches {
+        open.push((cluster.begin(&format!("neighbour{}", batch % 8), &[Count]), spent));
+        cluster.step();
+        let fuel = cluster.outputs().last().unwrap().fuel_used;
+        spent += if fuel > 2 * BATCH_FUEL { fuel } else { 0 };
+        longest = longest.max(spent - open[0].1);
+        open.retain(|(ticket, _)| cluster.fate(*ticket).is_open());
+    }
+    (spent, longest)
+}
+
+#[test]
+fn costly_messages_get_no_more_fuel_than_the_batches_have_for_everyone_else() {
+    for floods in [1, 5] {
+        let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+        let spins = (0..100).map(|it| Send(format!("hot{}", it % floods), vec![Spin]));
+        cluster.tell("drill", &spins.collect::<Vec<_>>());
+        // Nothing is known of a vat before its first crank.
+        serve_neighbours(&mut cluster, floods);
+        let (spent, longest) = serve_neighbours(&mut cluster, 200);
+        assert!(spent.abs_diff(200 * BATCH_FUEL) < CRANK_FUEL, "{floods} floods spent {spent}");
+        assert!(longest < 2 * CRANK_FUEL, "beside {floods} floods, one waited for {longest}");
+    }
+}
+
+#[test]
+fn a_vat_whose_costly_messages_come_one_at_a_time_rests_all_the_same() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    let timers = (1..50).map(|ms| After(2 * ms, vec![Spin]));
+    cluster.tell("hot", &timers.collect::<Vec<_>>());
+    let (spent, _) = serve_neighbours(&mut cluster, 100);
+    assert!(spent < 3 * CRANK_FUEL, "it spent {spent}");
+}
+
+#[test]
+fn costly_messages_wait_for_only_a_few_batches_on_a_kernel_that_is_otherwise_idle() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    cluster.fuel = Some(BATCH_FUEL);
+    cluster.tell("drill", &vec![Send("hot".into(), vec![Spin]); 3]);
+    let before = cluster.outputs().count();
+    cluster.drain();
+    assert!(cluster.outputs().count() - before <= 3 * 4);
+}
+
+#[test]
+fn a_sleep_and_a_timeout_do_not_wait_behind_the_due_timers_of_another_vat() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    let never = vec![Sleep(100 * NAP_MS)];
+    let waits = [Sleep(2 * NAP_MS), Within(2 * NAP_MS, "slow".into(), never)];
+    let tickets = waits.map(|wait| cluster.begin("other", &[wait]));
+    (0..10).for_each(|_| drop(cluster.tell("hot", &vec![After(NAP_MS, vec![]); 2000])));
+    cluster.fuel = Some(BATCH_FUEL);
+    cluster.time.0 += 2 * NAP_MS;
+    cluster.step();
+    assert!(tickets.iter().all(|ticket| !cluster.fate(*ticket).is_open()));
 }
