@@ -48,6 +48,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
+- [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
 - [idle-order-overtakes-nothing](idle-order-overtakes-nothing.md): An order that changed nothing was undone by an earlier one.
 - [idle-write-taken-for-torn](idle-write-taken-for-torn.md): Damage to an idle node's last write was taken for a torn tail.
 - [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
@@ -128,6 +129,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [swapped-addresses](swapped-addresses.md): Nodes that came back at each other's addresses never started.
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
+- [timers-starve-neighbours](timers-starve-neighbours.md): One actor's due timers held up everyone's.
 - [trace-cancelled-pending](trace-cancelled-pending.md): A trace listed a cancelled timer as pending.
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.

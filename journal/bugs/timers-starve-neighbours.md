@@ -1,0 +1,24 @@
+# One actor's due timers held up everyone's
+
+Reproduction: `timers-starve-neighbours`
+
+## How it showed
+
+When 500,000 costly timers of one actor fell due, another actor's sleep of 10 ms took 35 to 46 s.
+
+## Cause
+
+Alarms went into their lanes in the order in which they fell due, 2,048 a batch. Vats took turns only after that, and each of those 244 batches ran a costly crank.
+
+## Fix
+
+When more alarms are due than a batch moves, each vat gets an even share (`kernel/src/alarms.rs`). One vat's alarms keep their order. The costly cranks are [spread out](hot-actor-starves-neighbours.md) too.
+
+## Test
+
+`kernel/fairness::a_sleep_and_a_timeout_do_not_wait_behind_the_due_timers_of_another_vat`, which allows them one batch. It failed without the fix. In the reproduction the sleep now takes 0.3 s.
+
+## Cost
+
+Two more trees in memory, which list each vat's alarms and its first. Every timer, sleep and timeout pays for that when it is set and when it ends, which was not measured.
+Results: the order of alarms, when over 2,048 are due. If over 2,048 *vats* have alarms that are due, those that have waited longest go first.
