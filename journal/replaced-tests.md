@@ -426,3 +426,12 @@ Checked by someone who did not write the change.
 
 `the_undo_of_a_message_that_is_a_dead_letter_waits_for_an_operator` ends by demanding `stalled`, where it demanded `failed`. *The old test was wrong, and the new one is stricter*, by an independent reading.
 The task's own undo may be for the message that failed, so to run it could leave an effect behind `failed`. That the call's undo does not wait is still demanded, now by the count, and by which undo was withheld.
+
+## Dead letters from many senders
+
+These two changes have not yet been checked by anyone but their author.
+
+| Change | Why |
+|---|---|
+| In `a_flood_of_failures_costs_only_its_own_dead_letters..`, the flood from 1,400 senders must lose no letter, where all letters had to fit in 17 MB. The other two floods are as they were | The old bound demanded the bug: those 21 MB are admitted, and nothing tells them from a payer's. Two new tests check the bounds that now hold, which are higher |
+| `smaller_letters_from_many_senders..` demands all 1,402 letters, where it demanded that some were dropped | That only showed that the room was full. The payer's two are still demanded |

@@ -39,6 +39,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
 - [former-member-halts-after-vouch](former-member-halts-after-vouch.md): A node that had given a kernel up could not take it again after a vouch.
 - [former-member-keeps-gap-open](former-member-keeps-gap-open.md): Replicas waited for ever for lost history from a former member.
+- [forwarded-results-pass-lower-quota](forwarded-results-pass-lower-quota.md): A quota that was lowered on one kernel did not bound the results that others sent it.
 - [forwarded-results-pass-quota](forwarded-results-pass-quota.md): Results from another kernel went beyond their quota.
 - [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
 - [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
@@ -55,6 +56,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [kept-results-exhaust-memory](kept-results-exhaust-memory.md): Kept results had no bound.
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
 - [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
+- [late-letter-dropped-with-flood](late-letter-dropped-with-flood.md): A dead letter that came amid a flood from many senders was dropped.
 - [leaderless-export-passes](leaderless-export-passes.md): An export of a kernel without a leader passed, though it might lack answers.
 - [leaders-never-stay](leaders-never-stay.md): While followers loaded behind a cut link, the lead changed hands every two seconds.
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
@@ -99,6 +101,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [restore-revives-removed-nodes](restore-revives-removed-nodes.md): A restore made the old cluster's certificates good again.
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md): A restore brought revoked tokens back.
 - [result-flood-stalls-others](result-flood-stalls-others.md): A flood of large results failed the middle of a modest request.
+- [results-shut-out-everybody](results-shut-out-everybody.md): In an open cluster, one client's large results had every call refused.
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
 - [retired-keys-in-hex](retired-keys-in-hex.md): The keys of a retired map were shown in hex.
 - [revocation-applied-twice](revocation-applied-twice.md): The repeat of a revocation revoked later tokens.
@@ -169,6 +172,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -30,4 +30,4 @@ with many requests from many senders loses its own newest letters, since nothing
 
 Many requests of one principal, each with its own sender, pushed out a payer's earlier letters if theirs were smaller. On a cluster without tokens anybody can make those.
 Senders and requests with up to 256 KiB of letters now rank by age alone (`quotas::smaller_letters_from_many_senders_and_requests_push_no_earlier_one_out`, which failed first).
-A letter of that principal that comes after such a flood has filled the room can still be dropped with the flood's newest, and is counted with them. This is the known issue `late-letter-dropped-with-flood`, and `quotas::a_letter_that_comes_amid_a_flood..` is expected to fail.
+A letter that came after such a flood could still be dropped with the flood's newest. The fix for [that](late-letter-dropped-with-flood.md) has replaced the ranking and the bound that are described here.

@@ -31,7 +31,6 @@ That test, which found fifty results before. Its set-up now lowers the quota on 
 The bound is for each pair of kernels: a kernel can keep up to three quotas from each that answers for it. Format: a page of keys has a new kind of item, `Sent`.
 Results: the failure of such a handler.
 
-## Still open
+## Independent check
 
-An independent check found that the first set-up still keeps fifty results: a quota that is lowered on one kernel alone does not bound what others send it.
-`a_quota_that_is_lowered_on_one_kernel_bounds_the_results_that_others_send_it` is expected to fail. `crank quotas` without `--kernel` avoids it.
+The first set-up still kept fifty results: see [forwarded-results-pass-lower-quota](forwarded-results-pass-lower-quota.md).

@@ -37,4 +37,4 @@ Outcomes of up to 256 bytes are bounded by the principal's rate alone.
 ## Independent check
 
 The reproduction says gone. The limit at twice the quota failed the middle of innocent requests ([result-flood-stalls-others](result-flood-stalls-others.md)), and did not
-reach other kernels ([forwarded-results-pass-quota](forwarded-results-pass-quota.md)). In an open cluster, one client that reaches the quota has everybody's new calls to that kernel refused until keys expire.
+reach other kernels ([forwarded-results-pass-quota](forwarded-results-pass-quota.md)). In an open cluster, one client that reaches the quota had everybody's new calls to that kernel refused until keys expired ([results-shut-out-everybody](results-shut-out-everybody.md)).

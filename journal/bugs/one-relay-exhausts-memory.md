@@ -38,7 +38,4 @@ A Tidewater trade failed on a firm's kernel that 1,400 growing requests of the s
 Savina's Fibonacci of 25 ran on 1, 16 and 64 kernels. The counts were read: each changes only as its table does, and the kernel's tests compare them with a restored kernel's, after
 reopenings too. A flood of one-way messages is not counted here at all.
 
-## Still open
-
-A request can still fail midway for other requests of its own principal: a small one if some 13,000 small ones have grown to 64 KiB each after they were admitted, and a larger one if 640 MiB are held.
-Within one principal nothing tells such a request from the flood, and to fail neither would leave memory without a bound. This is the known issue `own-flood-fails-a-request`, and `quotas::a_large_request_does_not_fail_midway..` is expected to fail.
+A request could still fail midway for other requests of its own principal: see [own-flood-fails-a-request](own-flood-fails-a-request.md).

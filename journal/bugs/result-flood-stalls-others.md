@@ -20,4 +20,9 @@ That test. It failed without the fix.
 
 ## Cost
 
-A principal's keys can keep three quotas instead of two. Requests of one principal whose results are as large as the flood's still fail alike, since nothing tells them apart.
+A principal's keys can keep three quotas instead of two.
+
+## Independent check
+
+A request whose result was as large as the flood's still failed with its row written, which `keys::a_flood_of_large_results_does_not_fail_a_request_to_another_actor..` reproduced.
+See [own-flood-fails-a-request](own-flood-fails-a-request.md).

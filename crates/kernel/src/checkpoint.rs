@@ -58,6 +58,8 @@ pub(crate) enum Section {
     LargeValues = 30,
     Registry = 40,
     Rests = 41,
+    ToldLimits = 42,
+    HeardLimits = 43,
     Feed = 50,
     FeedExtent = 51,
     Fetches = 52,

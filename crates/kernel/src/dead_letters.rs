@@ -1,105 +1,109 @@
 //! The dead letters of a kernel, within a bound in bytes.
 //!
-//! When they outgrow it, whoever has the most loses its newest: first among principals, and then among a principal's
-//! senders and requests. So a flood of failures costs only its own letters. Nor do those go in silence. For each
-//! principal, one letter stays to say how many were dropped, until an operator discards it.
+//! A letter that is kept stays until an operator closes it. A sender or a request that has very many loses its further
+//! ones, which costs nobody else a letter. Letters from many senders are all kept, and the calls that cause them are
+//! [refused](crate::limits) instead. Only if work that was admitted before goes on to fill many times that room are its letters
+//! dropped too. None goes in silence: for each principal, one stays to say how many were dropped.
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crank_abi::VatId;
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::rules::DEAD_LETTER_BYTES_MAX;
+use crate::rules::{ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX, OWN_LETTER_BYTES_MAX};
 use crate::table::Table;
-use crate::{Fault, Incident};
+use crate::usage::{Account, Calls, Usage};
+use crate::{ActorId, Fault, Incident};
 
-/// Room is made for many letters at once, since that takes a look at them all.
-const BYTES_AFTER_DROP: u64 = DEAD_LETTER_BYTES_MAX / 8 * 7;
-/// Senders and requests that have no more than this rank by age alone. Or a flood of smaller letters, each from another
-/// sender, would push out the ones that were there before it.
-const MODEST_BYTES: u64 = DEAD_LETTER_BYTES_MAX / 64;
+/// A principal, and the actor that sent for it. Where that is not known, the letter's vat stands in.
+type Sender = ([u8; 4], Result<ActorId, VatId>);
 
+/// All but the table follows from it, and is not saved.
 pub(crate) struct DeadLetters {
     table: Table<u64, Arc<Incident>>,
-    /// Of those that may be dropped. It follows from them, so it is not saved.
-    bytes: u64,
+    usage: Usage,
+    senders: BTreeMap<Sender, u64>,
+    /// For each principal, the number of the letter that says how many were dropped. It counts for nothing above.
+    notes: BTreeMap<[u8; 4], u64>,
 }
 
 impl DeadLetters {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = Table::<u64, Arc<Incident>>::restore(Section::DeadLetters, saved)?;
-        let bytes = table.range(..).map(|(_, letter)| weight(letter)).sum();
-        Ok(Self { table, bytes })
+        let all: Vec<_> = table.range(..).map(|(_, letter)| letter.clone()).collect();
+        let (senders, notes) = Default::default();
+        let mut letters = Self { table, usage: Usage::new(), senders, notes };
+        all.iter().for_each(|letter| letters.count(letter));
+        Ok(letters)
     }
 
     pub fn add(&mut self, letter: Incident) {
+        let letter = if self.has_room_for(&letter) { letter } else { self.note_of(letter) };
         self.set(letter.number, Some(letter));
-        if self.bytes > DEAD_LETTER_BYTES_MAX {
-            self.make_room();
-        }
     }
 
     /// Replaces a letter or, with nothing, closes it.
     pub fn set(&mut self, number: u64, letter: Option<Incident>) {
-        self.bytes += letter.as_ref().map_or(0, weight);
-        if let Some(old) = self.table.set(&number, letter.map(Arc::new)) {
-            self.bytes -= weight(&old);
-        }
+        let letter = letter.map(Arc::new);
+        self.table.set(&number, letter.clone()).inspect(|old| self.discount(old));
+        letter.inspect(|new| self.count(new));
     }
 
-    #[cold]
-    fn make_room(&mut self) {
-        let notes = self.table.range(..).filter(|(_, letter)| letter.dropped > 0);
-        let mut notes: BTreeMap<_, _> =
-            notes.map(|(_, note)| (note.origin.account.principal, Incident::clone(note))).collect();
-        let mut order = self.in_order_of_claim();
-        while self.bytes > BYTES_AFTER_DROP
-            && let Some(letter) = order.pop()
-        {
-            self.set(letter.number, None);
-            let note = notes.entry(letter.origin.account.principal);
-            let note = note.or_insert_with(|| Incident::clone(&letter));
-            note.dropped += 1;
-            note.repairs.clear();
-            note.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
-            note.failure.message = format!(
-                "{} dead letters of this one's principal were dropped, since it had too many; a replay finds them",
-                note.dropped
-            );
-        }
-        notes.into_values().for_each(|note| self.set(note.number, Some(note)));
+    /// The calls that are to be refused, until an operator has closed some of their letters.
+    pub fn calls_with_too_many(&self) -> Vec<Calls> {
+        self.usage.calls_that_fill(ADMITTED_LETTER_BYTES_MAX)
     }
 
-    /// The letters that may be dropped, with the last to go first.
-    fn in_order_of_claim(&self) -> Vec<Arc<Incident>> {
-        fn add<K: Ord>(sums: &mut BTreeMap<K, u64>, key: K, letter: &Incident) -> u64 {
-            let sum = sums.entry(key).or_default();
-            *sum += weight(letter);
-            *sum
+    fn has_room_for(&self, letter: &Incident) -> bool {
+        let (account, weight) = (letter.origin.account, letter.weight());
+        let held = self.usage.held(account);
+        let of_sender = self.senders.get(&sender(letter)).copied().unwrap_or(0);
+        let of_request = if account == Account::default() { 0 } else { held.request };
+        of_sender.max(of_request) < OWN_LETTER_BYTES_MAX
+            && (held.total < LETTER_BYTES_MAX
+                || held.has_modest_principal(weight, LETTER_BYTES_MAX)
+                || held.is_apart_from_floods(weight, LETTER_BYTES_MAX))
+    }
+
+    /// Its principal's note, with one more letter dropped. The first such letter becomes that note.
+    fn note_of(&self, letter: Incident) -> Incident {
+        let note = self.notes.get(&letter.origin.account.principal);
+        let note = note.and_then(|number| self.table.get(number));
+        let mut note = note.map_or(letter, |note| Incident::clone(note));
+        note.dropped += 1;
+        note.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
+        note.failure.message = format!(
+            "{} dead letters of this one's principal were dropped, since it had too many; a replay finds them",
+            note.dropped
+        );
+        note
+    }
+
+    fn count(&mut self, letter: &Incident) {
+        if letter.dropped > 0 {
+            self.notes.insert(letter.origin.account.principal, letter.number);
+            return;
         }
-        let (mut senders, mut requests, mut principals) = Default::default();
-        let letters = self.table.range(..).map(|(_, letter)| letter).filter(|it| it.dropped == 0);
-        let mut letters: Vec<_> = letters
-            .map(|letter| {
-                let account = letter.origin.account;
-                let of_sender = add(&mut senders, (account.principal, &letter.sender), letter);
-                let of_request = add(&mut requests, account, letter);
-                (of_sender.max(of_request).max(MODEST_BYTES), letter)
-            })
-            .collect();
-        letters.sort_by_key(|(depth, _)| *depth);
-        for (depth, letter) in &mut letters {
-            *depth = add(&mut principals, letter.origin.account.principal, letter);
+        self.usage.add(letter.origin, letter.weight());
+        *self.senders.entry(sender(letter)).or_default() += letter.weight();
+    }
+
+    fn discount(&mut self, letter: &Incident) {
+        if letter.dropped > 0 {
+            self.notes.remove(&letter.origin.account.principal);
+            return;
         }
-        letters.sort_by_key(|(depth, _)| *depth);
-        letters.into_iter().map(|(_, letter)| letter.clone()).collect()
+        self.usage.remove(letter.origin, letter.weight());
+        let left = self.senders.remove(&sender(letter)).expect("it was counted") - letter.weight();
+        self.senders.extend((left > 0).then(|| (sender(letter), left)));
     }
 }
 
-fn weight(letter: &Incident) -> u64 {
-    if letter.dropped > 0 { 0 } else { letter.weight() }
+fn sender(letter: &Incident) -> Sender {
+    (letter.origin.account.principal, letter.sender.clone().ok_or(letter.vat))
 }
 
 impl Deref for DeadLetters {
@@ -116,8 +120,8 @@ impl Part for DeadLetters {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, bytes } = self;
+        let Self { table, usage, senders, notes } = self;
         table.list(listing);
-        listing.unsaved("DeadLetters::bytes", || bytes);
+        listing.unsaved("the dead letters' counts", || (usage.describe(), senders, notes));
     }
 }

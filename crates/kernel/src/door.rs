@@ -16,7 +16,7 @@ use crate::lineage::Lineage;
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::shape::Lens;
 use crate::state::State;
-use crate::usage::Origin;
+use crate::usage::{Account, Origin};
 use crate::work::Work;
 use crate::{
     Answer, Attempt, BatchIndex, Code, Fault, Finished, Key, KeyDigest, NAME_BYTES_MAX, Notice,
@@ -64,7 +64,7 @@ impl State {
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let lineage = Lineage::of_request(claim, work.seed, attempt);
         let client = xxh3_64(principal.as_bytes());
-        let origin = Origin::new(client, claim.digest);
+        let origin = Origin::from(Account::new(client, envelope, claim.digest));
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
         work.needs.note(vat, &body);

@@ -13,7 +13,7 @@ use crate::keys::Owner;
 use crate::message::Waiter;
 use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
-use crate::usage::{Origin, Usage};
+use crate::usage::{Calls, Origin, Usage};
 use crate::{ActorId, Attempt, DeliveryId, Fault, OpenHold, Outcome, RequestId, Source, Time};
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
@@ -154,6 +154,10 @@ impl Incidents {
     pub fn add_dead_letter(&mut self, mut incident: Incident) {
         (incident.undos, incident.undos_written_for) = Default::default();
         self.dead_letters.add(incident);
+    }
+
+    pub fn calls_with_too_many_letters(&self) -> Vec<Calls> {
+        self.dead_letters.calls_with_too_many()
     }
 
     /// Drops the arguments of some dead letters, which can then no longer be retried.

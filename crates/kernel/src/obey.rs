@@ -9,6 +9,7 @@ use bytes::Bytes;
 use crate::keys::Claim;
 use crate::rules::{OVERTAKING_MS, Rules};
 use crate::state::State;
+use crate::usage::Account;
 use crate::work::Work;
 use crate::{
     Attempt, Code, Command, Directive, Fault, LogbookEntry, NAME_BYTES_MAX, NOTE_BYTES_MAX, Notice,
@@ -63,7 +64,7 @@ impl State {
                          effect; look at how things stand before giving it again";
         require(!self.is_overtaken(command, *given), Code::Overtaken, overtaken)?;
         self.carry_out(attempt, command, (principal, note), work)?;
-        self.keys.admit(claim, attempt.batch);
+        self.keys.admit(claim, Account::default(), attempt.batch);
         self.keys.end(claim.digest, attempt.batch, Outcome::Returned(Bytes::new()));
         Ok(())
     }

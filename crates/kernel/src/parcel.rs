@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::congestion::Load;
 use crate::encoding::append;
+use crate::limits::Limits;
 use crate::message::Message;
 use crate::roll_call::Roll;
 use crate::stored::Stored;
@@ -26,6 +27,8 @@ pub(crate) enum Frame {
     Resume(VatId),
     /// It is not paused, whatever lost batches have said.
     NotPaused(VatId),
+    /// The sender's limits, from now on.
+    Limits(Box<Limits>),
     /// A step of the roll call that follows a loss.
     Roll(Box<Roll>),
 }

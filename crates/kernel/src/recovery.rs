@@ -83,7 +83,9 @@ impl State {
             if news.has_lost_batches {
                 self.mark_orphans(&news.orphans)?;
                 self.tell_parts_of_loss(at, work)?;
+                self.renew_limits(peer);
             }
+            news.limits.into_iter().for_each(|limits| self.limits.hear(peer, limits));
             let messages = news.messages.into_iter().filter(|_| listens).map(|(_, it)| it);
             self.hear_roll_call((peer, messages.collect(), news.rolls), at, work)?;
         } else if packet.probe {
@@ -156,6 +158,7 @@ impl State {
         for peer in self.peers() {
             self.mail.forget_loads_of(peer);
             self.mail.streams.send(peer, Frame::Loss(first_lost));
+            self.renew_limits(peer);
         }
         if was_seen {
             self.note_doubts();

@@ -96,8 +96,12 @@ pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
-/// How much a kernel keeps of dead letters, and what an incident, or a call in one, weighs besides its bytes.
-pub(crate) const DEAD_LETTER_BYTES_MAX: u64 = 16 << 20;
+/// How much a kernel keeps of the dead letters of one sender, or of one request.
+pub(crate) const OWN_LETTER_BYTES_MAX: u64 = 12 << 20;
+/// The room for all of them: what calls may fill before they are refused, and what those that were admitted may.
+pub(crate) const ADMITTED_LETTER_BYTES_MAX: u64 = 128 << 20;
+pub(crate) const LETTER_BYTES_MAX: u64 = 512 << 20;
+/// What an incident, or a call in one, weighs besides its bytes.
 pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
 /// How much a kernel [holds for unfinished work](crate::usage) before it admits no more, before that work may
 /// grow no further, and before its undos may not either.

@@ -343,7 +343,7 @@ impl Streams {
         let message = match frame {
             Frame::Load(vat, Load::Full) => return self.slots.owner(*vat) == peer,
             Frame::Load(vat, _) => return self.slots.owner(*vat) != self.id,
-            Frame::Loss(_) | Frame::Roll(_) => return true,
+            Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) => return true,
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,

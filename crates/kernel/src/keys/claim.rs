@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::encoding::append;
-use crate::usage::Origin;
-use crate::{Command, Directive, Hash, KernelId, Key, KeyDigest, Request, Time};
+use crate::{Command, Directive, Hash, Key, KeyDigest, Request, Time};
 
 /// What a request says about its key.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -25,11 +24,6 @@ pub(crate) struct Claim {
 pub(crate) struct Owner(pub(super) u64);
 
 impl Owner {
-    /// Stands for one principal's keys on another kernel.
-    pub fn on_kernel(kernel: KernelId, origin: Origin) -> Self {
-        Self(u64::from(kernel.0) << 32 | u64::from(u32::from_le_bytes(origin.account.principal)))
-    }
-
     pub fn of(principal: &str) -> Self {
         if principal.is_empty() {
             return Self::default();

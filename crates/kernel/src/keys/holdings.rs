@@ -1,17 +1,17 @@
-//! How many bytes of large outcomes each principal's keys keep.
+//! How many bytes of large outcomes keys keep, and for whom.
 //!
 //! A request of a hundred bytes can have a result of a megabyte, which is kept for as long as its key. No
-//! outcome is ever dropped early. Instead its principal's new requests are refused until older keys have expired.
+//! outcome is ever dropped early. Instead, new requests that may add to such a flood are refused until older keys have expired.
 //!
 //! Requests that were admitted together can still all end with large results. Far beyond the quota, the handlers
 //! with the largest of those fail. One on another kernel does not know the account, so that kernel keeps its own, of what it
 //! has sent.
 
-use std::collections::BTreeMap;
+use std::fmt::Debug;
 
-use super::Owner;
 use crate::Outcome;
 use crate::rules::SMALL_OUTCOME_BYTES;
+use crate::usage::{Account, Usage};
 
 /// Once all principals together keep so many quotas, each may keep only this part of one.
 const QUOTAS_IN_ALL: u64 = 4;
@@ -20,45 +20,45 @@ const PARTS_WHEN_CROWDED: u64 = 256;
 /// there is room for smaller results than its own.
 const RESULT_SHARE: u64 = 256;
 
-/// Invariant: `total` is the sum of `by_owner`, which has no zero.
-#[derive(Debug, Default)]
-pub(super) struct Holdings {
-    by_owner: BTreeMap<Owner, u64>,
-    total: u64,
-}
+pub(super) struct Holdings(Usage);
 
 impl Holdings {
-    pub fn add(&mut self, owner: Owner, bytes: u64) {
-        *self.by_owner.entry(owner).or_default() += bytes;
-        self.total += bytes;
+    pub fn new() -> Self {
+        Self(Usage::new())
     }
 
-    pub fn remove(&mut self, owner: Owner, bytes: u64) {
-        let held = self.by_owner.get_mut(&owner).expect("only what was added is removed");
-        *held -= bytes;
-        if *held == 0 {
-            self.by_owner.remove(&owner);
-        }
-        self.total -= bytes;
+    pub fn add(&mut self, account: Account, bytes: u64) {
+        self.0.add(account.into(), bytes);
+    }
+
+    pub fn remove(&mut self, account: Account, bytes: u64) {
+        self.0.remove(account.into(), bytes);
     }
 
     pub fn total(&self) -> u64 {
-        self.total
+        self.0.total()
     }
 
-    pub fn has_room_for(&self, owner: Owner, bytes: u64, quota: u64) -> bool {
-        let held = self.of(owner);
-        held / 2 < quota || bytes <= quota.saturating_mul(3).saturating_sub(held) / RESULT_SHARE
+    pub fn describe(&self) -> impl Debug {
+        self.0.describe()
     }
 
-    fn of(&self, owner: Owner) -> u64 {
-        self.by_owner.get(&owner).copied().unwrap_or(0)
+    pub fn has_room_for(&self, account: Account, bytes: u64, quota: u64) -> bool {
+        let held = self.0.held(account);
+        let left = quota.saturating_mul(3).saturating_sub(held.principal.bytes);
+        held.principal.bytes / 2 < quota
+            || bytes <= left / RESULT_SHARE
+            || held.is_apart_from_floods(bytes, quota)
     }
 
-    pub fn is_full_for(&self, owner: Owner, quota: u64) -> bool {
-        let is_crowded = self.total >= quota.saturating_mul(QUOTAS_IN_ALL);
+    /// Whether the principal keeps too much, and calls of this method have a part in that.
+    pub fn is_full_for(&self, account: Account, quota: u64) -> bool {
+        let is_crowded = self.total() >= quota.saturating_mul(QUOTAS_IN_ALL);
         let limit = if is_crowded { quota / PARTS_WHEN_CROWDED } else { quota };
-        self.total >= quota && self.of(owner) >= limit.max(1)
+        self.total() >= quota && {
+            let held = self.0.held(account);
+            held.principal.bytes >= limit.max(1) && !held.has_modest_method(0, quota)
+        }
     }
 }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::holdings::{Holdings, large_bytes};
+use super::holdings::Holdings;
 use super::{Known, Owner, tag};
 use crate::encoding::take;
 use crate::index::{Index, Tag};
 use crate::rules::SMALL_OUTCOME_BYTES;
 use crate::stored::Stored;
+use crate::usage::Account;
 use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 
 /// A page is a run of these. A batch, an outcome or an owner holds for the keys after it, until the next.
@@ -28,7 +29,9 @@ pub(super) enum Item {
         ahead_ms: u64,
     },
     /// So many bytes of large results went to another kernel's keys.
-    Sent(Owner, u64),
+    Sent(Account, u64),
+    /// The outcome before this has so many bytes, and counts against the first request that had it.
+    Large(Account, u64),
 }
 
 /// The items of one page, full or open.
@@ -68,19 +71,16 @@ impl Items<'_> {
         Ok(tags)
     }
 
-    /// Applies `count` to each large outcome: in `kept` for whose key was the first to have it, or in `sent`.
+    /// Applies `count` to each large outcome, in `kept` or in `sent`.
     pub fn count_large(
         &self,
         (kept, sent): (&mut Holdings, &mut Holdings),
-        count: fn(&mut Holdings, Owner, u64),
+        count: fn(&mut Holdings, Account, u64),
     ) -> Result<(), Fault> {
-        let (mut owner, mut bytes) = (Owner::default(), None);
         self.each_item(|item| match item {
-            Item::Batch(..) => {}
-            Item::Outcome(outcome) => bytes = large_bytes(&outcome),
-            Item::Owner(next) => owner = next,
-            Item::Key { .. } => bytes.take().into_iter().for_each(|it| count(kept, owner, it)),
-            Item::Sent(owner, bytes) => count(sent, owner, bytes),
+            Item::Large(account, bytes) => count(kept, account, bytes),
+            Item::Sent(account, bytes) => count(sent, account, bytes),
+            _ => {}
         })
     }
 
@@ -95,7 +95,7 @@ impl Items<'_> {
             Item::Batch(index, at, of) => (batch, time, hash) = (index, at.0, of),
             Item::Outcome(next) => outcome = Some(next),
             Item::Owner(next) => owner = next,
-            Item::Sent(..) => {}
+            Item::Sent(..) | Item::Large(..) => {}
             Item::Key { digest, fingerprint, batches_run, ahead_ms } => {
                 if digest == wanted && is_kept(Time(time + ahead_ms)) {
                     let ended = outcome.clone().map(|outcome| (batch, hash, outcome));

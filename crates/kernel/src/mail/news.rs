@@ -1,6 +1,7 @@
 //! What a packet says beside its messages.
 
 use crate::Release;
+use crate::limits::Limits;
 use crate::message::Message;
 use crate::roll_call::Roll;
 
@@ -13,5 +14,6 @@ pub(crate) struct News {
     pub rolls: Vec<Roll>,
     /// The packet's own messages, with their numbers, if they were asked for.
     pub messages: Vec<(u64, Message)>,
+    pub limits: Option<Limits>,
     pub releases: Vec<(String, Release)>,
 }

@@ -192,9 +192,7 @@ fn requests_that_are_answered_from_another_kernel_keep_only_so_many_results() {
     bound_results_of(&mut cluster, &a, Forward(far, vec![Get(0)]));
 }
 
-/// This is the known issue `forwarded-results-pass-lower-quota`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "50 results are kept")]
 fn a_quota_that_is_lowered_on_one_kernel_bounds_the_results_that_others_send_it() {
     let (mut cluster, [a, _, far]) = stage(Calm, 0);
     let result_bytes = Some(10 * LARGE_BYTES as u64);
@@ -236,4 +234,47 @@ fn a_principal_whose_keys_keep_too_much_is_refused_until_some_expire() {
         cluster.pass_time(due - cluster.time.0);
     }
     cluster.send(requests[19].clone()).bytes();
+}
+
+/// A flood of results to one actor fills a quota of a hundred threefold. Then a request to the given actor, which
+/// has written a row, ends with one as large.
+fn end_amid_a_flood(id: &str) {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..6000).for_each(|_| cluster.step());
+    let result_bytes = Some(100 * LARGE_BYTES as u64);
+    cluster.direct(0, Command::SetQuotas(QuotaChanges { result_bytes, ..Default::default() }));
+    cluster.tell("hog", &[Fill(0, 1, LARGE_BYTES)]);
+    let request = cluster.begin(id, &[Fill(1, 2, LARGE_BYTES), Sleep(20_000), Get(1)]);
+    let flood: Vec<_> = (0..300).map(|_| cluster.begin("hog", &[Sleep(10_000), Get(0)])).collect();
+    cluster.drain();
+    (0..2).for_each(|_| cluster.pass_time(10_000));
+    let has_failed = |fate: &Fate| format!("{fate:?}").contains("twice their quota");
+    assert!(has_failed(cluster.fate(flood[299])), "the flood was not stopped");
+    assert!(!has_failed(cluster.fate(request)), "it failed midway");
+}
+
+#[test]
+fn a_flood_of_large_results_does_not_fail_a_request_to_another_actor_with_one_as_large() {
+    end_amid_a_flood("other");
+}
+
+/// This is the known issue `own-flood-fails-a-request`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "it failed midway")]
+fn a_flood_of_large_results_does_not_fail_a_request_to_the_same_method_and_actor() {
+    end_amid_a_flood("hog");
+}
+
+/// In an open cluster they would be several clients.
+#[test]
+fn a_full_quota_of_results_refuses_only_the_calls_that_may_add_to_it() {
+    let (mut cluster, [a, _, far]) = with_room_for_ten_results();
+    assert!((0..20).any(|_| cluster.perform(&a, &[Get(0)]).is_overloaded()));
+    for script in [vec![Sleep(1), Get(0)], vec![Forward(far, vec![Get(0)])]] {
+        assert!(cluster.perform(&a, &script).is_overloaded());
+    }
+    cluster.tell(&a, &[Add(1)]);
+    let gossip = cluster.id_on(0, "gossip", "g");
+    cluster.call(&format!("gossip/{gossip}"), "start", &2).bytes();
 }

@@ -117,7 +117,11 @@ fn a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them()
 
         let letters = dead_letters(&cluster);
         let argument = |letter: &Incident| letter.invocation.as_ref().unwrap().argument.len();
-        assert!(letters.iter().map(argument).sum::<usize>() < 17 * MB);
+        if flood == "principal" {
+            assert!(letters.iter().all(|letter| letter.dropped == 0));
+        } else {
+            assert!(letters.iter().map(argument).sum::<usize>() < 17 * MB);
+        }
         let sent = if flood == "sender" { 1205 } else { 1405 };
         assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), sent);
 
@@ -137,14 +141,12 @@ fn smaller_letters_from_many_senders_and_requests_push_no_earlier_one_out() {
     (0..1400).for_each(|it| _ = cluster.begin(&format!("s{it}"), &[LargeLetter(15_000)]));
     cluster.drain();
     let letters = dead_letters(&cluster);
-    assert!(letters.iter().any(|letter| letter.dropped > 0));
+    assert_eq!(letters.len(), 1402);
     let is_payers = |it: &&Incident| it.dropped == 0 && it.sender.as_ref().unwrap().id == "payer";
     assert_eq!(letters.iter().filter(is_payers).count(), 2);
 }
 
-/// This is the known issue `late-letter-dropped-with-flood`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the payer's letters")]
 fn a_letter_that_comes_amid_a_flood_of_its_own_principal_is_kept() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     for it in 0..1400 {
@@ -159,20 +161,93 @@ fn a_letter_that_comes_amid_a_flood_of_its_own_principal_is_kept() {
     assert_eq!(dead_letters(&cluster).iter().filter(is_payers).count(), 14, "the payer's letters");
 }
 
-/// This is the known issue `own-flood-fails-a-request`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "bytes of waiting tasks and timers")]
-fn a_large_request_does_not_fail_midway_for_other_requests_of_its_principal() {
+fn calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some_are_closed() {
+    let mut cluster = Cluster::new(2, &["probe", "tidewater"], Calm, 0);
+    // A long log has a kernel compared with a restored one less often.
+    (0..40_000).for_each(|_| cluster.step());
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+    let [buyer, seller] = [0, 1].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    let before = cluster.members[1].log.len();
+    // The requests come in on kernel 1, and their letters pile up on kernel 0.
+    let admitted = (0..100).position(|it| {
+        let sender = cluster.id_on(0, "puppet", &format!("s{it}-"));
+        cluster.perform(&far, &[Call(sender, vec![LargeLetter(MB)])]).is_overloaded()
+    });
+    cluster.drain();
+    let letters = dead_letters(&cluster);
+    assert!(admitted == Some(letters.len()) && letters.len() < 72, "{admitted:?} were admitted");
+    assert!(letters.iter().all(|letter| letter.dropped == 0));
+    assert!(cluster.perform(&near, &[Sleep(1)]).is_overloaded());
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+    perform_as(&mut cluster, "another", &far, &[Sleep(1)]).bytes();
+
+    cluster.lose(1, before);
+    cluster.drain();
+    assert!(cluster.perform(&far, &[Sleep(1)]).is_overloaded());
+
+    for letter in &letters[..8] {
+        assert_eq!(cluster.resolve(letter, Remedy::Discard), Fate::Done);
+    }
+    cluster.drain();
+    [near, far].iter().for_each(|id| drop(cluster.tell(id, &[Sleep(1)])));
+}
+
+#[test]
+fn the_letters_of_requests_that_were_admitted_together_are_bounded() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..100_000).for_each(|_| cluster.step());
+    (0..600).for_each(|it| _ = cluster.begin(&format!("s{it}"), &[Sleep(DAY_MS), LargeLetter(MB)]));
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    perform_as(&mut cluster, "another", "payer", &[LargeLetter(MB)]).bytes();
+    cluster.drain();
+    let letters = dead_letters(&cluster);
+    assert!(letters.len() < 550 && letters.last().unwrap().dropped == 0, "{}", letters.len());
+    assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), 601);
+}
+
+/// Requests to the actor `hog` fill the kernel after they were admitted, and then one to the given actor grows as they did.
+fn grow_amid_a_flood(id: &str) {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
     (0..30_000).for_each(|_| cluster.step());
     let grow = |after_ms| [Sleep(after_ms), Hoard(MB / 2), Sleep(2 * DAY_MS)];
-    let large = cluster.begin("large", &grow(DAY_MS + 10_000));
+    let large = cluster.begin(id, &grow(DAY_MS + 10_000));
     (0..1400).for_each(|_| _ = cluster.begin("hog", &grow(DAY_MS)));
     cluster.drain();
     cluster.pass_time(DAY_MS);
     cluster.pass_time(20_000);
     assert!(cluster.fate(large).is_open(), "{:?}", cluster.fate(large));
+}
+
+#[test]
+fn a_large_request_does_not_fail_midway_for_other_requests_of_its_principal() {
+    grow_amid_a_flood("large");
+}
+
+/// This is the known issue `own-flood-fails-a-request`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "bytes of waiting tasks and timers")]
+fn a_large_request_does_not_fail_midway_for_others_to_the_same_method_and_actor() {
+    grow_amid_a_flood("hog");
+}
+
+#[test]
+fn a_trade_is_admitted_while_another_method_of_its_principal_holds_too_much() {
+    let mut cluster = Cluster::new(1, &["probe", "tidewater"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..30_000).for_each(|_| cluster.step());
+    let firms = ["buyer", "seller"];
+    for firm in firms {
+        let opening = serde_json::json!({"cash": 100, "holdings": {"ACME": 100}});
+        cluster.call(&format!("firm/{firm}"), "open", &opening).bytes();
+    }
+    let contract = cluster.open_contract(0, firms[0], firms[1]);
+    assert!((0..30).any(|_| cluster.perform("hog", &[LargeTimers(10, MB)]).is_overloaded()));
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
 }
 
 #[test]

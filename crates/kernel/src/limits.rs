@@ -1,0 +1,100 @@
+//! The limits of one kernel that only its peers can keep.
+//!
+//! A kernel must take in every message, so it cannot refuse the results that others send it, nor the work that ends in
+//! its dead letters. It tells them on their streams whenever these limits change, and again after either has lost batches.
+
+use serde::{Deserialize, Serialize};
+
+use crate::changes::Register;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::parcel::Frame;
+use crate::state::State;
+use crate::table::Table;
+use crate::usage::{Account, Calls};
+use crate::{Code, Fault, KernelId, Problem};
+
+/// What a kernel tells. Until it has told anything, its peers take the default.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Limits {
+    /// Its quota, unless that is the one with which all were born.
+    result_bytes: Option<u64>,
+    /// The calls that have left too many dead letters on it.
+    refused: Vec<Calls>,
+}
+
+pub(crate) struct PeerLimits {
+    first_result_bytes: u64,
+    told: Register<(), Limits>,
+    /// Invariant: none is the default.
+    heard: Table<KernelId, Limits>,
+}
+
+impl PeerLimits {
+    pub fn restore(first_result_bytes: u64, saved: &mut Saved) -> Result<Self, Fault> {
+        let told = saved.take::<(), _>(Section::ToldLimits)?.remove(&());
+        let told = Register::new(Section::ToldLimits, (), told);
+        Ok(Self { first_result_bytes, told, heard: Table::restore(Section::HeardLimits, saved)? })
+    }
+
+    pub fn hear(&mut self, peer: KernelId, limits: Limits) {
+        self.heard.set(&peer, (limits != Limits::default()).then_some(limits));
+    }
+
+    pub fn result_bytes(&self, peer: KernelId) -> u64 {
+        self.heard.get(&peer).and_then(|it| it.result_bytes).unwrap_or(self.first_result_bytes)
+    }
+
+    /// No peer's quota is lower than this.
+    pub fn least_result_bytes(&self) -> u64 {
+        let set = self.heard.range(..).filter_map(|(_, limits)| limits.result_bytes);
+        set.fold(self.first_result_bytes, u64::min)
+    }
+}
+
+impl State {
+    /// Tells the peers of this kernel's limits, if those have changed.
+    pub fn tell_limits(&mut self) {
+        let quota = self.mail.quotas().result_bytes;
+        let result_bytes = (quota != self.limits.first_result_bytes).then_some(quota);
+        let limits = Limits { result_bytes, refused: self.incidents.calls_with_too_many_letters() };
+        if limits != *self.limits.told {
+            for peer in self.peers() {
+                self.mail.streams.send(peer, Frame::Limits(Box::new(limits.clone())));
+            }
+            *self.limits.told = limits;
+        }
+    }
+
+    /// Forgets a peer's limits and tells it ours, since batches are lost in which either may have been told.
+    pub fn renew_limits(&mut self, peer: KernelId) {
+        self.limits.hear(peer, Limits::default());
+        if *self.limits.told != Limits::default() {
+            self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.told.clone())));
+        }
+    }
+
+    /// Why a new request that would leave work behind must be refused, if calls like it have left too many dead letters.
+    pub fn refusal_for_letters(&self, account: Account) -> Option<Problem> {
+        let mut all = self.limits.heard.range(..).chain([(&self.id, &*self.limits.told)]);
+        let (kernel, _) = all.find(|(_, limits)| limits.refused.contains(&account.calls()))?;
+        let detail = format!(
+            "this principal's calls of this method have left too many dead letters on kernel {kernel}; \
+             an operator must retry or discard some"
+        );
+        Some(Problem::new(Code::Overloaded, detail))
+    }
+}
+
+impl Part for PeerLimits {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.told.checkpoint(delta);
+        self.heard.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { first_result_bytes, told, heard } = self;
+        listing.unsaved("PeerLimits::first_result_bytes", || first_result_bytes);
+        told.list(listing);
+        heard.list(listing);
+    }
+}

@@ -1,0 +1,33 @@
+# A dead letter that came amid a flood from many senders was dropped
+
+Reproduction: `kernel/quotas::a_letter_that_comes_amid_a_flood_of_its_own_principal_is_kept`
+
+## How it showed
+
+1,400 requests each left one dead letter, from a sender of its own. The letters of payers who came late in that flood were dropped with the flood's, and could never be retried.
+
+## Cause
+
+Nothing refused work whose letters piled up, so the bound could be kept only by dropping some. Nothing tells such a payer from the flood.
+
+## Fix
+
+A letter that is kept is never dropped (`kernel/src/dead_letters.rs`), which also ends the ranking of all letters. A sender or a request loses its further letters beyond 12 MiB of its own, whatever others have.
+Letters from many senders are all kept. When they fill their room, the principal's calls of the methods that caused them are refused until an operator closes some.
+A request may leave its letter on any kernel, so the full kernel tells all others whom to refuse (`kernel/src/limits.rs`).
+
+Refusal had been rejected, since one flood of notices would stop all trading. It no longer would: one sender cannot fill the room, and other methods are not refused.
+
+## Test
+
+That test, which was expected to fail until now. `calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some_are_closed` failed without the fix, and also takes the refusal through lost batches.
+`the_letters_of_requests_that_were_admitted_together_are_bounded` checks the last bound. Two older tests demanded that such a flood lose letters, and [were changed](../replaced-tests.md#dead-letters-from-many-senders).
+
+## Cost
+
+Availability: a method whose every call leaves a dead letter from a new sender is refused after about 100,000 calls, on every kernel, and stays so while the full kernel is down. Letters are closed one at a time.
+A kernel can hold over 512 MiB of letters instead of 16. One sender keeps 12 MiB instead of up to 16. Protocol and format: as for [the quota of results](forwarded-results-pass-lower-quota.md).
+
+## What no fix can reach
+
+Messages and timers that are already admitted cannot be refused, and may fail without end. Beyond 512 MiB their letters are dropped and counted, unless their principal, method or actor is within its share.
