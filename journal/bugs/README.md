@@ -13,6 +13,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [branch-timer-fires-after-destroy](branch-timer-fires-after-destroy.md): A timer at a former branch fired after its actor was destroyed.
 - [branch-timer-outlives-destroy](branch-timer-outlives-destroy.md): A timer that was set at a branch changed the actor's successor.
 - [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
+- [calls-to-hot-actor-fill-the-queue](calls-to-hot-actor-fill-the-queue.md): Clients' calls to one slow actor had its neighbours' calls refused.
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
 - [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.

@@ -3,10 +3,12 @@
 //! Allowances are for each node, so one principal can send a kernel far more than its queue holds by going
 //! through many. A full queue must then refuse that principal, and not whoever comes next. Counts for each
 //! principal would cost every request something, so a sample is taken instead, and only once the queue is full.
+//!
+//! In the same way, calls that wait for one slow actor must not keep out those to its neighbours.
 
 use std::hash::BuildHasher;
 
-use crank_kernel::Query;
+use crank_kernel::{Query, Request};
 use rustc_hash::FxBuildHasher;
 
 use crate::Operation;
@@ -24,6 +26,12 @@ impl Sender {
             Operation::Command(_) => "",
         };
         Self(FxBuildHasher.hash_one(principal) as u32)
+    }
+
+    /// Stands for the actor that is called. All other operations have the default.
+    pub fn of_actor(operation: &Operation) -> Self {
+        let Operation::Call(Request { actor, .. }, _) = operation else { return Self::default() };
+        Self(FxBuildHasher.hash_one((&actor.actor_type, &actor.id)) as u32)
     }
 
     /// The reader of a query that runs an actor's code. Where that names no principal, the actor stands in.

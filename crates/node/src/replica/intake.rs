@@ -34,6 +34,7 @@ pub struct Waiter {
     /// An input without one is not logged.
     pub date: Option<Date>,
     pub sender: Sender,
+    pub actor: Sender,
 }
 
 /// Invariant: a waiter is in exactly one of the three collections.
@@ -73,15 +74,15 @@ impl Intake {
         self.queue.len()
     }
 
-    /// Who, if anyone, has sent most of what is undecided.
-    pub fn hog(&self) -> Option<Sender> {
+    /// Who, if anyone, has most of what is undecided.
+    pub fn hog(&self, whose: fn(&Waiter) -> Sender) -> Option<Sender> {
         let stride = |length: usize| length.div_ceil(SAMPLE).max(1);
         let (of_queued, of_batched) = (stride(self.queue.len()), stride(self.attempts.len()));
         let queued = self.queue.iter().step_by(of_queued).map(|(input, waiter)| {
-            (waiter.sender, of_queued * (1 + size(input) / BYTES_PER_WEIGHT))
+            (whose(waiter), of_queued * (1 + size(input) / BYTES_PER_WEIGHT))
         });
         // The order of a hashed table is as good as a shuffle.
-        let batched = self.attempts.values().take(SAMPLE).map(|waiter| (waiter.sender, of_batched));
+        let batched = self.attempts.values().take(SAMPLE).map(|waiter| (whose(waiter), of_batched));
         majority(queued.chain(batched))
     }
 

@@ -11,6 +11,7 @@ use super::executor::Asker;
 use super::fences::{Reader, Wish};
 use super::hog::Sender;
 use super::intake::{Origin, Waiter};
+use super::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;
 use crate::message::{Body, Forward, Response};
@@ -142,8 +143,9 @@ impl Replica {
             cx.remark(self.id, Remark::InputRefused);
             return Err(self.unavailable(why));
         }
+        let actor = Sender::of_actor(&operation);
         let is_full = match writes {
-            true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender),
+            true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender, actor),
             false => self.has_too_many_reads(cx, sender),
         };
         if is_full {
@@ -154,7 +156,7 @@ impl Replica {
 
         let last = self.consensus.last().index;
         let lead = self.lead.as_mut().expect("only a leader admits");
-        let waiter = |until| Waiter { origin, until, since: cx.now.steady, date, sender };
+        let waiter = |until| Waiter { origin, until, since: cx.now.steady, date, sender, actor };
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
@@ -221,16 +223,19 @@ impl Replica {
         })
     }
 
-    /// Whether there is too much input only because of somebody else, and some room in reserve.
-    fn is_crowded_out(&self, cx: &Context, sender: Sender) -> bool {
-        let limits = &cx.config.limits;
-        self.lead.as_ref().is_some_and(|lead| {
-            let intake = &lead.intake;
-            intake.undecided() < 2 * limits.queued_requests
-                // At twice the limit, packets from other kernels are dropped.
-                && intake.queued_bytes() < limits.queued_bytes() * 3 / 2
-                && intake.hog().is_some_and(|hog| hog != sender)
-        })
+    /// Whether there is too much input only because of another principal or another actor, and some room in reserve.
+    fn is_crowded_out(&self, cx: &Context, sender: Sender, actor: Sender) -> bool {
+        let (Some(Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
+            return false;
+        };
+        // At twice the limit of bytes, packets from other kernels are dropped.
+        let has_room = |halves: usize| {
+            intake.undecided() < limits.queued_requests * (2 + halves) / 2
+                && intake.queued_bytes() < limits.queued_bytes() * (4 + halves) / 4
+        };
+        // A principal can call other actors too, so half of the reserve is for other principals alone.
+        (has_room(2) && intake.hog(|it| it.sender).is_some_and(|hog| hog != sender))
+            || (has_room(1) && intake.hog(|it| it.actor).is_some_and(|hog| hog != actor))
     }
 
     /// There is room in reserve for those who are crowded out by somebody else.

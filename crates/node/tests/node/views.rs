@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{ActorId, Answer, BatchIndex, Code, Command, Hash, Query};
+use crank_kernel::{ActorId, Answer, BatchIndex, Code, Command, Hash, Key, Query};
 use crank_node::{Freshness, Limits, Operation, Reply};
 
 use crate::group::{Group, NODES, call};
@@ -85,4 +85,18 @@ fn a_full_queue_of_reads_refuses_only_whoever_filled_it() {
     group.wait_until("the other reader has its answer", has_cheap_answer);
     let is_refusal = |it: &Reply| matches!(it, Reply::Refused(why) if why.code == Code::Overloaded);
     assert!(group.replies.iter().any(is_refusal));
+}
+
+#[test]
+fn a_queue_that_is_full_of_calls_to_one_actor_takes_one_to_its_neighbour() {
+    let mut group = with_puppets(Limits { queued_requests: 50, ..Limits::default() });
+    for (number, id) in ["hot"; 60].into_iter().chain(["neighbour"]).enumerate() {
+        let perform = call(|it| {
+            (it.actor, it.method) = (ActorId::new("puppet", id), "perform".into());
+            (it.key, it.argument) = (Key::Text(number.to_string()), NOTHING.into());
+        });
+        group.ask(NODES[0], perform);
+    }
+    group.wait_until("all have ended", |group| group.replies.len() == 61);
+    assert_eq!(group.replies.iter().filter(|it| matches!(it, Reply::Finished(_))).count(), 51);
 }
