@@ -26,3 +26,9 @@ A module with a longer list is refused, which is a change of results.
 
 Each deploy compares every kept version with every other, and nothing bounds how many are kept. With eight of a megabyte each, a deploy took 10 s on a busy machine
 (`kept-versions-slow-deploys`). To remember each pair's result would make that linear, but still not bounded. No fix was built.
+
+## Independent check
+
+Every list of a manifest was gone through. The one that this fix leaves out, the migrations, has a bound of its own. But the bounds multiplied: each of a type's maps was
+looked for among the old version's, and each step of that search went through all migrations. With 16 types of 512 maps and 255 migrations, a second deploy took 6 s on a busy machine.
+The old version's maps are now indexed once, and the same deploy takes 0.3 s. No result changes. `types_with_many_maps_and_migrations_are_compared_in_one_pass` had not ended after 100 s without that.

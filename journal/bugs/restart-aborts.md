@@ -22,3 +22,7 @@ Once a node has decided to start again, a panic stops only its own thread.
 ## Cost
 
 None.
+
+## Independent check
+
+Read, and not run. The hook is set before the only `exec`, and covers every thread. If the program's file has been replaced meanwhile, the `exec` fails and the node exits with an error, for its supervisor to start it.

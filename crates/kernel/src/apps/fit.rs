@@ -6,6 +6,8 @@
 //! A *method* must take all that it took, and ignore none of it, and return nothing that it did not, since clients
 //! go on as they were. What actors have in flight is [routed](super::route) to a module that can stand in for theirs.
 
+use std::collections::BTreeMap;
+
 use crank_abi::{Access, ActorType, Manifest, Method};
 
 use super::program::places;
@@ -109,8 +111,9 @@ fn compare_migrations(actor_type: &ActorType, found: &mut Vec<String>) {
 }
 
 fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
+    let mut old_places: BTreeMap<_, _> = places(was).collect();
     for (map, new_shapes) in places(is) {
-        let Some((_, old_shapes)) = places(was).find(|(other, _)| *other == map) else { continue };
+        let Some(old_shapes) = old_places.remove(&map) else { continue };
         let place = name_place(is, map);
         let (last, before) = (new_shapes.len() - 1, found.len());
         for (shape, (old, new)) in old_shapes.into_iter().zip(new_shapes).enumerate() {
@@ -124,8 +127,9 @@ fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
             }
         }
     }
+    let old_maps: BTreeMap<_, _> = was.maps.iter().map(|map| (&map.name, map)).collect();
     for map in &is.maps {
-        let Some(old) = was.maps.iter().find(|old| old.name == map.name) else { continue };
+        let Some(old) = old_maps.get(&map.name) else { continue };
         let keys = differences(&old.key_schema, &map.key_schema, Demand::Same);
         let (of, map) = (&is.name, &map.name);
         found
@@ -166,4 +170,29 @@ fn refusal(mut detail: String, found: &[String]) -> Problem {
         detail += &format!("\n  and {} more", found.len() - SHOWN_MAX);
     }
     Problem::new(Code::Incompatible, detail)
+}
+
+/// The lists are far longer than a manifest's may be, so that this would never end if each map cost a search.
+#[test]
+fn types_with_many_maps_and_migrations_are_compared_in_one_pass() {
+    use crank_abi::{Map, Migration, Vats};
+
+    let schema = || "true".to_owned();
+    let map = |at| Map { name: format!("{at:05}"), key_schema: schema(), value_schema: schema() };
+    let migration =
+        Migration { map: Some("00000".into()), before_schema: schema(), after_schema: schema() };
+    let of = ActorType {
+        name: "wide".into(),
+        docs: String::new(),
+        vats: Vats::OneEach,
+        beside: None,
+        state_schema: schema(),
+        methods: Vec::new(),
+        maps: (0..50_000).map(map).collect(),
+        migrations: vec![migration; 255],
+        retired: Vec::new(),
+    };
+    let mut found = Vec::new();
+    compare_state(&of, &of, &mut found);
+    assert_eq!(found, [""; 0]);
 }
