@@ -47,8 +47,8 @@ pub(crate) enum Body {
     WhoLeads { since: BatchIndex },
     /// The answer, which only the leader gives.
     Leading { term: u64 },
-    /// And from any replica, even one that has left, which knows of later members.
-    Referral(Arc<Members>),
+    /// And from any replica, even one that has left, which knows of later members. They are as of `committed`.
+    Referral { members: Arc<Members>, committed: Position },
     /// To one who took this replica for the leader of the given term, which is over.
     NotLeading { term: u64 },
 
@@ -131,6 +131,8 @@ pub(crate) struct Verdict {
     pub hashes: Hashes,
     /// The last batch that has passed the leader's gate.
     pub released: BatchIndex,
+    /// The last that is committed. Raft tells a follower only of those that it holds.
+    pub committed: Position,
     /// The agreed root of a checkpoint that the follower has sealed.
     pub checkpoint: Option<Checkpoint>,
     /// A majority's history holds every batch up to here that is not lost, and the leader a checkpoint no older.

@@ -297,15 +297,16 @@ impl Node {
             }
             Body::WhoLeads { since } => {
                 let Some(replica) = self.replicas.get(&kernel) else { return };
-                if replica.committed_members().since > since {
-                    self.cx.send(from, kernel, Body::Referral(replica.committed_members().clone()));
-                }
+                replica.refer(&mut self.cx, from, since);
                 if let Some(term) = replica.leading() {
                     self.cx.send(from, kernel, Body::Leading { term });
                 }
             }
             Body::Leading { term } => self.heard_leader(kernel, from, Some(term)),
-            Body::Referral(members) => self.cx.routes.referred(kernel, members),
+            Body::Referral { members, committed } => {
+                self.cx.routes.referred(kernel, members);
+                self.with(kernel, |replica, _| replica.hear_of_commit(committed));
+            }
             Body::NotLeading { term } => {
                 self.cx.routes.ended(kernel, term);
                 self.cx.routes.want(kernel, self.cx.now.steady);

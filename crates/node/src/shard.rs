@@ -55,7 +55,7 @@ impl Shards {
     /// The shard that a message is for, or nothing if it is news of a leader, which any may need.
     pub fn of_message(&self, message: &Message) -> Option<usize> {
         match message.body {
-            Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral(_) => {
+            Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral { .. } => {
                 (self.count == 1).then_some(0)
             }
             // It may be for an earlier run of the node, which had more shards.

@@ -42,7 +42,7 @@ pub struct Log {
     pub last: Position,
     /// The last that its log names, committed or not. A blank disk knows none, unless it is to found.
     pub members: Arc<Members>,
-    /// The last entry that it knows to be committed.
+    /// The last entry that it knows to be committed, which it may lack.
     pub committed: Position,
     /// Its newest checkpoint, which may have outlived its log. `None` while that is being loaded.
     pub checkpoint: Option<BatchIndex>,

@@ -16,6 +16,7 @@ pub const KEEPING_UP: u64 = 64;
 
 impl Replica {
     pub(super) fn hear_verdict(&mut self, cx: &mut Context, from: NodeId, verdict: Verdict) {
+        self.hear_of_commit(verdict.committed);
         if let Some(term) = verdict.leading {
             cx.routes.heard(self.id, Leader { node: from, term }, cx.now.steady);
         }

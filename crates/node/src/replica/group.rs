@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::id::era_of;
 use crate::message::{Body, Reading, Speech};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{NodeId, Remark, Write, WriteId};
+use crate::{NodeId, Position, Remark, Write, WriteId};
 
 /// Election timeouts without a leader before a replica that has no kernel, or no vote, will stand. If its
 /// log is the longest, nobody else may be able to win, so it leads just long enough to pass that log on.
@@ -47,6 +47,11 @@ impl Replica {
             self.rejoin.handle(from, hello, &self.log_summary());
         }
         self.obey_rejoin(cx);
+    }
+
+    /// Notes a commit that its own log may lack. It testifies to that, so the group cannot go on without it unnoticed.
+    pub fn hear_of_commit(&mut self, committed: Position) {
+        self.told_committed = self.told_committed.max(committed);
     }
 
     /// A node that it has spoken to has no replica.
@@ -217,7 +222,7 @@ impl Replica {
             term: consensus.term(),
             last: consensus.last(),
             members: consensus.members().clone(),
-            committed: consensus.last_committed(),
+            committed: consensus.last_committed().max(self.told_committed),
             checkpoint: (self.executor.has_kernel() || self.label.halt.is_some())
                 .then(|| self.keeper.kept_batch()),
         }

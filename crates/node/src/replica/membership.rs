@@ -14,12 +14,21 @@ use super::jury::Juror;
 use super::lead::Lead;
 use crate::archive::Order;
 use crate::context::Context;
+use crate::message::Body;
 use crate::{Members, NodeId, Remark};
 
 impl Replica {
     /// The members as of the last batch that it knows to be committed.
     pub fn committed_members(&self) -> &Arc<Members> {
         self.consensus.members_at(self.consensus.committed())
+    }
+
+    /// Names those members to a node that knows only of the ones from batch `since`, if they are later.
+    pub fn refer(&self, cx: &mut Context, asker: NodeId, since: BatchIndex) {
+        let (members, committed) = (self.committed_members(), self.consensus.last_committed());
+        if members.since > since {
+            cx.send(asker, self.id, Body::Referral { members: Arc::clone(members), committed });
+        }
     }
 
     /// The placement is new to this replica.

@@ -89,6 +89,8 @@ pub struct Replica {
     /// The mark that `rejoin` last asked for.
     mark: Mark,
     consensus: Consensus,
+    /// The furthest entry that a leader or a referral has said to be committed.
+    told_committed: Position,
     damage: Damage,
     office: Office,
     clock: Clock,
@@ -140,6 +142,7 @@ impl Replica {
             rejoin: Rejoin::new(me, Boot(cx.config.boot), label.disk),
             mark: Mark::Settled,
             consensus: Consensus::new(me, label.members.clone(), label.raft, saved.entries),
+            told_committed: Position::default(),
             damage: Damage::default(),
             office: Office::new(cx, &label.members),
             members: Arc::default(),

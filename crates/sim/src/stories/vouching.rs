@@ -303,10 +303,8 @@ fn two_survivors_that_name_removed_voters_end_up_with_one_history() {
     }
 }
 
-/// This is the known issue `referral-proves-a-loss`, so the test is expected to fail.
 /// Node 3 misses a move and is then told of it. It runs on while every disk that knew of the move goes bad.
 #[test]
-#[should_panic = "it went on"]
 fn a_replica_that_was_told_of_a_committed_move_keeps_the_kernel_shut_without_it() {
     let mut stage = Stage::with_checkpoints(4);
     let (backup, links) = (stage.world.copy_disk(NODES[1]), links(&stage.world, NODES[2]));
@@ -327,6 +325,33 @@ fn a_replica_that_was_told_of_a_committed_move_keeps_the_kernel_shut_without_it(
     stage.world.stop(NODES[1], Death::Killed);
     stage.world.swap_disk(NODES[1], backup);
     [1, 2, 4].into_iter().for_each(|node| stage.world.start(NodeId(node)));
+    stays_shut_until_vouched_for(stage);
+}
+
+/// Node 3 hears its leader, which does not hear it and so sends it no more entries.
+#[test]
+fn a_follower_that_was_told_of_commits_which_it_lacks_keeps_the_kernel_shut_without_them() {
+    let mut stage = Stage::with_checkpoints(3);
+    assert_eq!(stage.world.leader(KERNEL), Some(NODES[0]));
+    let (backup, links) = (stage.world.copy_disk(NODES[1]), links(&stage.world, NODES[2]));
+    stage.world.cut(&links);
+    (0..3).for_each(|_| stage.open_firm());
+    stage.world.mend(&[(NODES[0], NODES[2])].into());
+    stage.wait(ms(500));
+    stage.world.judge.adjourned = true;
+    for (node, disk) in [(NODES[0], Disk::default()), (NODES[1], backup)] {
+        stage.world.stop(node, Death::Killed);
+        stage.world.swap_disk(node, disk);
+    }
+    stage.world.mend(&links);
+    NODES.into_iter().for_each(|node| stage.world.start(node));
+    stays_shut_until_vouched_for(stage);
+}
+
+fn stays_shut_until_vouched_for(mut stage: Stage) {
     stage.wait(ms(20_000));
     assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
+    assert!(stage.status().contains("was committed, but"), "{}", stage.status());
+    stage.vouch();
+    reopens(stage);
 }
