@@ -435,3 +435,13 @@ These two changes have not yet been checked by anyone but their author.
 |---|---|
 | In `a_flood_of_failures_costs_only_its_own_dead_letters..`, the flood from 1,400 senders must lose no letter, where all letters had to fit in 17 MB. The other two floods are as they were | The old bound demanded the bug: those 21 MB are admitted, and nothing tells them from a payer's. Two new tests check the bounds that now hold, which are higher |
 | `smaller_letters_from_many_senders..` demands all 1,402 letters, where it demanded that some were dropped | That only showed that the room was full. The payer's two are still demanded |
+## Demoting a voter that is away
+
+These have not been checked independently.
+
+| Change | Why |
+|---|---|
+| Two tests of `rejoin`, and the stories `old_disk` and `forgotten_change`, expect the remedy after the nodes that were not heard | The reason has gained those words. The same nodes are demanded |
+| The story `vouched_minority` shows node 2 as demoted | Nobody hears it for 13 s. The vouch still has no effect |
+| After a `majority-wipe`, the simulator demands a shut kernel only if most of a list of voters were wiped | That is the old rule for lists of odd size. One of two, or two of four, hold no batch alone |
+| The simulator again restores backups from before a change of members | *Stricter.* It ends the excuse under "Membership", except where [nothing is left to show the change](bugs/referral-proves-a-loss.md) |

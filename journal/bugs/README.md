@@ -23,6 +23,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [damaged-tail-ignored](damaged-tail-ignored.md): An export took a damaged tail for none.
 - [data-folder-stays-open](data-folder-stays-open.md): A node that was made secure later kept an open data folder.
 - [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
+- [dead-plus-restart](dead-plus-restart.md): With one machine dead, a restart of another kept a kernel shut.
 - [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
@@ -83,6 +84,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
+- [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
@@ -174,6 +176,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
-- [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -12,11 +12,23 @@ But node 3 had never stopped, and had been referred to the members of batch 50. 
 
 A referral names committed members, but goes only to the node's routes. The replica's testimony does not include it.
 
-## Still open
+## Fix
 
-No fix was tried. A replica would have to testify to the referral's batch. A referral carries no term, so it cannot be compared with a log from after a vouch, and the message would have to change.
-Had node 3 restarted too, nothing could have told.
+A referral now carries the term and index of its sender's last commit. A replica keeps the furthest such position that it is told, and testifies to it like one
+of its own, so the peers that start find a commit that no log holds, and stay shut. The term makes it earlier than any log from after a vouch.
+
+The same held for a follower that hears its leader and is sent no entries. Raft tells it only of commits that it holds, so the leader's verdict now carries that position too.
+
+Nothing of this is saved. Had node 3 restarted too, nothing could have told, and [the limits](../../docs/recovery.md#what-cannot-be-detected) say so.
 
 ## Test
 
-`a_replica_that_was_told_of_a_committed_move_keeps_the_kernel_shut_without_it`, among the simulator's stories, is expected to fail. Its trace shows the referral arrive before the backup is restored.
+`a_replica_that_was_told_of_a_committed_move_keeps_the_kernel_shut_without_it` and `a_follower_that_was_told_of_commits_which_it_lacks_keeps_the_kernel_shut_without_them`,
+among the simulator's stories. Both were seen to fail without the fix. Each also demands that a vouch then reopens the kernel.
+
+The simulator again restores backups from before a change of members beside a wiped majority. It leaves out only those of which no disk and no running replica would show anything.
+If only a running replica would, the storm ends there, since a restart would erase that.
+
+## Cost
+
+Two messages have changed: `Referral` and `Verdict` each carry a position.

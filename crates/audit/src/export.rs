@@ -108,8 +108,9 @@ pub fn export(origin: &dyn Origin, store: &dyn Store, progress: &Progress) -> Re
     index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
 
     let is_unsigned = |(listing, end): &(&Listing, &Summary)| {
-        !end.members
-            .is_quorum(|node| listing.endorsements.iter().any(|it| it.signature.node == node))
+        !end.members.is_majority_of_seats(|node| {
+            listing.endorsements.iter().any(|it| it.signature.node == node)
+        })
     };
     let unsigned = index.kernels.iter().zip(&cut).filter(is_unsigned);
     Ok(Exported {

@@ -71,7 +71,8 @@ impl Keyring {
     /// Whether these nodes speak for a group. A kernel that has never had a leader names no members.
     pub(crate) fn is_majority(&self, signers: &BTreeSet<NodeId>, members: &Members) -> bool {
         signers.len() > self.replicas / 2
-            && (members.voters.is_empty() || members.is_quorum(|node| signers.contains(&node)))
+            && (members.voters.is_empty()
+                || members.is_majority_of_seats(|node| signers.contains(&node)))
     }
 }
 
@@ -83,7 +84,7 @@ impl Succession {
         // Only forwards, or a true checkpoint from long ago would bring its members back.
         let handing = signing.iter().filter(|it| it.version < members.epoch);
         self.0.extend(handing.map(|it| Holders {
-            nodes: members.voters.iter().copied().collect(),
+            nodes: members.seats().into_iter().collect(),
             version: members.epoch,
             ..*it
         }));

@@ -12,6 +12,16 @@
 //! 2. joint     1 2 4    1 2 4    1 2 3      everything needs a majority of both
 //! 3. settled   1 2 4    1 2 4
 //! ```
+//!
+//! A voter that is away is demoted through a joint step too, and promoted through another when it is back.
+//! It keeps its *seat* meanwhile, so to placements and auditors the group has not changed:
+//!
+//! ```text
+//!              wanted   voters   outgoing   demoted
+//! joint        1 2 3    1 2      1 2 3      3
+//! settled      1 2 3    1 2                 3
+//! joint        1 2 3    1 2 3    1 2        3
+//! ```
 
 use std::fmt;
 
@@ -36,6 +46,8 @@ pub struct Members {
     pub outgoing: Vec<NodeId>,
     /// Those that the last change removed. They count for nothing, but may still hold history.
     pub former: Vec<NodeId>,
+    /// One that has a voter's seat, but no vote for as long as it is away. Both joint steps name it too.
+    pub demoted: Option<NodeId>,
 }
 
 impl Members {
@@ -49,9 +61,9 @@ impl Members {
         !self.voters.is_empty()
     }
 
-    /// Whether the voters are the wanted ones, and no change is under way.
+    /// Whether the wanted have the seats, and no change is under way.
     pub fn is_settled(&self) -> bool {
-        !self.is_joint() && self.voters.len() == self.wanted.len() && self.learners().count() == 0
+        !self.is_joint() && self.seats().len() == self.wanted.len() && self.learners().count() == 0
     }
 
     /// Whether there are two sets of voters.
@@ -69,26 +81,43 @@ impl Members {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 
-    /// Those that are wanted, and do not vote yet.
+    /// The voters and any that is demoted, in rising order.
+    pub fn seats(&self) -> Vec<NodeId> {
+        let demoted = self.demoted.filter(|node| !self.voters.contains(node));
+        sorted(&[&self.voters[..], demoted.as_slice()].concat())
+    }
+
+    /// Those that are wanted, and have no seat yet.
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {
-        self.wanted.iter().copied().filter(|&node| !self.is_voter(node))
+        self.wanted.iter().copied().filter(|&it| !self.is_voter(it) && self.demoted != Some(it))
     }
 
-    /// Whether a node is a voter or a learner.
+    /// Whether a node is a voter, a learner or demoted.
     pub fn contains(&self, node: NodeId) -> bool {
-        self.is_voter(node) || self.wanted.contains(&node)
+        self.is_voter(node) || self.wanted.contains(&node) || self.demoted == Some(node)
     }
 
-    /// Every voter and learner, once, in order of preference as leader.
+    /// Each of those, once, in order of preference as leader.
     pub fn all(&self) -> impl Iterator<Item = NodeId> {
         let leaving = self.outgoing.iter().filter(|node| !self.voters.contains(node));
-        let unwanted = self.voters.iter().chain(leaving).filter(|node| !self.wanted.contains(node));
-        self.wanted.iter().chain(unwanted).copied()
+        let demoted = self.demoted.iter().filter(|&&node| !self.is_voter(node));
+        let seated = self.voters.iter().chain(leaving).chain(demoted);
+        self.wanted.iter().chain(seated.filter(|node| !self.wanted.contains(node))).copied()
     }
 
     /// Whether those who pass a test make a majority of each set of voters.
     pub fn is_quorum(&self, counts: impl Fn(NodeId) -> bool) -> bool {
         self.halves().all(|half| half.iter().filter(|&&node| counts(node)).count() > half.len() / 2)
+    }
+
+    /// The same, as if nobody were demoted. That takes just as many, and is how signatures are counted.
+    pub fn is_majority_of_seats(&self, counts: impl Fn(NodeId) -> bool) -> bool {
+        self.with_all_seats().is_quorum(counts)
+    }
+
+    /// The group as it would be if nobody were demoted.
+    pub fn with_all_seats(&self) -> Self {
+        Self { voters: self.seats(), demoted: None, ..self.clone() }
     }
 
     /// The furthest point that a majority of each set of voters has reached.
@@ -106,7 +135,10 @@ impl Members {
         let rises =
             |nodes: &[NodeId]| nodes.is_sorted_by(|a, b| a < b) && !nodes.contains(&NodeId(0));
         let is_filled = !self.voters.is_empty() && !self.wanted.is_empty();
-        is_filled && self.halves().all(rises) && rises(&sorted(&self.wanted))
+        is_filled
+            && self.halves().all(rises)
+            && rises(&sorted(&self.wanted))
+            && rises(&self.seats())
     }
 
     /// The first step, at batch `since`: take up a new placement. It drops any learner that is not in it.
@@ -117,14 +149,41 @@ impl Members {
 
     /// The second: the wanted vote, beside those who did.
     pub fn enter_joint(&self, since: BatchIndex) -> Self {
-        assert!(!self.is_joint());
-        Self { since, voters: sorted(&self.wanted), outgoing: self.voters.clone(), ..self.clone() }
+        self.joint(since, sorted(&self.wanted), None)
     }
 
     /// The third: the wanted vote alone.
     pub fn leave_joint(&self, since: BatchIndex) -> Self {
-        let former = self.outgoing.iter().copied().filter(|node| !self.voters.contains(node));
-        Self { since, former: former.collect(), outgoing: Vec::new(), ..self.clone() }
+        let demoted = self.demoted.filter(|node| !self.voters.contains(node));
+        Self { since, outgoing: Vec::new(), demoted, ..self.clone() }
+    }
+
+    /// Whether a majority takes as many without one of the voters: two of two as of three, and three of four as of five.
+    pub fn can_demote(&self) -> bool {
+        self.demoted.is_none() && self.voters.len() > 1 && self.voters.len() % 2 == 1
+    }
+
+    /// The joint step that takes a voter's vote away.
+    pub fn demote(&self, since: BatchIndex, voter: NodeId) -> Self {
+        assert!(self.can_demote() && self.voters.contains(&voter));
+        let others = self.voters.iter().copied().filter(|&node| node != voter);
+        self.joint(since, others.collect(), Some(voter))
+    }
+
+    /// The joint step that gives it back.
+    pub fn promote(&self, since: BatchIndex) -> Self {
+        self.joint(since, self.seats(), self.demoted)
+    }
+
+    fn joint(&self, since: BatchIndex, voters: Vec<NodeId>, demoted: Option<NodeId>) -> Self {
+        assert!(!self.is_joint());
+        let mut next =
+            Self { since, voters, outgoing: self.voters.clone(), demoted, ..self.clone() };
+        let seats = next.seats();
+        if seats != self.seats() {
+            next.former = self.seats().into_iter().filter(|it| !seats.contains(it)).collect();
+        }
+        next
     }
 }
 
@@ -138,8 +197,12 @@ fn sorted(nodes: &[NodeId]) -> Vec<NodeId> {
 impl fmt::Display for Members {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let learners: Vec<_> = self.learners().collect();
-        let lists =
-            [("voters", &self.voters), (", outgoing", &self.outgoing), (", learners", &learners)];
+        let lists = [
+            ("voters", &self.voters[..]),
+            (", outgoing", &self.outgoing),
+            (", learners", &learners),
+            (", demoted", self.demoted.as_slice()),
+        ];
         for (name, nodes) in lists.into_iter().filter(|(_, nodes)| !nodes.is_empty()) {
             write!(out, "{name}")?;
             nodes.iter().try_for_each(|node| write!(out, " {node}"))?;
@@ -182,6 +245,21 @@ mod tests {
         let settled = joint.leave_joint(BatchIndex(7));
         assert!(settled.is_settled() && !joint.is_settled());
         assert_eq!(settled.former, nodes(&[1, 2]));
+    }
+
+    #[test]
+    fn a_demoted_voter_keeps_its_seat_until_a_move_takes_it() {
+        let (founders, since) = (Members::founders(&nodes(&[1, 2, 3])), BatchIndex(0));
+        let without = founders.demote(since, NodeId(3)).leave_joint(since);
+        assert!(without.is_settled() && without.is_sound() && !without.can_demote());
+        assert!(!without.is_quorum(|node| node.0 > 1));
+        assert!(without.is_majority_of_seats(|node| node.0 > 1));
+        assert_eq!(without.promote(since).leave_joint(since), founders);
+
+        let aiming = without.aim(since, 1, &nodes(&[1, 2, 4]));
+        assert_eq!(aiming.all().collect::<Vec<_>>(), nodes(&[1, 2, 4, 3]));
+        let moved = aiming.enter_joint(since).leave_joint(since);
+        assert!(moved.is_settled() && !moved.contains(NodeId(3)) && moved.former == nodes(&[3]));
     }
 
     #[test]

@@ -21,6 +21,7 @@ use crate::combined::{CombinedReads, Reader, StepRead, ViewRead, overloaded};
 use crate::context::Context;
 use crate::date::{Arrival, Date};
 use crate::message::{Body, Forward, Response, Slip};
+use crate::rejoin::REMEDY;
 use crate::step::StepId;
 use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket};
 
@@ -291,7 +292,9 @@ impl Pending {
                 true
             }
             None if cx.routes.is_hopeless(kernel, now) && !self.may_take_effect() => {
-                let detail = format!("kernel {kernel} has no leader; retry when a majority is up");
+                let detail = format!(
+                    "kernel {kernel} has no leader; retry when its nodes are up, or {REMEDY}"
+                );
                 self.give_up(cx, kernel, Problem::new(Code::Unavailable, detail))
             }
             None => true,

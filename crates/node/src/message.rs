@@ -13,7 +13,7 @@ use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
 use crate::lag::Lag;
 use crate::routes::Leader;
-use crate::{Entry, Members, Operation, Position, Reply, rejoin};
+use crate::{Entry, Members, NodeId, Operation, Position, Reply, rejoin};
 
 /// The version of everything that passes between nodes. Nodes of different versions refuse each other.
 ///
@@ -120,6 +120,8 @@ pub(crate) struct Testimony {
     pub reluctant: bool,
     /// A read waits at its gate, so it wants the verdict now and not with the next heartbeat.
     pub eager: bool,
+    /// The other members that it has heard lately. Followers do not speak to each other while all is well.
+    pub hears: Vec<NodeId>,
 }
 
 /// What a leader tells a follower: what a majority agrees on.
@@ -221,6 +223,12 @@ impl Message {
     /// Whether it tells a door what became of an operation for this kernel.
     pub fn is_reply_of(&self, kernel: KernelId) -> bool {
         self.kernel == kernel && matches!(self.body, Body::Return { .. })
+    }
+
+    /// The kernel, and the batch from which its members date, if this refers a node to them.
+    pub fn referral(&self) -> Option<(KernelId, BatchIndex)> {
+        let Body::Referral { members, .. } = &self.body else { return None };
+        Some((self.kernel, members.since))
     }
 
     /// Whether it belongs on the connection for bulk transfer, where it delays nothing urgent.

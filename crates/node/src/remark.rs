@@ -51,6 +51,10 @@ pub enum Remark {
     LearnerDropped(NodeId),
     #[error("has its learners ready, and begins the change: {0}")]
     EnteredJoint(String),
+    #[error("demotes a voter that is away, so that the others can restart without it: {0}")]
+    Demoting(String),
+    #[error("promotes a voter that is back: {0}")]
+    Promoting(String),
     #[error("ends the change: {0}")]
     LeftJoint(String),
     #[error("is no member any more, and deletes its data")]
@@ -122,6 +126,7 @@ impl Remark {
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {
                 Level::INFO
             }
+            Demoting(_) | Promoting(_) => Level::INFO,
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
             | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,
             PacketDropped(_) | DoorFull | Overloaded | InputRefused | ForwardedAgain

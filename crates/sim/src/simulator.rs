@@ -151,6 +151,14 @@ impl Run {
                 }
                 self.demand("work without a minority", |run| run.clients.are_done());
                 self.world.probes.reach(Probe::WorkedUnderSiege);
+                if self.nemesis.are_victims_gone() && self.chance.one_in(2) {
+                    self.pass(self.world.shape.timing.election * 10, |_| false);
+                    self.nemesis.restart_under_siege(&mut self.world);
+                    self.clients.plan(&self.world, 6, ms(500));
+                    self.demand("work after a restart without a minority", |run| {
+                        run.clients.are_done()
+                    });
+                }
                 self.nemesis.relent(&mut self.world);
             }
         }

@@ -425,7 +425,7 @@ impl Consensus {
         std::mem::take(&mut self.confirmed)
     }
 
-    fn me(&self) -> NodeId {
+    pub fn me(&self) -> NodeId {
         NodeId(self.raw.raft.id)
     }
 

@@ -45,8 +45,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Members, NodeId, Position, Wanted};
 use roster::Roster;
 pub use roster::{Boot, Greeting, Stamp};
+pub(crate) use standing::REMEDY;
 pub use standing::Standing;
 use verdict::Verdict;
+pub(crate) use verdict::name_nodes;
 pub use verdict::{Disk, Log, Loss, Testimony, Tip};
 use vouch::{Trust, Vouch};
 pub(crate) use vouch::{are_gone, is_source};
@@ -287,12 +289,18 @@ impl Rejoin {
             (Some(loss), _) => Standing::Shut(loss.clone()),
             (None, Some(floor)) => Standing::Behind { floor: floor.last },
             (None, None) if !self.latest.is_known() => Standing::Unclaimed,
-            (None, None) => Standing::Waiting { unheard: self.unheard(&[]) },
+            (None, None) => Standing::Waiting { unheard: self.awaited() },
         }
     }
 
     fn has_reached_floor(&self) -> bool {
         self.floor.as_ref().is_some_and(|floor| floor.last == Position::default())
+    }
+
+    /// Those whom it waits for: the voters, or else one that is demoted.
+    fn awaited(&self) -> Vec<NodeId> {
+        let voters = self.unheard(&[]);
+        if voters.is_empty() { self.unheard(self.latest.demoted.as_slice()) } else { voters }
     }
 
     /// The voters that have not answered, and any of `others`.

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 use super::verdict::{self, Loss};
 use crate::{NodeId, Position};
 
+/// What an operator does about a voter that is needed and does not come back. It bars the old disk.
+pub const REMEDY: &str = "if a machine is gone for good, start an empty node in its place, \
+                          which loses nothing so long as most disks are intact";
+
 /// Where a replica stands. It prints as a sentence for the operator.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
@@ -38,7 +42,7 @@ impl fmt::Display for Standing {
             }
             Self::Waiting { unheard } => write!(
                 formatter,
-                "abstains, as its disk may be old: has not heard from {}",
+                "abstains, as its disk may be old: has not heard from {}; {REMEDY}",
                 verdict::name_nodes(unheard)
             ),
             Self::Unclaimed => {

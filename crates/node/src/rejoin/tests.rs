@@ -146,7 +146,8 @@ fn three_of_four_are_enough_once_the_fourth_has_had_its_chance() {
     group.members[0].is_up = false;
     group.restart(4, Disk::Blank, 0);
     group.tick(1);
-    assert_eq!(group.standing(4), "abstains, as its disk may be old: has not heard from node 1");
+    let waiting = format!("abstains, as its disk may be old: has not heard from node 1; {REMEDY}");
+    assert_eq!(group.standing(4), waiting);
     group.tick(PATIENCE_TICKS);
     assert_eq!(group.standing(4), "catching up to batch 7 of term 1");
     assert!(!group.members[4].rejoin.may_vote_for(at(6)));
@@ -321,7 +322,7 @@ fn a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped() {
     group.members[0].rejoin.doubt(node(2));
     (group.members[1].is_up, group.members[2].is_up) = (true, false);
     group.tick(5);
-    assert!(group.standing(0).ends_with("has not heard from node 3"), "{}", group.standing(0));
+    assert!(group.standing(0).contains("has not heard from node 3;"), "{}", group.standing(0));
 }
 
 #[test]

@@ -12,6 +12,9 @@
 //! by the **furthest log heard of**, whoever's that is, and in a joint group it must hear enough of both
 //! halves. That suffices because no group can be left without a majority of its own voters: had the
 //! group moved on, one of these witnesses would have shown a further log, which names others to hear.
+//!
+//! A demoted member is no voter, and need not be heard. But where a voter's disk is known to be bad and too few have
+//! joined, it is: should a second disk be bad too, that must come to light as it would have without the demotion.
 
 use std::sync::Arc;
 
@@ -139,17 +142,21 @@ type Heard = [Witness];
 
 /// The verdict that keeps every promise.
 pub(super) fn on_evidence(heard: &Heard) -> Verdict {
-    let members = furthest_tip(heard, Testimony::tip).members;
+    let mut members = furthest_tip(heard, Testimony::tip).members;
+    if !lost(heard, &members.voters).is_empty() {
+        members = members.with_all_seats().into();
+    }
     if members.is_known() && members.halves().all(|half| among(heard, half).count() == half.len()) {
         return of_all(heard, &members);
     }
     let (_, peers) = heard.split_last().expect("a replica hears itself");
+    let members = furthest_tip(heard, Testimony::reach).members;
     let is_overlapped = |half: &[NodeId]| {
         let joined = among(peers, half).filter(|(_, witness)| witness.floor.is_some()).count();
         let is_all = among(heard, half).count() == half.len();
-        joined + majority(half) > half.len() || (is_all && lost(heard, half).len() < majority(half))
+        let bearable = if members.demoted.is_some() { 0 } else { majority(half) - 1 };
+        joined + majority(half) > half.len() || (is_all && lost(heard, half).len() <= bearable)
     };
-    let members = furthest_tip(heard, Testimony::reach).members;
     if !members.is_known() || !members.halves().all(is_overlapped) {
         return Verdict::Wait;
     }
@@ -231,7 +238,7 @@ pub(super) fn furthest(heard: &Heard, position: impl Fn(&Testimony) -> Position)
 }
 
 /// "node 2" or "nodes 2, 3".
-pub(super) fn name_nodes(nodes: &[NodeId]) -> String {
+pub(crate) fn name_nodes(nodes: &[NodeId]) -> String {
     let numbers: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
     format!("{} {}", if nodes.len() == 1 { "node" } else { "nodes" }, numbers.join(", "))
 }

@@ -69,6 +69,7 @@ impl Replica {
         let after =
             released.0.min(ran.0.saturating_sub(1)).max(ran.0.saturating_sub(TESTIMONY_HASHES));
         let has_kernel = self.executor.has_kernel();
+        let is_heard = |&peer: &NodeId| peer != leader && self.attendance.hears(cx, peer);
         let testimony = Testimony {
             term,
             hashes: match has_kernel {
@@ -86,6 +87,7 @@ impl Replica {
             lag: cx.lag.read(cx.now.steady, cx.config.timing.election),
             reluctant: cx.now.steady < self.reluctant_until,
             eager: self.gate.answers_held() > 0,
+            hears: self.peers.iter().copied().filter(is_heard).collect(),
         };
         self.say(cx, leader, Speech::Testimony(testimony));
     }

@@ -37,6 +37,7 @@ impl Replica {
     }
 
     pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
+        self.attendance.hear(cx, from);
         if rejoin::is_source(&(from, hello.testimony.clone())) {
             self.sources.insert(from, cx.now.steady);
         }
@@ -75,6 +76,7 @@ impl Replica {
         (stamp, reading): (Stamp, Reading),
         speech: Speech,
     ) {
+        self.attendance.hear(cx, from);
         if !self.rejoin.accepts(from, stamp) || self.is_left_out() {
             return self.obey_rejoin(cx);
         }
@@ -95,6 +97,7 @@ impl Replica {
             Speech::Verdict(verdict) => self.hear_verdict(cx, from, verdict),
             Speech::Testimony(testimony) => {
                 if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == testimony.term) {
+                    self.attendance.hear_of(cx, &testimony.hears);
                     lead.jury.hear(from, testimony, &self.gate, cx.now.steady);
                 }
             }

@@ -3,6 +3,9 @@
 //! [`Members`] shows the steps. The log holds the aim too, so a new leader goes on with a change even if
 //! it has heard of no placement. No step waits for the gate: a group whose dead and halted members leave
 //! it no majority for any hash is mended in just this way.
+//!
+//! A replica that starts must hear nearly every voter, so a dead one would keep it out for ever. The leader therefore
+//! demotes a voter that is away, and promotes it as soon as it is heard again.
 
 use std::sync::Arc;
 
@@ -15,6 +18,7 @@ use super::lead::Lead;
 use crate::archive::Order;
 use crate::context::Context;
 use crate::message::Body;
+use crate::rejoin::{REMEDY, name_nodes};
 use crate::{Members, NodeId, Remark};
 
 impl Replica {
@@ -89,22 +93,24 @@ impl Replica {
         let is_free = self.consensus.committed() >= lead.first.max(members.since);
         // A kernel that is reopened must log that before any checkpoint.
         let is_able = self.executor.has_kernel() && !self.is_reopening() && !cx.disk_full;
-        if (wanted.is_none() && members.is_settled())
-            || !(is_free && is_able)
-            || lead.succession.is_under_way()
-        {
+        if !(is_free && is_able) || lead.succession.is_under_way() {
             return;
         }
         let since = self.consensus.last().index.next();
+        let is_back = members.demoted.is_some_and(|node| self.attendance.is_present(cx, node));
         let (next, remark): (_, fn(String) -> Remark) = match wanted {
             // A leader that is on its way out leaves the last step to its successor.
             _ if members.is_joint() && !members.voters.contains(&cx.config.me) => return,
             _ if members.is_joint() => (members.leave_joint(since), Remark::LeftJoint),
+            _ if is_back => (members.promote(since), Remark::Promoting),
             Some(wanted) => (members.aim(since, wanted.epoch, &wanted.members), Remark::Aimed),
-            None if self.may_promote(cx, lead) => {
+            None if !members.is_settled() && self.may_promote(cx, lead) => {
                 (members.enter_joint(since), Remark::EnteredJoint)
             }
-            None => return,
+            None => match self.absentee(cx, lead) {
+                Some(voter) => (members.demote(since, voter), Remark::Demoting),
+                None => return,
+            },
         };
         for learner in members.learners().filter(|&node| !next.contains(node)) {
             cx.remark(self.id, Remark::LearnerDropped(learner));
@@ -118,6 +124,27 @@ impl Replica {
             ..Batch::default()
         });
         self.follow_members(cx);
+    }
+
+    /// A voter to demote. The others must be at work, since all rests on them from then on.
+    fn absentee(&self, cx: &Context, lead: &Lead) -> Option<NodeId> {
+        let is_away = |&node: &NodeId| self.attendance.is_away(cx, node, lead.elected);
+        let voter = self.members.voters.iter().copied().rfind(is_away)?;
+        (self.members.can_demote() && self.obstacle(cx, true).is_none()).then_some(voter)
+    }
+
+    /// False from its demotion until its promotion is complete. Until then the group cannot spare another member.
+    pub(super) fn has_its_vote(&self) -> bool {
+        let me = self.consensus.me();
+        [&self.members, self.committed_members()].iter().all(|it| it.demoted != Some(me))
+    }
+
+    pub(super) fn why_leaderless(&self) -> String {
+        let Some(demoted) = self.members.demoted else { return "waiting for a leader".to_owned() };
+        let others = name_nodes(&self.members.voters);
+        format!(
+            "waiting for a leader, whom {others} must elect, since node {demoted} was away; {REMEDY}"
+        )
     }
 
     /// Whether every learner, and a majority of the wanted, could carry the group from here: they keep

@@ -6,11 +6,12 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `fences`, `streams`, `keeper`, `clock`, `office`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
+//! `fences`, `streams`, `keeper`, `clock`, `office`, `attendance`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
 //! (towards its archive), `damage`, `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
+mod attendance;
 mod clock;
 mod damage;
 mod executor;
@@ -45,6 +46,7 @@ use std::sync::Arc;
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use rand_core::Rng;
 
+use self::attendance::Attendance;
 use self::clock::Clock;
 use self::damage::Damage;
 use self::executor::Executor;
@@ -93,6 +95,7 @@ pub struct Replica {
     told_committed: Position,
     damage: Damage,
     office: Office,
+    attendance: Attendance,
     clock: Clock,
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
@@ -145,6 +148,7 @@ impl Replica {
             told_committed: Position::default(),
             damage: Damage::default(),
             office: Office::new(cx, &label.members),
+            attendance: Attendance::default(),
             members: Arc::default(),
             peers: Vec::new(),
             donors: None,
@@ -307,6 +311,9 @@ impl Replica {
                 (ReplicaState::CatchingUp, Some(reason))
             }
             Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
+            None if self.is_serving() && !self.has_its_vote() => {
+                (ReplicaState::CatchingUp, Some("was away, and waits to be promoted".to_owned()))
+            }
             // Operators take `serving` as leave to replace the next disk, which may hold the last copy.
             None if self.is_serving() => match (self.blocked, self.keeper.lacking) {
                 (None, None) => (ReplicaState::Serving, None),
@@ -361,7 +368,7 @@ impl Replica {
         } else if self.executor.pressure().reconciling {
             "was reopened, and waits to compare its streams with every other kernel's".to_owned()
         } else if self.leader().is_none() {
-            "waiting for a leader".to_owned()
+            self.why_leaderless()
         } else {
             "running the batches that it missed".to_owned()
         }

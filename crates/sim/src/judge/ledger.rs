@@ -110,8 +110,11 @@ impl Ledger {
             (false, true) => new.outgoing == old.voters,
             (_, joint) => !joint && new.voters == old.voters,
         };
+        let seats =
+            new.voters.len() + usize::from(new.demoted.is_some_and(|it| !new.voters.contains(&it)));
+        let keeps_quorum = new.voters.len() / 2 == seats / 2;
         assert!(
-            is_safe && new.since == at.index,
+            is_safe && keeps_quorum && new.since == at.index,
             "kernel {} goes from {old} to {new}",
             self.kernel
         );
@@ -130,6 +133,11 @@ impl Ledger {
     pub fn possible(&self) -> impl Iterator<Item = &Members> {
         let pinned = self.pinned.last().map_or(&self.named[0], |last| &last.members);
         self.named.iter().skip_while(move |&it| it != pinned).map(Arc::as_ref)
+    }
+
+    /// The members by an entry that has been written.
+    pub fn members_at(&self, position: Position) -> &Members {
+        &self.proposals[&position].members
     }
 
     /// The last to have been named.

@@ -17,6 +17,7 @@ mod commands;
 mod contact;
 mod escrow;
 mod ledger;
+mod members;
 mod memory;
 mod outbound;
 mod replay;
@@ -73,6 +74,8 @@ pub(crate) struct Judge {
     pub adjourned: bool,
     /// More disks were wiped than the promises allow for, so history may be gone.
     pub expects_loss: bool,
+    /// The latest members of each kernel that each node has been referred to since it started.
+    pub referrals: BTreeMap<(NodeId, KernelId), BatchIndex>,
     /// The terms in which each call to the outside was made, and whether as an inherited one.
     calls: BTreeMap<FetchKey, BTreeMap<u64, bool>>,
 }
@@ -116,6 +119,7 @@ impl Judge {
             skipped: Duration::ZERO,
             adjourned: false,
             expects_loss: false,
+            referrals: BTreeMap::new(),
             calls: BTreeMap::new(),
         }
     }
@@ -154,16 +158,7 @@ impl Judge {
     pub fn started(&mut self, node: NodeId, steady: Instant) {
         self.contact.started(node, steady);
         self.memory.started(node);
-    }
-
-    /// The members that any leader of a kernel has last named.
-    pub fn members(&self, kernel: KernelId) -> &Members {
-        self.dockets[&kernel].ledger.latest()
-    }
-
-    /// Those, and all others that may be its members now.
-    pub fn possible_members(&self, kernel: KernelId) -> impl Iterator<Item = &Members> {
-        self.dockets[&kernel].ledger.possible()
+        self.referrals.retain(|&(referred, _), _| referred != node);
     }
 
     /// A replica is about to delete its data. A group without it must hold all that it ever has, and all
@@ -187,7 +182,13 @@ impl Judge {
     /// A node is about to handle an event.
     pub fn handling(&mut self, now: Duration, node: NodeId, steady: Instant, event: &Event) {
         match event {
-            Event::Message(peer, _) if *peer != node => self.contact.heard(node, *peer, steady),
+            Event::Message(peer, message) if *peer != node => {
+                self.contact.heard(node, *peer, steady);
+                if let Some((kernel, since)) = message.referral() {
+                    let known = self.referrals.entry((node, kernel)).or_default();
+                    *known = since.max(*known);
+                }
+            }
             Event::Client { ticket, patience, .. } => {
                 self.clients.taken(now, *ticket, steady, *patience);
             }

@@ -7,6 +7,7 @@ mod disks;
 mod moves;
 mod reopening;
 mod siege;
+mod traces;
 mod wounds;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -179,6 +180,7 @@ impl Nemesis {
 
     fn make(&mut self, world: &mut World, next: Move) {
         match next {
+            Move::Strike if !self.raging => {}
             Move::Strike => {
                 self.strike_any(world);
                 self.agenda.add(world.now() + self.chance.within(self.gap * 2), Move::Strike);

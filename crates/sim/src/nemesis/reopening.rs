@@ -4,6 +4,7 @@ use crank_kernel::KernelId;
 use crank_node::{Members, NodeId};
 
 use super::Nemesis;
+use super::traces::{Trace, is_mostly_among};
 use crate::probe::Probe;
 use crate::{Death, Disk, World};
 
@@ -33,9 +34,11 @@ impl Nemesis {
             return;
         }
         for kernel in world.shape.placement.kernels() {
-            let is_lost = |members: &Members| !members.is_quorum(|node| !victims.contains(&node));
-            if world.judge.possible_members(kernel).any(is_lost) {
-                let is_sure = world.judge.possible_members(kernel).all(is_lost);
+            // A demoted member's disk counts again once it is promoted.
+            let is_hurt = |it: &Members| !it.is_majority_of_seats(|node| !victims.contains(&node));
+            if world.judge.possible_members(kernel).any(is_hurt) {
+                let is_sure =
+                    world.judge.possible_members(kernel).all(|it| is_mostly_among(it, victims));
                 self.shut.insert(kernel, is_sure.then_some(world.now()));
             }
         }
@@ -51,31 +54,40 @@ impl Nemesis {
         }
         // One old copy of a group of one would take itself for the group.
         if !self.chance.one_in(4) && world.least_replicas() > 1 {
-            others.iter().for_each(|&node| self.restore_backup(world, kernel, node));
+            let restore = |&node| self.restore_backup(world, (kernel, node), victims, others);
+            if others.iter().map(restore).min() == Some(Trace::InMemory) {
+                world.probes.reach(Probe::LossKnownOnlyInMemory);
+                self.relent(world);
+            }
         }
     }
 
     /// Gives one replica an earlier copy of its data, which its peer kernels have seen it go beyond.
-    fn restore_backup(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
-        // With the wiped disks, one from before the last change of members may leave no trace of that change.
-        let since = world.judge.members(kernel).since;
-        let is_recent = |log: &crank_node::SavedLog| {
-            log.entries.last().is_some_and(|it| it.position.index >= since)
-        };
-        let remembers = |copy: &&Disk| {
-            let is_whole = copy.files.get(&kernel).is_some_and(|files| files.rotten().is_empty());
-            is_whole && copy.logs.get(&kernel).is_some_and(is_recent)
-        };
-        let copies: Vec<_> =
-            self.copies.get(&node).into_iter().flatten().filter(remembers).collect();
+    fn restore_backup(
+        &mut self,
+        world: &mut World,
+        (kernel, node): (KernelId, NodeId),
+        wiped: &[NodeId],
+        restored: &[NodeId],
+    ) -> Trace {
+        let usable = self.copies.get(&node).into_iter().flatten().filter_map(|copy| {
+            let is_whole = copy.files.get(&kernel)?.rotten().is_empty();
+            let end = copy.logs.get(&kernel)?.entries.last()?.position;
+            let trace = self.trace_of_loss(world, (kernel, end), wiped, restored);
+            (is_whole && trace != Trace::Nothing).then_some((copy, end, trace))
+        });
+        let copies: Vec<_> = usable.collect();
         if copies.is_empty() {
-            return;
+            return Trace::OnDisk;
         }
         // Later copies hold more unfinished work.
         let age = self.chance.scale(1..=copies.len() as u64) as usize;
-        let copy = copies[copies.len() - age].clone();
+        let (copy, end, trace) = copies[copies.len() - age];
+        let is_early = end.index < world.judge.members(kernel).since;
+        world.probes.reach_if(is_early, Probe::RestoredFromBeforeChange);
         world.tell(format_args!("n{node} k{kernel} is restored from a backup"));
-        self.swap_replica(world, (kernel, node), copy);
+        self.swap_replica(world, (kernel, node), copy.clone());
+        trace
     }
 
     fn swap_replica(&mut self, world: &mut World, (kernel, node): (KernelId, NodeId), from: Disk) {

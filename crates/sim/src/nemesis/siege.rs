@@ -10,6 +10,7 @@ use crank_kernel::KernelId;
 use crank_node::NodeId;
 
 use super::Nemesis;
+use crate::probe::Probe;
 use crate::world::Room;
 use crate::{Death, Fault, World};
 
@@ -65,6 +66,31 @@ impl Nemesis {
             }
         }
         !victims.is_empty()
+    }
+
+    /// Whether nothing is to be seen of any victim, so that the others should come to restart without them.
+    pub fn are_victims_gone(&self) -> bool {
+        self.gone.values().all(|&is_gone| is_gone)
+    }
+
+    /// Restarts a node that is not besieged, perhaps on a spoilt disk. Beside a lone victim, any number
+    /// may restart on their own disks.
+    pub fn restart_under_siege(&mut self, world: &mut World) {
+        let others = world.shape.node_ids().filter(|node| !self.gone.contains_key(node));
+        let mut others = self.chance.shuffled(others);
+        let fault = self.chance.pick(&[Fault::Wipe, Fault::Rollback, Fault::DamagedLog]);
+        let spoils = self.faults.contains(&fault) && self.chance.one_in(2);
+        // Replicas that have all lost the time, and whose clocks disagree, need a third to tell it.
+        let is_one = spoils || self.gone.len() > 1 || self.faults.contains(&Fault::ClockJump);
+        others.truncate(if is_one { 1 } else { 1 + self.chance.index(others.len()) });
+        if spoils {
+            self.spoil_disk(world, fault, others[0]);
+        }
+        for node in others {
+            let death = self.chance.pick(&[Death::Killed, Death::PowerLoss]);
+            self.take_down(world, node, death);
+        }
+        world.probes.reach(Probe::RestartedUnderSiege);
     }
 
     /// Whether each of a node's groups keeps a majority without it, the other victims, and the

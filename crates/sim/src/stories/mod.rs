@@ -217,7 +217,7 @@ impl Stage {
             Some(status) => {
                 let leads = if status.leader == Some(node) { ", leads" } else { "" };
                 let reason = status.reason.map(|reason| format!(": {reason}")).unwrap_or_default();
-                let has_moved = status.members.epoch > 0;
+                let has_moved = status.members.epoch > 0 || status.members.demoted.is_some();
                 let members =
                     if has_moved { format!(" ({})", status.members) } else { String::new() };
                 format!("n{node} {:?}{leads}{members}{reason}\n", status.state)

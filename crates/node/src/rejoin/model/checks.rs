@@ -192,10 +192,53 @@ fn a_change_overtaken() -> Scenario {
     }
 }
 
+/// A group whose last member is to be demoted, and then promoted.
+fn absence(members: usize, budget: &str) -> Scenario {
+    Scenario { plan: Plan::with_absence(&SEATS[..members]), ..group(members, budget) }
+}
+
+/// The leader demotes the last member, with the help of these.
+fn demote(followers: &[Seat]) -> Vec<Step> {
+    [2, 3].map(|length| [vec![Step::Change(0)], replicate(0, length, followers)].concat()).concat()
+}
+
+/// The member is not really away, and may stand for election at any stage of its demotion.
+fn a_demotion() -> Scenario {
+    Scenario { restarting: &[1], campaigning: &[2], ..absence(3, "mmrc") }
+}
+
+fn a_promotion() -> Scenario {
+    let scenario = Scenario { opening: demote(&[1]), ..absence(3, "mmrc") };
+    Scenario { restarting: &[1, 2], campaigning: &[1], ..scenario }
+}
+
+/// The demoted member is dead, and the two others restart on any disk, or together.
+fn restarts_beside_a_dead_member() -> Scenario {
+    let scenario = Scenario { opening: demote(&[1]), ..absence(3, "cprrb") };
+    Scenario { restarting: &[0, 1], apart: &[(0, 2), (1, 2)], ..scenario }
+}
+
+/// Only the leader has logged the demotion, and the others have committed without it. Then one of them forgets that.
+fn a_demotion_overtaken() -> Scenario {
+    let election = [vec![Step::Campaign(2)], vec![exchange(Opener::Solicit(2, 1)); 3]].concat();
+    let opening = [vec![Step::Change(0)], election, replicate(2, 2, &[1]), roll_back(1)].concat();
+    Scenario { opening, campaigning: &[0], apart: &[(0, 2), (1, 2)], ..absence(3, "cc") }
+}
+
+/// One of five is demoted. An entry is then sent to one follower, and both that hold it come back without it.
+fn two_old_beside_a_demoted_member() -> Scenario {
+    let sent = [vec![Step::Propose(0)], replicate(0, 4, &[1])].concat();
+    let old = Fate::Old([0, 1, 2].map(|stage| Entry { term: 1, stage }).to_vec());
+    let restarts = [0, 1].map(|seat| Step::Restart(seat, old.clone())).to_vec();
+    let opening = [demote(&[1, 2, 3]), sent, restarts].concat();
+    let apart = &[(0, 3), (0, 4), (1, 4), (2, 4), (3, 4)];
+    Scenario { opening, campaigning: &[2], apart, checks_progress: false, ..absence(5, "c") }
+}
+
 /// A rule, a scenario that needs it, and what goes wrong without it.
 type Need = (Rule, fn() -> Scenario, &'static str);
 
-const NEEDS: [Need; 19] = [
+const NEEDS: [Need; 21] = [
     (Rule::Abstain, any_disk_of_three, COMMITS_KEPT),
     (Rule::HearEnough, any_disk_of_three, COMMITS_KEPT),
     (Rule::AdoptTerm, any_disk_of_three, COMMITS_KEPT),
@@ -215,6 +258,8 @@ const NEEDS: [Need; 19] = [
     (Rule::FollowMembers, a_forgotten_change, COMMITS_KEPT),
     (Rule::HearIncoming, a_forgotten_change, COMMITS_KEPT),
     (Rule::HearOutgoing, a_change_overtaken, COMMITS_KEPT),
+    (Rule::DemoteJointly, a_demotion_overtaken, COMMITS_KEPT),
+    (Rule::KeepQuorum, two_old_beside_a_demoted_member, COMMITS_KEPT),
 ];
 
 /// Declares a test for each scenario, that searches all of it and finds nothing wrong.
@@ -248,6 +293,13 @@ holds! {
     holds_for_three_becoming_one: three_become_one(), MOST_STEPS;
     holds_for_a_forgotten_change: a_forgotten_change(), MOST_STEPS;
     holds_for_a_change_overtaken: a_change_overtaken(), MOST_STEPS;
+    holds_for_a_demotion: a_demotion(), MOST_STEPS;
+    holds_for_a_promotion: a_promotion(), MOST_STEPS;
+    holds_for_restarts_beside_a_dead_member: restarts_beside_a_dead_member(), MOST_STEPS;
+    holds_for_a_demotion_overtaken: a_demotion_overtaken(), MOST_STEPS;
+    holds_for_two_old_beside_a_demoted_member: two_old_beside_a_demoted_member(), MOST_STEPS;
+    #[ignore = "wide"]
+    wide_absence: absence(3, "mmmmrc"), MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
     wide_replacement: moving(&[&[0, 1, 2], &[0, 1, 3]], "mmrc"), MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
@@ -320,7 +372,8 @@ fn walks(steps: usize) {
         &[&[0, 1, 2], &[0, 1, 2, 3, 4], &[0, 3, 4]],
     ];
     let moves = moves.map(|groups| Scenario { is_walk: true, ..moving(groups, ENDLESS) });
-    for scenario in fixed.into_iter().chain(moves) {
+    let absences = [3, 5].map(|members| Scenario { is_walk: true, ..absence(members, ENDLESS) });
+    for scenario in fixed.into_iter().chain(moves).chain(absences) {
         // Checking progress costs as much as a hundred steps.
         for (checks_progress, steps) in [(false, steps), (true, steps / 20)] {
             let checker = walk(Scenario { checks_progress, ..scenario.clone() }, steps);

@@ -29,7 +29,7 @@ pub struct Group {
     /// The log of each term's leader, as it last was. Empty if the term has had none.
     pub written: Vec<Entries>,
     /// The longest log ever committed.
-    committed: Entries,
+    pub committed: Entries,
     pub had_rival_leaders: bool,
     had_rival_commits: bool,
 }

@@ -33,6 +33,8 @@ const COMMITS_KEPT: &str = "no committed entry is lost or changed";
 const NOT_OVERRATED: &str = "a leader that is heeded knows what its follower has lost";
 const HEALS: &str = "once faults stop, all catch up and commit, even with the furthest halted";
 const MAJORITY_GOES_ON: &str = "a majority that has caught up needs nobody else";
+const DEMOTED_NOT_NEEDED: &str =
+    "once a demotion is committed, the others restart without that member";
 
 /// Where a search starts, and how far it may go.
 #[derive(Debug, Clone)]
@@ -116,7 +118,7 @@ impl Model for Scenario {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut group = Group::blank(&self.plan, self.broken);
+        let mut group = Group::blank(&self.plan.without(self.broken), self.broken);
         if !self.is_new {
             let healing =
                 Healing { up: group.seats().collect(), halted: None, has_caretaker: false };
@@ -204,6 +206,9 @@ impl Model for Scenario {
                 !(scenario.checks_progress && scenario.plan.is_fixed())
                     || majority_goes_on(&state.group)
             }),
+            Property::always(DEMOTED_NOT_NEEDED, |scenario: &Self, state: &State| {
+                !scenario.checks_progress || scenario.voters_go_on(&state.group)
+            }),
         ]
     }
 }
@@ -230,6 +235,17 @@ impl Scenario {
             fates.extend(prefixes.collect::<BTreeSet<_>>().into_iter().map(Fate::Old));
         }
         fates
+    }
+
+    /// Whether the voters heal by themselves, if a demotion is committed, no leader has begun to undo it, and their disks seem whole.
+    fn voters_go_on(&self, group: &Group) -> bool {
+        let stage = last_of(&group.committed).stage;
+        let members = self.plan.stage(stage).expect("an entry names a stage of the plan");
+        let is_undone = group.written.iter().any(|log| last_of(log).stage > stage);
+        let up: Vec<_> = members.voters.iter().copied().map(replica::seat).collect();
+        let seem_whole = up.iter().all(|&seat| group.replica(seat).saved.disk == Disk::Whole);
+        let is_due = members.demoted.is_some() && !members.is_joint() && !is_undone && seem_whole;
+        !is_due || Healing { up, halted: None, has_caretaker: false }.succeeds(&mut group.clone())
     }
 
     /// Beyond a minority it may instead stay shut and say so, and must heal once vouched for.

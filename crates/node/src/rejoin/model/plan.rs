@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use crank_kernel::BatchIndex;
 
-use super::replica::{Seat, node};
+use super::replica::{Seat, node, seat};
+use super::rule::Rule;
 use crate::Members;
 
 /// The founders, and then a joint and a settled stage for each move. The step that only names learners is
@@ -28,6 +29,32 @@ impl Plan {
         Self(stages.into_iter().chain([settled]).map(Arc::new).collect())
     }
 
+    /// A group that demotes its last member, and promotes it again.
+    pub fn with_absence(seats: &[Seat]) -> Self {
+        let (founders, since) = (Members::clone(&Self::new(&[seats]).0[0]), BatchIndex(0));
+        let demoting = founders.demote(since, node(seats[seats.len() - 1]));
+        let without = demoting.leave_joint(since);
+        let promoting = without.promote(since);
+        Self([founders.clone(), demoting, without, promoting, founders].map(Arc::new).into())
+    }
+
+    /// The same, with the `broken` rule undone.
+    pub fn without(&self, broken: Option<Rule>) -> Self {
+        let shrink = |stage: &Arc<Members>| match stage.demoted {
+            Some(_) => {
+                Members { voters: stage.voters[..3].to_vec(), ..Members::clone(stage) }.into()
+            }
+            None => Arc::clone(stage),
+        };
+        Self(match broken {
+            Some(Rule::DemoteJointly) => {
+                self.0.iter().filter(|it| !it.is_joint()).cloned().collect()
+            }
+            Some(Rule::KeepQuorum) => self.0.iter().map(shrink).collect(),
+            _ => Arc::clone(&self.0),
+        })
+    }
+
     pub fn stage(&self, stage: u8) -> Option<&Arc<Members>> {
         self.0.get(usize::from(stage))
     }
@@ -44,9 +71,9 @@ impl Plan {
         self.0.iter().flat_map(|stage| stage.all()).max().map_or(0, |last| last.0 as usize)
     }
 
-    /// Every set of voters that there is at any stage.
+    /// Every set of voters that there is at any stage. A demotion does not lower the number of disks that may be bad.
     pub fn halves(&self) -> impl Iterator<Item = Vec<Seat>> {
-        self.0.iter().map(|stage| stage.voters.iter().map(|node| node.0 as Seat - 1).collect())
+        self.0.iter().map(|stage| stage.seats().into_iter().map(seat).collect())
     }
 }
 

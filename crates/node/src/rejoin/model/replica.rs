@@ -83,6 +83,10 @@ pub fn node(seat: Seat) -> NodeId {
     NodeId(seat as u64 + 1)
 }
 
+pub fn seat(node: NodeId) -> Seat {
+    node.0 as Seat - 1
+}
+
 pub fn last_of(entries: &[Entry]) -> Entry {
     entries.last().copied().unwrap_or_default()
 }

@@ -49,6 +49,10 @@ pub enum Rule {
     HearIncoming,
     /// And enough of those from before.
     HearOutgoing,
+    /// Demote a voter through a joint step, and not by one entry.
+    DemoteJointly,
+    /// Demote only so far that a majority takes as many as before.
+    KeepQuorum,
 }
 
 /// What a replica tells [`Rejoin`] of its members, with the `broken` rule undone.

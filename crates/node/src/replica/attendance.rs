@@ -1,0 +1,57 @@
+//! Which members are away, so that they can be demoted and block no restart.
+//!
+//! A member that any other can hear is not away, for the group may yet need its vote. So followers tell
+//! their leader whom they hear.
+
+use std::collections::BTreeMap;
+
+use crate::context::Context;
+use crate::{Instant, NodeId};
+
+/// In election timeouts: for how long nobody must have heard a member. A node restarts in less.
+const AWAY_AFTER: u32 = 3;
+
+/// In election timeouts: for how long a peer counts as present. One that has no leader campaigns more often.
+const PRESENT_FOR: u32 = 2;
+
+/// When each peer last spoke, and for a leader, when a follower last said that it was present.
+#[derive(Default)]
+pub struct Attendance {
+    heard: BTreeMap<NodeId, Instant>,
+    reported: BTreeMap<NodeId, Instant>,
+}
+
+impl Attendance {
+    pub fn hear(&mut self, cx: &Context, peer: NodeId) {
+        self.heard.insert(peer, cx.now.steady);
+    }
+
+    pub fn hear_of(&mut self, cx: &Context, peers: &[NodeId]) {
+        self.reported.extend(peers.iter().map(|&peer| (peer, cx.now.steady)));
+    }
+
+    /// Whether this replica has itself heard a peer lately.
+    pub fn hears(&self, cx: &Context, peer: NodeId) -> bool {
+        self.heard.get(&peer).is_some_and(|&at| is_recent(cx, at))
+    }
+
+    /// Whether anyone has.
+    pub fn is_present(&self, cx: &Context, node: NodeId) -> bool {
+        self.last_seen(cx, node).is_some_and(|at| is_recent(cx, at))
+    }
+
+    /// Whether nobody has for long. A leader has listened only since it was `elected`.
+    pub fn is_away(&self, cx: &Context, node: NodeId, elected: Instant) -> bool {
+        let since = self.last_seen(cx, node).map_or(elected, |at| at.max(elected));
+        cx.since(since) > cx.config.timing.election * AWAY_AFTER
+    }
+
+    fn last_seen(&self, cx: &Context, node: NodeId) -> Option<Instant> {
+        let own = (node == cx.config.me).then_some(cx.now.steady);
+        own.or(self.heard.get(&node).max(self.reported.get(&node)).copied())
+    }
+}
+
+fn is_recent(cx: &Context, at: Instant) -> bool {
+    cx.since(at) < cx.config.timing.election * PRESENT_FOR
+}
