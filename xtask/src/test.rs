@@ -3,7 +3,7 @@
 //! All of it uses the `dev` profile and the whole workspace's features, so that each dependency is
 //! compiled once.
 
-use std::thread::available_parallelism;
+use std::thread::{self, available_parallelism};
 
 use anyhow::{Context, Result};
 
@@ -35,12 +35,11 @@ impl Options {
         }
         // Advisories come and go with no change here, and CI may have no way to their database.
         crate::dependencies::Options { offline: true }.run()?;
-        build_apps()?;
-        crank_forge::pypi_programs(crank_forge::MOTO)?;
-        crank_forge::pypi_programs(crank_forge::DUCKDB)?;
-        crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
-        crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
-        crank_forge::debian_programs("prometheus")?;
+        // The apps are built one by one, each on one core, so the rest is made ready meanwhile.
+        thread::scope(|scope| {
+            let apps = scope.spawn(build_apps);
+            prepare_tests().and(apps.join().expect("building an app does not panic"))
+        })?;
         run_tests()?;
         check_promises()?;
         show_known_bugs()?;
@@ -69,6 +68,15 @@ fn build_apps() -> Result<()> {
         crank_forge::build_app(app, true)?;
     }
     Ok(())
+}
+
+fn prepare_tests() -> Result<()> {
+    crank_forge::pypi_programs(crank_forge::MOTO)?;
+    crank_forge::pypi_programs(crank_forge::DUCKDB)?;
+    crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
+    crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
+    crank_forge::debian_programs("prometheus")?;
+    run(cargo(&["build", "--bins", "--tests"]).args(EVERYTHING))
 }
 
 fn run_tests() -> Result<()> {
