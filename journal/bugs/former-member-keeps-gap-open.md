@@ -21,3 +21,8 @@ An archive that has been erased promises nothing, until it is told to load a ker
 ## Cost
 
 None.
+
+## Independent check
+
+By reading, a former member that restarts is erased again, and so still promises nothing. One that is dead, wiped or left out does not answer at all. That case is not covered by this fix,
+but by [the later one for gaps](gap-never-cuts-log.md). Nothing was run.

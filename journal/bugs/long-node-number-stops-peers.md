@@ -23,3 +23,7 @@ takes over replicas of both kernels. The script now ends with all five nodes up.
 ## Cost
 
 No format has changed. A link to such a node is found in seven steps, and takes a few kilobytes.
+
+## Independent check
+
+The code was searched for other places that narrow a node's number or index a table by it, and none was found. Both tests were run again, and pass.

@@ -25,3 +25,8 @@ In a secure cluster whose control leader lacks the authority's key, a change of 
 ## Still open
 
 A removed node that is heard can still speak Raft to the stale node's replicas, that of the control kernel included. [security.md](../../docs/security.md#old-maps) states that limit.
+
+## Independent check
+
+What a removed node can do by speaking Raft was reasoned, and not reproduced. If it runs the true program it can do no harm: no majority is counted by the cluster map, so it is
+only a replica that some peers cannot hear, as in the simulator's moves and cuts. If it lies, it can forge entries as any member could before its removal. That limit stands.

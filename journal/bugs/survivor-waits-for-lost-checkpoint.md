@@ -22,3 +22,8 @@ Once it has been vouched for and that checkpoint is not to be had, it settles fo
 ## Cost
 
 None.
+
+## Independent check
+
+The fix was read against a restart of the survivor, a vouch that comes before or after the load has failed, and the loss of only a minority. No way round it was found.
+Its story was run again, and no new case was written.
