@@ -20,6 +20,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [courier-stops-silently](courier-stops-silently.md): Nodes stopped archiving in silence when the store had lost a segment.
 - [crank-call-says-refused-but-settled](crank-call-says-refused-but-settled.md): `crank call --key` called a settled trade refused.
 - [cursor-after-restore](cursor-after-restore.md): A cursor from before a restore skipped new events.
+- [cut-off-follower-says-serving](cut-off-follower-says-serving.md): A follower that was cut off said `serving`, however far behind it was.
 - [damaged-tail-ignored](damaged-tail-ignored.md): An export took a damaged tail for none.
 - [data-folder-stays-open](data-folder-stays-open.md): A node that was made secure later kept an open data folder.
 - [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
@@ -36,6 +37,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
 - [first-refusal-comes-late](first-refusal-comes-late.md): The first refusal without a majority came after over two seconds.
 - [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
+- [flapping-links](flapping-links.md): Trades waited for over five seconds while a leader's links came and went.
 - [flipped-bit-poisons-history](flipped-bit-poisons-history.md): A bit that flipped in one replica's memory became history.
 - [force-remove-kills-kernel](force-remove-kills-kernel.md): A forced removal took a kernel's majority for good.
 - [forged-with-outsiders-keys](forged-with-outsiders-keys.md): Nodes that never held a kernel could sign for its history.
@@ -59,7 +61,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
 - [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
 - [late-letter-dropped-with-flood](late-letter-dropped-with-flood.md): A dead letter that came amid a flood from many senders was dropped.
+- [leader-cut-off](leader-cut-off.md): A leader that only its followers could reach was of no use to other nodes.
 - [leaderless-export-passes](leaderless-export-passes.md): An export of a kernel without a leader passed, though it might lack answers.
+- [leaders-never-met](leaders-never-met.md): Trades hung while the link between two leaders was cut, if one of them was new.
 - [leaders-never-stay](leaders-never-stay.md): While followers loaded behind a cut link, the lead changed hands every two seconds.
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
@@ -70,6 +74,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
+- [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
 - [one-full-disk-stops-healing](one-full-disk-stops-healing.md): One node with a full disk stopped all healing.
@@ -120,6 +125,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
+- [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.

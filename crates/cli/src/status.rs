@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use crank_client::Method;
-use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState};
+use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState, StuckStream};
 use serde_json::{Value, json};
 
 use crate::remote::Remote;
@@ -86,6 +86,7 @@ impl fmt::Display for Tables<'_> {
         let troubled = replicas(ReplicaState::Halted).chain(replicas(ReplicaState::CatchingUp));
         let troubles = troubled.filter_map(|(kernel, replica)| trouble(kernel, replica));
         self.list(out, "", troubles.chain(self.cluster.all_kernels().filter_map(unrest)))?;
+        self.list(out, "", self.cluster.all_kernels().flat_map(stuck_streams))?;
         self.list(out, "", nodes.iter().filter_map(unrenewed))?;
 
         let all = self.cluster.all_kernels().map(|kernel| kernel.replicas.len()).sum::<usize>();
@@ -193,6 +194,14 @@ fn unrest(kernel: &Kernel) -> Option<String> {
     }
 }
 
+fn stuck_streams(Kernel { id, replicas, .. }: &Kernel) -> impl Iterator<Item = String> {
+    replicas.iter().flat_map(|replica| &replica.stuck_streams).map(
+        move |StuckStream { to, reason }| {
+            format!("messages from kernel {id} to kernel {to} are stuck: {reason}")
+        },
+    )
+}
+
 /// Why a replica that can be reached does not serve.
 pub fn trouble(kernel: u32, replica: &Replica) -> Option<String> {
     let Replica { node, state, reason, diverged_at, .. } = replica;
@@ -260,6 +269,15 @@ mod tests {
         );
         assert_eq!(shown(&cluster(64, 0), usize::MAX).matches("https://").count(), 320);
         assert_eq!(shown(&cluster(1, 0), ROWS_MAX).matches("https://").count(), 5);
+    }
+
+    #[test]
+    fn a_stuck_stream_is_shown_though_every_replica_serves() {
+        let mut cluster = cluster(64, 0);
+        let stuck = StuckStream { to: 9, reason: "no leader answers".into() };
+        cluster.kernels[40].replicas[2].stuck_streams.push(stuck);
+        let line = "messages from kernel 40 to kernel 9 are stuck: no leader answers";
+        assert!(shown(&cluster, ROWS_MAX).contains(line));
     }
 
     #[test]

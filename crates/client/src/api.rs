@@ -133,6 +133,18 @@ pub struct Replica {
     pub history: Option<u64>,
     /// It knows that the cluster's shared store holds every batch up to this one.
     pub stored: Option<u64>,
+    /// If it leads: the streams on which nothing has been acknowledged for long.
+    #[serde(default)]
+    pub stuck_streams: Vec<StuckStream>,
+}
+
+/// Messages that wait for another kernel.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StuckStream {
+    /// That kernel.
+    pub to: u32,
+    /// Why, and what mends it.
+    pub reason: String,
 }
 
 /// Whether a [`Replica`] serves.

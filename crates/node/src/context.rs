@@ -3,16 +3,17 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crank_kernel::KernelId;
+use crank_kernel::{KernelId, Time};
 use rand_pcg::Pcg64Mcg;
 
 use crate::beat::Beat;
 use crate::date::KernelTimes;
 use crate::lag::LagMeter;
-use crate::message::Body;
+use crate::message::{Body, Response, Slip};
 use crate::revocations::Revocations;
 use crate::routes::Routes;
 use crate::step::StepId;
+use crate::way::{Detour, Way};
 use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally, Write, WriteId};
 
 pub struct Context {
@@ -63,7 +64,27 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, kernel: KernelId, body: Body) {
-        let message = Message { kernel, body };
+        self.send_by(Way::Direct, to, kernel, body);
+    }
+
+    pub fn send_by(&mut self, way: Way, to: NodeId, kernel: KernelId, body: Body) {
+        let detour = Detour::new(self.config.me, way, to);
+        self.post(way.first_hop(to), Message { kernel, body, detour });
+    }
+
+    /// Answers a door, by the way that its latest try came. A leader gives its term and its time.
+    pub fn respond(
+        &mut self,
+        (door, slip): (NodeId, Slip),
+        kernel: KernelId,
+        response: Response,
+        (leading, time): (Option<u64>, Option<Time>),
+    ) {
+        let way = self.routes.way_back((door, slip.shard), kernel);
+        self.send_by(way, door, kernel, Body::Return { slip, response, leading, time });
+    }
+
+    pub fn post(&mut self, to: NodeId, message: Message) {
         let shard = &self.config.shard;
         if to == self.config.me && shard.shards.of_message(&message) == Some(shard.index) {
             self.loopback.push_back(message);

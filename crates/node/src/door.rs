@@ -22,11 +22,16 @@ use crate::context::Context;
 use crate::date::{Arrival, Date};
 use crate::message::{Body, Forward, Response, Slip};
 use crate::rejoin::REMEDY;
+use crate::sizes::encoded_bytes;
 use crate::step::StepId;
+use crate::way::Way;
 use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket};
 
-/// The longest pause between tries, in election timeouts. Leaders forget a try some time after this.
+/// The longest pause between tries of anything but a module, in election timeouts. Leaders forget a try some time after this.
 pub const LONGEST_RETRY: u32 = 4;
+
+/// What a slow link carries, there and back, in an election timeout.
+const SLOW_BYTES_PER_ELECTION: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Door {
@@ -61,7 +66,9 @@ struct Pending {
 
 struct Sent {
     number: u64,
-    to: NodeId,
+    /// The node that it was handed to, and the route's edition then.
+    first_hop: NodeId,
+    edition: u64,
     term: Option<u64>,
     retry_at: Instant,
 }
@@ -241,7 +248,7 @@ impl Door {
     /// What was sent to a node, or its answers, may have gone down with the connection.
     pub fn lost(&mut self, cx: &mut Context, kernel: KernelId, node: NodeId) {
         for pending in self.pending.get_mut(&kernel).into_iter().flat_map(BTreeMap::values_mut) {
-            if pending.sent.as_ref().is_some_and(|sent| sent.to == node) {
+            if pending.sent.as_ref().is_some_and(|sent| sent.first_hop == node) {
                 pending.abandon_try();
             }
         }
@@ -283,7 +290,9 @@ impl Pending {
         match cx.routes.live_leader(kernel, now) {
             Some(leader) => {
                 let awaited = |sent: &Sent| {
-                    now < sent.retry_at && sent.term.is_none_or(|term| term == leader.term)
+                    let is_current =
+                        sent.term.is_none() || sent.edition == cx.routes.edition(kernel);
+                    now < sent.retry_at && is_current
                 };
                 if !self.sent.as_ref().is_some_and(awaited) {
                     self.abandon_try();
@@ -314,8 +323,10 @@ impl Pending {
         }
         *numbers += 1;
         self.tries += 1;
-        let retry_at = cx.now.steady + cx.config.timing.election * self.tries.min(LONGEST_RETRY);
-        self.sent = Some(Sent { number: *numbers, to, term, retry_at });
+        let retry_at = cx.now.steady + cx.config.timing.election * self.elections_to_wait();
+        let way = term.map_or(Way::Direct, |_| cx.routes.way(kernel));
+        let (first_hop, edition) = (way.first_hop(to), cx.routes.edition(kernel));
+        self.sent = Some(Sent { number: *numbers, first_hop, edition, term, retry_at });
         let slip = Slip {
             boot: cx.config.boot,
             shard: cx.config.shard.index,
@@ -329,7 +340,16 @@ impl Pending {
             (self.date, self.revocation, Arc::clone(&self.operation));
         let wait = retry_at.min(self.deadline) - cx.now.steady;
         let forward = Forward { slip, term, date, revocation, wait, operation };
-        cx.send(to, kernel, Body::Forward(forward));
+        cx.send_by(way, to, kernel, Body::Forward(forward));
+    }
+
+    /// A copy of a module would only wait behind the first on a slow link, and then hold up everything else.
+    fn elections_to_wait(&self) -> u32 {
+        let bytes = match *self.operation {
+            Operation::Command(_) | Operation::Directive(_) => encoded_bytes(&*self.operation),
+            _ => 0,
+        };
+        self.tries.min(LONGEST_RETRY).max((bytes / SLOW_BYTES_PER_ELECTION).min(16) as u32)
     }
 
     /// A client's view, as a combined read.

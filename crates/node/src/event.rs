@@ -27,6 +27,9 @@ pub enum Event {
     Message(NodeId, Message),
     /// The connection to a node closed, so it has probably died. A hint that only saves time.
     PeerLost(NodeId),
+    /// A message from a node is still arriving, and has been for a while. So that node lives, and whatever else it
+    /// has said waits behind. A hint that only saves time.
+    PeerSending(NodeId),
     /// A later process has taken a node's place, and the earlier one may still run. What the node has
     /// promised so far no longer counts. The driver must pass on nothing that the earlier one says from now on.
     PeerSuperseded(NodeId),

@@ -40,6 +40,12 @@ impl Position {
     }
 }
 
+impl Instant {
+    pub(crate) fn ms(self) -> u64 {
+        self.0.as_millis() as u64
+    }
+}
+
 impl Add<Duration> for Instant {
     type Output = Self;
 

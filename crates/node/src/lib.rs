@@ -34,6 +34,7 @@ mod status;
 mod step;
 mod tally;
 mod views;
+mod way;
 
 pub use client::{Combined, Freshness, Operation, Reply, Ticket, Until};
 pub use config::{Config, Limits, Timing};
@@ -50,5 +51,5 @@ pub use remark::Remark;
 pub use replica::Outbound;
 pub use run::{Ran, Run};
 pub use shard::{Shard, Shards};
-pub use status::{ReplicaState, ReplicaStatus};
+pub use status::{ReplicaState, ReplicaStatus, StuckStream};
 pub use tally::Tally;

@@ -12,7 +12,7 @@ use crate::archive::Checkpoint;
 use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
 use crate::lag::Lag;
-use crate::routes::Leader;
+use crate::way::Detour;
 use crate::{Entry, Members, NodeId, Operation, Position, Reply, rejoin};
 
 /// The version of everything that passes between nodes. Nodes of different versions refuse each other.
@@ -25,6 +25,7 @@ pub const PROTOCOL: u16 = 1 + FORMAT as u16;
 pub struct Message {
     pub(crate) kernel: KernelId,
     pub(crate) body: Body,
+    pub(crate) detour: Option<Box<Detour>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -43,10 +44,11 @@ pub(crate) enum Body {
     /// The answer, if it is not.
     Dismissal(Dismissal),
 
-    /// From any node to a replica. The members that it knows of are from batch `since`.
-    WhoLeads { since: BatchIndex },
-    /// The answer, which only the leader gives.
-    Leading { term: u64 },
+    /// From any node to a replica. The members that it knows of are from batch `since`. With `pass_on`, a
+    /// follower passes the question to its leader, whose answer then shows a way round a cut link.
+    WhoLeads { since: BatchIndex, pass_on: bool, asked_ms: u64 },
+    /// The answer, which only the leader gives. It names the question by the asker's steady clock.
+    Leading { term: u64, asked_ms: u64 },
     /// And from any replica, even one that has left, which knows of later members. They are as of `committed`.
     Referral { members: Arc<Members>, committed: Position },
     /// To one who took this replica for the leader of the given term, which is over.
@@ -57,8 +59,8 @@ pub(crate) enum Body {
     /// And back. `leading` is the term in which the replica leads, if it does, and `time` is that leader's.
     Return { slip: Slip, response: Response, leading: Option<u64>, time: Option<Time> },
 
-    /// From the leader of another kernel to the supposed leader of this one. Any other node passes it on.
-    Stream { sender: Leader, receiver: Leader, packet: Packet },
+    /// From the leader of another kernel in `term`, to the supposed leader of this one in `receiver_term`.
+    Stream { term: u64, receiver_term: u64, packet: Packet },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -72,6 +74,10 @@ pub(crate) enum Speech {
     },
     /// Nothing but the reading that comes with it, to one whose own was far behind.
     LookAtTheTime,
+    /// To the leader of this term, whose heartbeats wait behind a message that takes long to arrive.
+    StillListening {
+        term: u64,
+    },
     /// The speaker's copy of this entry is damaged.
     WantEntry(Position),
     /// The answer, from a peer whose copy is intact.
@@ -84,6 +90,9 @@ pub(crate) struct Reading {
     pub wall: Time,
     /// The group's time as it last knew it, carried forward by its steady clock.
     pub kept: Option<Time>,
+    /// Its steady clock, and the receiver's in the last message that it had from there.
+    pub steady_ms: u64,
+    pub echo_ms: Option<u64>,
 }
 
 /// The chain hashes of consecutive batches, as one replica computed them.
@@ -143,6 +152,8 @@ pub(crate) struct Verdict {
     pub time: Option<Time>,
     /// Why the leader can take no operation, if it cannot.
     pub blocked: Option<Obstacle>,
+    /// The leader has had no testimony from this follower for long.
+    pub is_unheard: bool,
     /// The leader wants a testimony, even one with no news.
     pub roll_call: bool,
 }
@@ -156,6 +167,11 @@ pub(crate) enum Obstacle {
     NotSaved,
     #[error("no majority of its replicas has agreed on its last batch")]
     NotAgreed,
+    #[error(
+        "the clocks of its replicas disagree, and none remembers the time; set the wrong clock \
+         right, or start another of its replicas"
+    )]
+    NoTime,
     #[error("its disks are full; free some room on them")]
     DisksFull,
 }
@@ -217,7 +233,17 @@ pub(crate) enum Response {
 impl Message {
     /// Whether it is for a leader's next batch, so that nothing is lost if it is handled only at the next beat.
     pub fn is_input(&self) -> bool {
-        matches!(self.body, Body::Stream { .. } | Body::Forward(_))
+        matches!(self.body, Body::Stream { .. } | Body::Forward(_)) && !self.is_in_transit()
+    }
+
+    /// The node that wrote it, if it comes through others.
+    pub fn relayed_from(&self) -> Option<NodeId> {
+        self.detour.as_ref().filter(|it| it.has_arrived).map(|it| it.from)
+    }
+
+    /// Whether its receiver is only to pass it on.
+    pub(crate) fn is_in_transit(&self) -> bool {
+        self.detour.as_ref().is_some_and(|it| !it.has_arrived)
     }
 
     /// Whether it tells a door what became of an operation for this kernel.
@@ -234,6 +260,15 @@ impl Message {
     /// Whether it belongs on the connection for bulk transfer, where it delays nothing urgent.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Archive(_))
+    }
+}
+
+impl Body {
+    /// Whether it may go through a relay. What replicas of one group say to each other may not.
+    pub fn may_detour(&self) -> bool {
+        use Body::*;
+        matches!(self, WhoLeads { .. } | Leading { .. } | Referral { .. } | NotLeading { .. })
+            || matches!(self, Forward(_) | Return { .. } | Stream { .. })
     }
 }
 
@@ -262,6 +297,9 @@ impl Hashes {
 impl fmt::Display for Message {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "k{} ", self.kernel)?;
+        if let Some(Detour { from, way, to, .. }) = self.detour.as_deref() {
+            write!(out, "(n{from} to n{to}, {way:?}) ")?;
+        }
         match &self.body {
             Body::Group { speech: Speech::Raft(RaftMessage { term, verb, .. }), .. } => {
                 match verb {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Hash, KernelId, Query};
+use rand_core::Rng;
 
 use crate::archive::{Order, Recorded};
 use crate::context::Context;
@@ -13,6 +14,7 @@ use crate::message::Body;
 use crate::replica::Replica;
 use crate::routes::{Ask, Leader};
 use crate::sizes::BATCH_BYTES_MAX;
+use crate::way::{Detour, Way};
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
     SavedLog, Tally,
@@ -85,6 +87,7 @@ impl Node {
                     self.door.lost(&mut self.cx, kernel, peer);
                 }
             }
+            Event::PeerSending(peer) => self.with_each(|replica, cx| replica.await_peer(cx, peer)),
             Event::PeerSuperseded(peer) => self.with_each(|replica, cx| replica.doubt(cx, peer)),
             Event::Written(synced) => {
                 while let Some((id, kernel, began)) =
@@ -165,7 +168,7 @@ impl Node {
     /// How each replica here is doing. One that its group has dismissed is no longer here.
     pub fn status(&self) -> Vec<ReplicaStatus> {
         let status = |replica: &Replica| {
-            let mut status = replica.status();
+            let mut status = replica.status(&self.cx);
             if let Some(reason) = status.reason.as_mut().filter(|_| self.cx.disk_full) {
                 *reason += " (this node's disk is short of room)";
             }
@@ -235,16 +238,32 @@ impl Node {
         }
         for (kernel, ask) in self.cx.routes.poll(self.cx.now.steady) {
             let (me, routes) = (self.cx.config.me, &self.cx.routes);
-            let asked: BTreeSet<NodeId> = match ask {
-                Ask::Leader(node) => [node].into(),
-                Ask::Group => {
-                    let wanted = self.cx.config.placement.group(kernel).iter().copied();
-                    wanted.chain(routes.holders(kernel)).chain([me]).collect()
+            let wanted = self.cx.config.placement.group(kernel).iter().copied();
+            let group = || wanted.chain(routes.holders(kernel)).collect::<BTreeSet<_>>();
+            let directly = |node| (node, Way::Direct);
+            let (since, asked_ms) = (routes.members_since(kernel), self.cx.now.steady.ms());
+            let question = Body::WhoLeads { since, pass_on: ask == Ask::Around, asked_ms };
+            let asked: Vec<_> = match ask {
+                Ask::Leader(node, Way::Direct) => vec![directly(node)],
+                Ask::Leader(node, way) => vec![directly(node), (node, way)],
+                Ask::Group => (&group() | &[me].into()).into_iter().map(directly).collect(),
+                Ask::Around => {
+                    let (group, neighbour) = (group(), self.pick_neighbour());
+                    let others = group.iter().filter(|&&it| it != me && Some(it) != neighbour);
+                    let round = others.filter_map(|&it| Some((it, Way::Through(neighbour?))));
+                    (&group | &[me].into()).into_iter().map(directly).chain(round).collect()
                 }
             };
-            let since = routes.members_since(kernel);
-            asked.into_iter().for_each(|node| self.cx.send(node, kernel, Body::WhoLeads { since }));
+            for (node, way) in asked {
+                self.cx.send_by(way, node, kernel, question.clone());
+            }
         }
+    }
+
+    /// A peer of one of the replicas here. A leader reaches most of those, whoever else it is cut off from.
+    fn pick_neighbour(&mut self) -> Option<NodeId> {
+        let peers: Vec<_> = self.replicas.values().flat_map(Replica::peers).collect();
+        (self.cx.random.next_u32() as usize).checked_rem(peers.len()).map(|pick| *peers[pick])
     }
 
     /// Starts a blank replica of a kernel, unless there is one here or it is for another shard.
@@ -255,10 +274,23 @@ impl Node {
         }
     }
 
-    fn receive(&mut self, from: NodeId, Message { kernel, body }: Message) {
-        if self.cx.config.placement.wanted(kernel).is_none() {
-            return;
+    fn receive(&mut self, from: NodeId, mut message: Message) {
+        let is_known = self.cx.config.placement.wanted(message.kernel).is_some();
+        match message.detour.as_deref_mut() {
+            _ if !is_known => {}
+            None => self.hear(from, Way::Direct, message),
+            Some(_) if !message.body.may_detour() => {}
+            Some(&mut Detour { from, way, has_arrived: true, .. }) => self.hear(from, way, message),
+            Some(detour) => {
+                let next = detour.pass(self.cx.config.me);
+                self.cx.post(next, message);
+            }
         }
+    }
+
+    /// Takes a message that has come by some way from the node that wrote it.
+    fn hear(&mut self, from: NodeId, way: Way, Message { kernel, body, .. }: Message) {
+        let (me, back, now) = (self.cx.config.me, way.reversed(), self.cx.now.steady);
         match body {
             Body::Group { stamp, reading, speech } => match self.replicas.get_mut(&kernel) {
                 Some(replica) if !replica.is_retired() => {
@@ -284,6 +316,7 @@ impl Node {
                 self.with(kernel, |replica, cx| replica.order(cx, Order::Peer(from, bytes)))
             }
             Body::Forward(forward) => {
+                self.cx.routes.note_way_back((from, forward.slip.shard), kernel, back);
                 if let Some(forward) = self.door.combine(&mut self.cx, (from, kernel), forward) {
                     self.with(kernel, |replica, cx| replica.take_forward(cx, from, forward))
                 }
@@ -292,45 +325,48 @@ impl Node {
                 if let Some(time) = time {
                     self.cx.kernel_times.hear(kernel, time, self.cx.now);
                 }
-                self.heard_leader(kernel, from, leading);
+                if let Some(term) = leading {
+                    self.cx.routes.answered(kernel, Leader { node: from, term }, back, now);
+                }
                 self.door.returned(&mut self.cx, kernel, slip, response);
             }
-            Body::WhoLeads { since } => {
+            Body::WhoLeads { since, pass_on, asked_ms } => {
                 let Some(replica) = self.replicas.get(&kernel) else { return };
-                replica.refer(&mut self.cx, from, since);
+                replica.refer(&mut self.cx, (from, back), since);
                 if let Some(term) = replica.leading() {
-                    self.cx.send(from, kernel, Body::Leading { term });
+                    self.cx.send_by(back, from, kernel, Body::Leading { term, asked_ms });
+                } else if let Some((to, _)) = replica.leader().filter(|_| pass_on && from != me)
+                    && let Some(way) = way.and(me).filter(|way| to != from && !way.passes(to))
+                {
+                    let detour = Some(Box::new(Detour { from, way, to, has_arrived: true }));
+                    let body = Body::WhoLeads { since, pass_on: false, asked_ms };
+                    self.cx.post(to, Message { kernel, body, detour });
                 }
             }
-            Body::Leading { term } => self.heard_leader(kernel, from, Some(term)),
+            Body::Leading { term, asked_ms } => {
+                self.cx.routes.answered(kernel, Leader { node: from, term }, back, now);
+                self.cx.routes.close_question(kernel, back, asked_ms);
+            }
             Body::Referral { members, committed } => {
                 self.cx.routes.referred(kernel, members);
                 self.with(kernel, |replica, _| replica.hear_of_commit(committed));
             }
             Body::NotLeading { term } => {
                 self.cx.routes.ended(kernel, term);
-                self.cx.routes.want(kernel, self.cx.now.steady);
+                self.cx.routes.want(kernel, now);
             }
-            Body::Stream { receiver, .. } if receiver.node != self.cx.config.me => {
-                self.cx.send(receiver.node, kernel, body)
-            }
-            Body::Stream { sender, receiver, packet } => {
+            Body::Stream { term, receiver_term, packet } => {
                 if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
                     return;
                 }
-                self.cx.routes.heard(packet.from, sender, self.cx.now.steady);
-                let relay = (from != sender.node).then_some(from);
+                self.cx.routes.heard(packet.from, Leader { node: from, term }, back, now);
                 self.with(kernel, |replica, cx| match replica.leading() {
-                    Some(_) => replica.take_packet(cx, packet, relay),
-                    None => cx.send(sender.node, kernel, Body::NotLeading { term: receiver.term }),
+                    Some(_) => replica.take_packet(cx, packet),
+                    None => {
+                        cx.send_by(back, from, kernel, Body::NotLeading { term: receiver_term })
+                    }
                 });
             }
-        }
-    }
-
-    fn heard_leader(&mut self, kernel: KernelId, node: NodeId, term: Option<u64>) {
-        if let Some(term) = term {
-            self.cx.routes.heard(kernel, Leader { node, term }, self.cx.now.steady);
         }
     }
 

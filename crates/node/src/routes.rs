@@ -1,17 +1,22 @@
-//! Who leads each kernel, as far as this node knows.
+//! Who leads each kernel, as far as this node knows, and by which way it is reached.
 //!
 //! Nothing is broadcast. A node learns of leaders from the traffic that it has with them, and asks a
-//! kernel's replicas only while it has something for that kernel and has not heard from its leader.
+//! kernel's replicas only while it has something for that kernel and its leader does not answer.
 //!
 //! Replicas move, and the placement may be out of date. So any that is asked, even one that has left its
 //! group, refers the asker to the latest members that it knows of, and those are asked in turn.
+//!
+//! A leader that reaches its followers stays leader, though it may not reach this node. So if questions go unanswered,
+//! they are also sent [through other nodes](crate::way), and the way by which an answer comes is taken for calls and
+//! streams alike. Only an answer proves a way, since a link can be cut in one direction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, KernelId};
 
+use crate::way::Way;
 use crate::{Config, Instant, Members, NodeId, Timing};
 
 /// A leader that is heard all the time is still asked this often, in election timeouts. If it dies, its
@@ -19,7 +24,7 @@ use crate::{Config, Instant, Members, NodeId, Timing};
 const REFRESH_ELECTIONS: u32 = 8;
 
 /// A leader, and the term in which it leads.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Leader {
     pub node: NodeId,
     pub term: u64,
@@ -28,14 +33,26 @@ pub struct Leader {
 /// Whom to ask who leads.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Ask {
-    Leader(NodeId),
+    /// By this way, and directly.
+    Leader(NodeId, Way),
     Group,
+    /// The group, directly and through a neighbour. Its followers are to pass the question on.
+    Around,
 }
 
 #[derive(Clone, Default)]
 struct Route {
     /// With when it last spoke as the leader.
     leader: Option<(Leader, Instant)>,
+    way: Way,
+    /// When the first question was asked that has had no answer by that way.
+    asked_since: Option<Instant>,
+    /// The same, if only a question's own answer counts.
+    open_question: Option<Instant>,
+    /// Rises whenever what was sent before may be lost: with another leader or way, and with a lost question.
+    edition: u64,
+    /// While the way is a detour: when the present run of direct answers began, and when its last came.
+    direct_answers: Option<(Instant, Instant)>,
     /// Earlier terms are known to be over.
     least_term: u64,
     /// When this node last had a use for the route.
@@ -46,16 +63,18 @@ struct Route {
     last_ask: Instant,
     /// The latest members heard of, and the last leader, whose term may be over.
     members: Arc<Members>,
-    last_leader: Option<Leader>,
+    last_leader: Option<NodeId>,
 }
 
 pub struct Routes {
     timing: Timing,
     routes: Vec<Route>,
     wanted: BTreeSet<KernelId>,
-    /// Kernels whose leader has changed, or can be reached again.
+    /// Kernels whose leader or way has changed, or that can be reached again.
     found: Vec<KernelId>,
     next_ask: Option<Instant>,
+    /// For each door, named by its node and shard, whose latest try for a kernel came by a detour: the way back.
+    ways_back: BTreeMap<((NodeId, usize), KernelId), Way>,
 }
 
 impl Routes {
@@ -66,6 +85,7 @@ impl Routes {
             wanted: BTreeSet::new(),
             found: Vec::new(),
             next_ask: None,
+            ways_back: BTreeMap::new(),
         }
     }
 
@@ -74,9 +94,25 @@ impl Routes {
         self.routes.get(kernel.0 as usize)?.leader.map(|(leader, _)| leader)
     }
 
-    /// The last leader, even if its connection has closed: a relay may still reach it. Its term may be over.
-    pub fn last_leader(&self, kernel: KernelId) -> Option<Leader> {
-        self.routes.get(kernel.0 as usize)?.last_leader
+    /// The way to that leader.
+    pub fn way(&self, kernel: KernelId) -> Way {
+        self.routes[kernel.0 as usize].way
+    }
+
+    /// If this has changed, what was sent to the leader before may be lost.
+    pub fn edition(&self, kernel: KernelId) -> u64 {
+        self.routes[kernel.0 as usize].edition
+    }
+
+    pub fn way_back(&self, door: (NodeId, usize), kernel: KernelId) -> Way {
+        self.ways_back.get(&(door, kernel)).copied().unwrap_or_default()
+    }
+
+    pub fn note_way_back(&mut self, door: (NodeId, usize), kernel: KernelId, way: Way) {
+        match way {
+            Way::Direct => self.ways_back.remove(&(door, kernel)),
+            _ => self.ways_back.insert((door, kernel), way),
+        };
     }
 
     /// The leader, if it has spoken lately. What is sent to a silent leader can never be called
@@ -106,26 +142,79 @@ impl Routes {
         self.next_ask = Some(self.next_ask.map_or(due, |next| next.min(due)));
     }
 
-    /// A leader has spoken as such.
-    pub fn heard(&mut self, kernel: KernelId, leader: Leader, now: Instant) {
+    /// A leader has spoken as such, by this way. True if that is now the route.
+    pub fn heard(&mut self, kernel: KernelId, leader: Leader, way: Way, now: Instant) -> bool {
         // Terms go back if a whole group is restored from older disks, so even a later one is
         // not believed for ever.
         let hopeless = self.is_hopeless(kernel, now);
-        let changed = self.live_leader(kernel, now) != Some(leader);
+        let was_live = self.live_leader(kernel, now) == Some(leader);
         let route = &mut self.routes[kernel.0 as usize];
-        if leader.term < route.least_term && !hopeless {
-            return;
+        if (leader.term < route.least_term && !hopeless) || (was_live && way != route.way) {
+            return false;
         }
         let awaited = route.unanswered_since.take().is_some();
         let known = route.leader.replace((leader, now)).map(|(known, _)| known);
         route.least_term = leader.term;
-        route.last_leader = Some(leader);
-        if now - route.last_ask < self.timing.election * REFRESH_ELECTIONS {
-            route.next_ask = now + self.timing.heartbeat * 2;
-        }
-        if known != Some(leader) || (changed && awaited) {
+        route.last_leader = Some(leader.node);
+        if known != Some(leader) || way != route.way {
+            self.take_way(kernel, way);
+        } else if !was_live && awaited {
             self.found.push(kernel);
         }
+        true
+    }
+
+    /// A leader has answered this node, so this way works in both directions.
+    pub fn answered(&mut self, kernel: KernelId, leader: Leader, way: Way, now: Instant) {
+        let Timing { heartbeat, election } = self.timing;
+        let is_other = way != self.way(kernel) && self.leader(kernel) == Some(leader);
+        let is_failing = self.is_failing(kernel, now);
+        let route = &mut self.routes[kernel.0 as usize];
+        if is_other && way == Way::Direct {
+            let run = route.direct_answers.filter(|&(_, last)| now - last < heartbeat * 5 / 2);
+            route.direct_answers = Some((run.map_or(now, |(first, _)| first), now));
+        }
+        // A link that comes and goes must not take the traffic back each time.
+        let is_mended = route.direct_answers.is_some_and(|(first, last)| last - first >= election);
+        if is_other && (is_failing || (is_mended && way == Way::Direct)) {
+            self.take_way(kernel, way);
+        }
+        if self.heard(kernel, leader, way, now) {
+            let route = &mut self.routes[kernel.0 as usize];
+            route.asked_since = None;
+            let is_sure = way == Way::Direct && route.open_question.is_none();
+            if is_sure && now - route.last_ask < election * REFRESH_ELECTIONS {
+                route.next_ask = now + heartbeat * 2;
+            }
+        }
+    }
+
+    /// The question of that moment has had its answer. A way keeps its order, so if an earlier one has had
+    /// none, it was not slow but lost, and other things with it.
+    pub fn close_question(&mut self, kernel: KernelId, way: Way, asked_ms: u64) {
+        let route = &mut self.routes[kernel.0 as usize];
+        let Some(open) = route.open_question.take_if(|it| way == route.way && it.ms() <= asked_ms)
+        else {
+            return;
+        };
+        // Other shards ask too, and their questions of the same moment come in any order.
+        if asked_ms > (open + self.timing.heartbeat / 2).ms() {
+            route.edition += 1;
+            self.found.push(kernel);
+        }
+    }
+
+    fn take_way(&mut self, kernel: KernelId, way: Way) {
+        let route = &mut self.routes[kernel.0 as usize];
+        (route.way, route.asked_since, route.direct_answers) = (way, None, None);
+        (route.open_question, route.edition) = (None, route.edition + 1);
+        self.found.push(kernel);
+    }
+
+    /// Whether questions have gone unanswered for longer than a sound link takes.
+    fn is_failing(&self, kernel: KernelId, now: Instant) -> bool {
+        let since = self.routes[kernel.0 as usize].asked_since;
+        since.is_some_and(|since| now - since >= self.timing.heartbeat * 2)
     }
 
     /// A replica has named the members.
@@ -144,7 +233,7 @@ impl Routes {
     /// Whom it has heard of as holding a kernel.
     pub fn holders(&self, kernel: KernelId) -> impl Iterator<Item = NodeId> {
         let route = &self.routes[kernel.0 as usize];
-        route.members.all().chain(route.last_leader.map(|leader| leader.node))
+        route.members.all().chain(route.last_leader)
     }
 
     /// A leader says that its term is over.
@@ -156,11 +245,11 @@ impl Routes {
         }
     }
 
-    /// Forgets that a node leads anything, and returns what it did lead.
+    /// Forgets the routes that begin with the link to a node, and returns their kernels.
     pub fn lost(&mut self, node: NodeId) -> Vec<KernelId> {
         let routes = self.routes.iter_mut().zip((0..).map(KernelId));
         let led = routes.filter_map(|(route, kernel)| {
-            route.leader.take_if(|(leader, _)| leader.node == node)?;
+            route.leader.take_if(|(leader, _)| route.way.first_hop(leader.node) == node)?;
             route.next_ask = Instant::default();
             Some(kernel)
         });
@@ -183,10 +272,12 @@ impl Routes {
         }
         for kernel in std::mem::take(&mut self.wanted) {
             let live = self.live_leader(kernel, now);
+            let is_failing = self.is_failing(kernel, now);
             let pause = self.pause_between_asks(kernel, now);
             let route = &mut self.routes[kernel.0 as usize];
             if now - route.wanted > self.timing.election * 2 {
-                route.unanswered_since = None;
+                (route.unanswered_since, route.asked_since, route.open_question) =
+                    (None, None, None);
                 continue;
             }
             if route.next_ask <= now {
@@ -194,7 +285,10 @@ impl Routes {
                 if live.is_none() {
                     route.unanswered_since.get_or_insert(now);
                 }
-                asks.push((kernel, live.map_or(Ask::Group, |leader| Ask::Leader(leader.node))));
+                route.asked_since.get_or_insert(now);
+                route.open_question.get_or_insert(now);
+                let ask = live.map_or(Ask::Group, |leader| Ask::Leader(leader.node, route.way));
+                asks.push((kernel, if is_failing { Ask::Around } else { ask }));
             }
             self.wanted.insert(kernel);
             self.next_ask = Some(self.next_ask.map_or(route.next_ask, |at| at.min(route.next_ask)));
@@ -207,21 +301,4 @@ impl Routes {
         let searching = self.live_leader(kernel, now).is_none() && !self.is_hopeless(kernel, now);
         self.timing.heartbeat / if searching { 4 } else { 1 }
     }
-}
-
-/// The old leader would answer that a later term is over, and its successor would then be ignored.
-#[test]
-fn a_leader_whose_term_has_ended_is_remembered_with_that_term() {
-    let config = Config {
-        me: NodeId(1),
-        boot: 1,
-        placement: crate::Placement::spread(&[NodeId(1)], 1, 1),
-        shard: crate::Shard::whole(),
-        timing: Timing::default(),
-        limits: crate::Limits::default(),
-    };
-    let (mut routes, leader) = (Routes::new(&config), Leader { node: NodeId(2), term: 7 });
-    routes.heard(KernelId(0), leader, Instant::default());
-    routes.ended(KernelId(0), leader.term);
-    assert_eq!(routes.last_leader(KernelId(0)), Some(leader));
 }

@@ -55,6 +55,7 @@ impl Shards {
     /// The shard that a message is for, or nothing if it is news of a leader, which any may need.
     pub fn of_message(&self, message: &Message) -> Option<usize> {
         match message.body {
+            _ if message.is_in_transit() => Some(self.of_kernel(message.kernel)),
             Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral { .. } => {
                 (self.count == 1).then_some(0)
             }

@@ -44,6 +44,17 @@ pub struct ReplicaStatus {
     pub stored: BatchIndex,
     /// Messages that its kernel has sent to others, and has had no ack for.
     pub unacknowledged: u64,
+    /// If it leads: the streams on which nothing has been acknowledged for long.
+    pub stuck_streams: Vec<StuckStream>,
+}
+
+/// Messages that wait for another kernel.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StuckStream {
+    /// That kernel.
+    pub to: KernelId,
+    /// Why, and what mends it, in words.
+    pub reason: String,
 }
 
 /// Whether a replica serves.

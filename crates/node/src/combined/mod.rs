@@ -36,7 +36,7 @@ use crank_kernel::{
 use self::pass::{Pass, Progress, fence_of};
 use self::rounds::Rounds;
 use crate::context::Context;
-use crate::message::{Body, Response, Slip};
+use crate::message::{Response, Slip};
 use crate::step::{Step, StepId};
 use crate::{Freshness, Instant, NodeId, Remark, Reply};
 
@@ -346,8 +346,7 @@ impl CombinedReads {
 
 impl Reader {
     pub fn answer(self, cx: &mut Context, home: KernelId, reply: Reply) {
-        let (slip, response) = (self.slip, Response::Reply(reply));
-        cx.send(self.node, home, Body::Return { slip, response, leading: None, time: None });
+        cx.respond((self.node, self.slip), home, Response::Reply(reply), (None, None));
     }
 }
 

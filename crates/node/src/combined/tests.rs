@@ -2,6 +2,7 @@ use crank_abi::{Failure, FailureKind};
 use crank_kernel::{Answer, Time};
 
 use super::*;
+use crate::message::Body;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
 use crate::{Combined, Config, Limits, Now, Placement, Shard, Timing};
 

@@ -2,12 +2,12 @@
 //!
 //! One wrong clock must not move batch time, or it would fire every timer and expire every key. With
 //! all three replicas up, the median ignores it. With two up, one of them is right and there is no
-//! telling which, so the time goes on as it was going, with the one that bears that out. A leader that has never
-//! known the time cuts no batch until it has heard from a third.
+//! telling which, so the time goes on as it was going, with the one that bears that out. A leader that does
+//! not know the time goes on from a follower's. If none knows it, the leader takes no input until it has heard from a third.
 //!
 //! A suspended machine loses time without knowing it, and on waking its peers' readings still look
 //! fresh. So every message says what time its sender has kept, and a replica does not listen to one who
-//! is far behind until that one has had time to hear of it.
+//! is far behind until that one has heard of it. A slow link looks the same: see [`super::latecomers`].
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ const AGREEMENT_MS: u64 = 10_000;
 /// A leader's word may trail our own reckoning by this much through delay and drift alone.
 const TRAIL_MS_MAX: u64 = 1_000;
 
-/// A replica that is further behind has slept. Delay alone seldom comes near it, and then costs a resend.
+/// A replica that is further behind has slept, or is behind a very slow link.
 const LATE_MS_MAX: u64 = 2_000;
 
 #[derive(Default)]
@@ -33,15 +33,17 @@ pub struct Clock {
     readings: BTreeMap<NodeId, (Reading, Instant)>,
     /// The group's time when it was last known.
     known: Option<(Time, Instant)>,
-    /// When the present run of late messages began, and when its last came.
-    doubt: Option<(Instant, Instant)>,
+    /// Each peer's steady clock in its last message, late or not.
+    echoes_ms: BTreeMap<NodeId, u64>,
+    /// When a peer's present run of late messages began, and when its last came.
+    doubts: BTreeMap<NodeId, (Instant, Instant)>,
 }
 
 /// How a peer's time stands to ours.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Comparison {
     Agrees,
-    /// It has slept, or its message is old. Either way the message must be dropped.
+    /// It has slept, or its message is old. Either way the message must not be heeded now.
     PeerIsLate,
     /// We have slept, and have now given up the time that we kept.
     WeWereLate,
@@ -54,19 +56,47 @@ impl Reading {
         borne_out.map(|kept| kept.min(self.wall))
     }
 
-    /// Whether this shows the other to be far behind. One who has kept no time needs the other's own
+    /// How far behind this shows the other to be. One who has kept no time needs the other's own
     /// wall clock to bear it out.
-    fn accuses(self, other: Self) -> bool {
+    fn lead_ms(self, other: Self) -> u64 {
         let time =
             if self.kept.is_some() { self.proven() } else { Some(self.wall.min(other.wall)) };
-        time.zip(other.kept).is_some_and(|(time, kept)| time.0.saturating_sub(kept.0) > LATE_MS_MAX)
+        time.zip(other.kept).map_or(0, |(time, kept)| time.0.saturating_sub(kept.0))
+    }
+
+    fn accuses(self, other: Self) -> bool {
+        self.lead_ms(other) > LATE_MS_MAX
+    }
+
+    /// What the same clocks say so much later.
+    fn after(self, ms: u64) -> Self {
+        let later = |Time(time)| Time(time.saturating_add(ms));
+        Self { wall: later(self.wall), kept: self.kept.map(later), ..self }
     }
 }
 
 impl Clock {
+    /// The group's time as it was last known, carried forward.
+    pub fn kept(&self, now: Now) -> Option<Time> {
+        self.known.map(|known| advance(known, now.steady))
+    }
+
     /// What to tell a peer.
-    pub fn reading(&self, now: Now) -> Reading {
-        Reading { wall: now.wall, kept: self.known.map(|known| advance(known, now.steady)) }
+    pub fn reading_for(&self, peer: NodeId, now: Now) -> Reading {
+        Reading { echo_ms: self.echoes_ms.get(&peer).copied(), ..self.reading(now) }
+    }
+
+    fn reading(&self, now: Now) -> Reading {
+        Reading { wall: now.wall, kept: self.kept(now), steady_ms: now.steady.ms(), echo_ms: None }
+    }
+
+    /// Whether a reading that came late was right when it was taken, by a timely one from the same clocks.
+    pub fn was_only_slow(&self, late: Reading, timely: Reading, now: Now) -> bool {
+        let ours = self.reading(now);
+        let between_ms = timely.steady_ms.saturating_sub(late.steady_ms);
+        // The timely one may itself be believed in spite of its delay.
+        let allowed_ms = ours.lead_ms(timely).max(LATE_MS_MAX);
+        ours.lead_ms(late.after(between_ms)) <= allowed_ms
     }
 
     /// Takes a peer's reading. A leader that hears from no majority resigns within `election`.
@@ -77,22 +107,27 @@ impl Clock {
         now: Now,
         election: Duration,
     ) -> Comparison {
+        self.echoes_ms.insert(peer, theirs.steady_ms);
         let ours = self.reading(now);
         if ours.accuses(theirs) {
-            let run = self.doubt.filter(|(_, last)| now.steady - *last <= election * 2);
-            let since = run.map_or(now.steady, |(since, _)| since);
-            self.doubt = Some((since, now.steady));
-            if now.steady - since <= election * 3 {
+            let run = self.doubts.get(&peer).filter(|(_, last)| now.steady - *last <= election * 2);
+            let since = run.map_or(now.steady, |&(since, _)| since);
+            self.doubts.insert(peer, (since, now.steady));
+            // A sleeper that had heard from us since then would have put its time right.
+            let echo_ms =
+                theirs.echo_ms.filter(|echo| (since.ms()..=ours.steady_ms).contains(echo));
+            let Some(echo_ms) = echo_ms.filter(|_| now.steady - since > election * 3) else {
                 return Comparison::PeerIsLate;
+            };
+            // It stands by its time. If the round trip does not explain that, both of our clocks ran fast.
+            if ours.lead_ms(theirs.after(ours.steady_ms - echo_ms)) > TRAIL_MS_MAX {
+                self.known = None;
+                self.doubts.clear();
             }
-            // It has heard a majority since, and stands by its time. So both of our clocks ran fast.
-            (self.known, self.doubt) = (None, None);
         }
         let earlier = self.readings.insert(peer, (theirs, now.steady));
-        let was_ahead = earlier.is_some_and(|(Reading { wall, kept }, at)| {
-            let by_now = |time| advance((time, at), now.steady);
-            Reading { wall: by_now(wall), kept: kept.map(by_now) }.accuses(ours)
-        });
+        let was_ahead = earlier
+            .is_some_and(|(earlier, at)| earlier.after(ours.steady_ms - at.ms()).accuses(ours));
         if was_ahead || !theirs.accuses(ours) {
             return Comparison::Agrees;
         }
@@ -114,17 +149,25 @@ impl Clock {
     /// The group's time, if a majority of the voters' clocks were read within `fresh`. Ours always was.
     pub fn read(&mut self, now: Now, group: (NodeId, &Members), fresh: Duration) -> Option<Time> {
         let ((me, members), advanced) = (group, |reading| advance(reading, now.steady));
+        let recent = |node| self.readings.get(&node).filter(|(_, at)| now.steady - *at <= fresh);
         let time_of = |node| {
-            let recent = self.readings.get(&node).filter(|(_, at)| now.steady - *at <= fresh);
-            let wall = recent.map(|(reading, at)| advanced((reading.wall, *at)));
+            let wall = recent(node).map(|(reading, at)| advanced((reading.wall, *at)));
             if node == me { Some(now.wall) } else { wall }
         };
         // A majority of clocks has reached `low`, and a majority has not passed `high`.
         let Reverse(high) = members.reached(|node| time_of(node).map(Reverse))??;
         let low = members.reached(time_of)??.min(high);
-        let time = match self.known {
-            Some(known) => {
-                let kept = advanced(known).clamp(low, high);
+        // A follower would go on from its time if it led. A sleeper's can only be too early.
+        let borrowed = || {
+            let readings = members.halves().flatten().filter_map(|&voter| recent(voter));
+            let times = readings.filter_map(|(reading, at)| Some(advanced((reading.kept?, *at))));
+            let is_near = |time: Time, wall: Time| time.0.abs_diff(wall.0) <= AGREEMENT_MS;
+            let borne_out = times.filter(|&time| is_near(time, low) || is_near(time, high));
+            borne_out.max().filter(|_| !is_near(low, high))
+        };
+        let time = match self.kept(now).or_else(borrowed) {
+            Some(kept) => {
+                let kept = kept.clamp(low, high);
                 // One of two is far off, so the one that bears us out is right, and corrects our drift.
                 let nearer = if kept.0 - low.0 <= high.0 - kept.0 { low } else { high };
                 let is_clear = (high.0 - low.0) / 4 > nearer.0.abs_diff(kept.0).max(AGREEMENT_MS);
@@ -168,14 +211,19 @@ mod tests {
         clock.follow(Time(word), Now { steady: at(ms), wall: Time(wall) });
     }
 
+    /// From a peer that has just heard from us.
+    fn reading(wall: u64, kept: Option<u64>, ms: u64) -> Reading {
+        Reading { wall: Time(wall), kept: kept.map(Time), steady_ms: ms, echo_ms: Some(ms) }
+    }
+
     fn hear(clock: &mut Clock, peer: u64, ms: u64, wall: u64) {
-        let reading = Reading { wall: Time(wall), kept: None };
+        let reading = reading(wall, None, ms);
         clock.readings.insert(NodeId(peer), (reading, at(ms)));
     }
 
     /// Hears from a peer both of whose clocks say `theirs`, when ours both say noon and so much.
     fn compare(clock: &mut Clock, ms: u64, theirs: u64) -> Comparison {
-        let reading = Reading { wall: Time(theirs), kept: Some(Time(theirs)) };
+        let reading = reading(theirs, Some(theirs), ms);
         let now = Now { steady: at(ms), wall: Time(NOON + ms) };
         clock.hear(NodeId(2), reading, now, Duration::from_secs(1))
     }
@@ -184,7 +232,7 @@ mod tests {
     fn a_sleeper_takes_the_time_of_a_peer_but_a_jumped_wall_clock_proves_nothing() {
         let mut clock = Clock::default();
         follow(&mut clock, 0, NOON, NOON);
-        let jumped = Reading { wall: Time(NOON + HOUR), kept: Some(Time(NOON)) };
+        let jumped = reading(NOON + HOUR, Some(NOON), 0);
         let now = Now { steady: at(0), wall: Time(NOON) };
         assert_eq!(clock.hear(NodeId(2), jumped, now, Duration::ZERO), Comparison::Agrees);
         assert_eq!(compare(&mut clock, 0, NOON + HOUR), Comparison::WeWereLate);
@@ -209,6 +257,40 @@ mod tests {
             assert_eq!(compare(&mut clock, ms, NOON - HOUR + ms), Comparison::PeerIsLate);
         }
         assert_eq!(compare(&mut clock, 14_000, NOON - HOUR + 14_000), Comparison::Agrees);
+    }
+
+    #[test]
+    fn a_peer_behind_a_slow_link_is_believed_and_our_time_is_kept() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        for ms in (10_000..=14_000).step_by(1_000) {
+            let slow = reading(NOON + HOUR + ms - 3_000, Some(NOON + ms - 3_000), ms - 3_000);
+            let now = Now { steady: at(ms), wall: Time(NOON + ms) };
+            let comparison = clock.hear(NodeId(2), slow, now, Duration::from_secs(1));
+            assert_eq!(comparison == Comparison::Agrees, ms == 14_000);
+            assert_eq!(clock.kept(now), Some(now.wall));
+        }
+    }
+
+    #[test]
+    fn a_timely_reading_tells_a_slow_message_from_a_sleepers() {
+        let mut clock = Clock::default();
+        follow(&mut clock, 0, NOON, NOON);
+        let now = Now { steady: at(5_000), wall: Time(NOON + 5_000) };
+        let [awake, slept] = [5_000, 100].map(|ms| reading(now.wall.0, Some(now.wall.0), ms));
+        assert!(clock.was_only_slow(reading(NOON, Some(NOON), 0), awake, now));
+        assert!(!clock.was_only_slow(reading(NOON, Some(NOON), 0), slept, now));
+    }
+
+    #[test]
+    fn a_newcomer_goes_on_from_a_followers_time_if_a_clock_bears_it_out() {
+        for (ours, theirs) in [(NOON, NOON + HOUR), (NOON + HOUR, NOON), (NOON - HOUR, NOON)] {
+            for (kept, expected) in [(NOON, Some(NOON)), (NOON - HOUR / 2, None)] {
+                let mut clock = Clock::default();
+                clock.readings.insert(NodeId(2), (reading(theirs, Some(kept), 0), at(0)));
+                assert_eq!(read(&mut clock, 0, ours), expected);
+            }
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::message::{Speech, Testimony, Verdict};
 use crate::routes::Leader;
+use crate::way::Way;
 
 /// The most hashes in one testimony: far more than a leader has batches in flight.
 const TESTIMONY_HASHES: u64 = 64;
@@ -14,16 +15,21 @@ const TESTIMONY_HASHES: u64 = 64;
 /// A follower that is further behind than this is catching up.
 pub const KEEPING_UP: u64 = 64;
 
+/// In election timeouts: a follower and its leader that have not heard each other for longer are out of touch.
+/// An election takes less.
+pub const OUT_OF_TOUCH_AFTER: u32 = 2;
+
 impl Replica {
     pub(super) fn hear_verdict(&mut self, cx: &mut Context, from: NodeId, verdict: Verdict) {
         self.hear_of_commit(verdict.committed);
         if let Some(term) = verdict.leading {
-            cx.routes.heard(self.id, Leader { node: from, term }, cx.now.steady);
+            cx.routes.heard(self.id, Leader { node: from, term }, Way::Direct, cx.now.steady);
         }
         if self.consensus.leader() == Some(from) {
             self.called |= verdict.roll_call;
             self.archived = verdict.archived;
             self.blocked = verdict.blocked;
+            self.is_unheard = verdict.is_unheard;
             self.leader_released = verdict.leading.map(|_| verdict.released);
             if let Some(time) = verdict.time {
                 self.clock.follow(time, cx.now);
@@ -95,6 +101,19 @@ impl Replica {
     /// Whether its kernel has much to run before it has run all that is committed.
     pub(super) fn is_behind(&self) -> bool {
         self.gate.ran().0 + KEEPING_UP < self.consensus.committed().0
+    }
+
+    /// Why no leader can count on this follower, and what mends that. Whatever a leader last told it is then out of date.
+    pub(super) fn out_of_touch(&self, cx: &Context) -> Option<String> {
+        if self.lead.is_some() {
+            None
+        } else if self.office.silence(cx) > cx.config.timing.election * OUT_OF_TOUCH_AFTER {
+            let remedy = "; start the replicas that are down, or mend the links to them";
+            Some(self.why_leaderless() + if self.members.demoted.is_none() { remedy } else { "" })
+        } else {
+            self.is_unheard
+                .then(|| "its leader does not hear it; mend the link between the two".into())
+        }
     }
 
     pub(super) fn is_serving(&self) -> bool {

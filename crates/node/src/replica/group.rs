@@ -81,9 +81,16 @@ impl Replica {
             return self.obey_rejoin(cx);
         }
         match self.clock.hear(from, reading, cx.now, cx.config.timing.election) {
-            Comparison::Agrees => {}
+            Comparison::Agrees => {
+                for slow in self.latecomers.release((from, stamp), reading, (&self.clock, cx.now)) {
+                    self.hear_speech(cx, from, slow);
+                }
+            }
             Comparison::PeerIsLate if speech == Speech::LookAtTheTime => return,
-            Comparison::PeerIsLate => return self.say(cx, from, Speech::LookAtTheTime),
+            Comparison::PeerIsLate => {
+                self.latecomers.hold((from, stamp), reading, speech);
+                return self.say(cx, from, Speech::LookAtTheTime);
+            }
             Comparison::WeWereLate => {
                 cx.remark(self.id, Remark::Overslept(from));
                 // What is yet to be sent would now bear the right time, and be believed.
@@ -92,13 +99,23 @@ impl Replica {
                 self.consensus.disown_uncommitted();
             }
         }
+        self.hear_speech(cx, from, speech);
+    }
+
+    fn hear_speech(&mut self, cx: &mut Context, from: NodeId, speech: Speech) {
         match speech {
+            _ if self.is_left_out() => {}
             Speech::Raft(message) => self.hear_raft(cx, from, message),
             Speech::Verdict(verdict) => self.hear_verdict(cx, from, verdict),
             Speech::Testimony(testimony) => {
                 if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == testimony.term) {
                     self.attendance.hear_of(cx, &testimony.hears);
                     lead.jury.hear(from, testimony, &self.gate, cx.now.steady);
+                }
+            }
+            Speech::StillListening { term } => {
+                if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
+                    lead.jury.excuse(from, cx.now.steady);
                 }
             }
             Speech::LookAtTheTime => {}
@@ -110,6 +127,19 @@ impl Replica {
                     self.peer_lost(cx, from);
                 }
             }
+        }
+    }
+
+    /// A peer's message takes long to arrive. A leader does not resign for that, at either end of the link.
+    /// Followers stand all the same, and win if enough of them have better links.
+    pub fn await_peer(&mut self, cx: &mut Context, peer: NodeId) {
+        if let Some(lead) = &mut self.lead {
+            lead.jury.excuse(peer, cx.now.steady);
+        } else if self.office.last_leader() == Some(peer)
+            && !self.is_retired()
+            && !self.is_left_out()
+        {
+            self.say(cx, peer, Speech::StillListening { term: self.consensus.term() });
         }
     }
 
@@ -311,7 +341,7 @@ impl Replica {
     }
 
     pub(super) fn say(&self, cx: &mut Context, to: NodeId, speech: Speech) {
-        let (stamp, reading) = (self.rejoin.stamp(to), self.clock.reading(cx.now));
+        let (stamp, reading) = (self.rejoin.stamp(to), self.clock.reading_for(to, cx.now));
         cx.send(to, self.id, Body::Group { stamp, reading, speech });
     }
 }

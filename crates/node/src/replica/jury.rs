@@ -82,6 +82,11 @@ impl Jury {
         (juror.said, juror.heard) = (said, Some(now));
     }
 
+    /// A follower is there, though a large message keeps it from testifying.
+    pub fn excuse(&mut self, node: NodeId, now: Instant) {
+        self.jurors.entry(node).and_modify(|juror| juror.heard = juror.heard.and(Some(now)));
+    }
+
     /// Forgets what a follower said before it restarted.
     pub fn dismiss(&mut self, node: NodeId) {
         self.jurors

@@ -19,6 +19,7 @@ use crate::archive::Order;
 use crate::context::Context;
 use crate::message::Body;
 use crate::rejoin::{REMEDY, name_nodes};
+use crate::way::Way;
 use crate::{Members, NodeId, Remark};
 
 impl Replica {
@@ -28,10 +29,15 @@ impl Replica {
     }
 
     /// Names those members to a node that knows only of the ones from batch `since`, if they are later.
-    pub fn refer(&self, cx: &mut Context, asker: NodeId, since: BatchIndex) {
+    pub fn refer(&self, cx: &mut Context, (asker, way): (NodeId, Way), since: BatchIndex) {
         let (members, committed) = (self.committed_members(), self.consensus.last_committed());
         if members.since > since {
-            cx.send(asker, self.id, Body::Referral { members: Arc::clone(members), committed });
+            cx.send_by(
+                way,
+                asker,
+                self.id,
+                Body::Referral { members: Arc::clone(members), committed },
+            );
         }
     }
 

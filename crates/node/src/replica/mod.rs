@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `fences`, `streams`, `keeper`, `clock`, `office`, `attendance`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
+//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
 //! (towards its archive), `damage`, `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
@@ -24,6 +24,7 @@ mod intake;
 mod jury;
 mod keeper;
 mod label;
+mod latecomers;
 mod lead;
 mod listeners;
 mod membership;
@@ -55,6 +56,7 @@ use self::group::Mark;
 pub use self::hog::Sender;
 use self::keeper::Keeper;
 use self::label::Label;
+use self::latecomers::Latecomers;
 use self::lead::Lead;
 use self::office::Office;
 pub use self::outbound::Outbound;
@@ -97,6 +99,7 @@ pub struct Replica {
     office: Office,
     attendance: Attendance,
     clock: Clock,
+    latecomers: Latecomers,
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
     loading: bool,
@@ -118,6 +121,8 @@ pub struct Replica {
     leader_released: Option<BatchIndex>,
     /// Why the leader could take no operation at its last heartbeat.
     blocked: Option<Obstacle>,
+    /// Whether the leader last said that it does not hear this replica.
+    is_unheard: bool,
     /// Whether there is news for the leader, and whether it has called the roll.
     owes_testimony: bool,
     called: bool,
@@ -157,6 +162,7 @@ impl Replica {
             label_changed: damaged,
             halt_mark: Mark::Settled,
             clock: Clock::default(),
+            latecomers: Latecomers::default(),
             executor: Executor::new(),
             loading: false,
             erasing: false,
@@ -169,6 +175,7 @@ impl Replica {
             reluctant_until: Instant::default(),
             leader_released: None,
             blocked: None,
+            is_unheard: false,
             owes_testimony: false,
             called: false,
             reported_shut: false,
@@ -299,18 +306,26 @@ impl Replica {
         self.consensus.leader().filter(|_| is_real).map(|node| (node, self.consensus.term()))
     }
 
+    /// The other members of its group.
+    pub fn peers(&self) -> &[NodeId] {
+        if self.is_retired() { &[] } else { &self.peers }
+    }
+
     /// The hash of a released batch.
     pub fn hash(&self, batch: BatchIndex) -> Option<Hash> {
         self.gate.hash(batch).filter(|_| (BatchIndex(1)..=self.gate.released()).contains(&batch))
     }
 
-    pub fn status(&self) -> ReplicaStatus {
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let (state, reason) = match &self.label.halt {
             Some(halt) if self.halt_mark != Mark::Settled => {
                 let reason = format!("has stopped, and is saving its halt: {}", halt.reason);
                 (ReplicaState::CatchingUp, Some(reason))
             }
             Some(halt) => (ReplicaState::Halted, Some(halt.reason.clone())),
+            None if self.is_serving() && self.out_of_touch(cx).is_some() => {
+                (ReplicaState::CatchingUp, self.out_of_touch(cx))
+            }
             None if self.is_serving() && !self.has_its_vote() => {
                 (ReplicaState::CatchingUp, Some("was away, and waits to be promoted".to_owned()))
             }
@@ -325,7 +340,7 @@ impl Replica {
                     (ReplicaState::CatchingUp, Some(reason))
                 }
             },
-            None => (ReplicaState::CatchingUp, Some(self.why_not_serving())),
+            None => (ReplicaState::CatchingUp, Some(self.why_not_serving(cx))),
         };
         let (batch, hash) = self.released();
         ReplicaStatus {
@@ -347,10 +362,11 @@ impl Replica {
             history: self.keeper.history,
             stored: self.keeper.stored,
             unacknowledged: self.executor.pressure().unacknowledged,
+            stuck_streams: self.lead.iter().flat_map(|lead| lead.streams.stuck(cx)).collect(),
         }
     }
 
-    fn why_not_serving(&self) -> String {
+    fn why_not_serving(&self, cx: &Context) -> String {
         if let Some(Position { index, .. }) = self.damage.entry() {
             format!("its copy of batch {index} is damaged, and it waits for an intact one")
         } else if self.loading {
@@ -368,7 +384,7 @@ impl Replica {
         } else if self.executor.pressure().reconciling {
             "was reopened, and waits to compare its streams with every other kernel's".to_owned()
         } else if self.leader().is_none() {
-            self.why_leaderless()
+            self.out_of_touch(cx).unwrap_or_else(|| self.why_leaderless())
         } else {
             "running the batches that it missed".to_owned()
         }

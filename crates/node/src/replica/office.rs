@@ -40,6 +40,10 @@ impl Office {
         self.campaign_at
     }
 
+    pub fn last_leader(&self) -> Option<NodeId> {
+        self.last_leader
+    }
+
     /// How long it has been since there was a leader.
     pub fn silence(&self, cx: &Context) -> Duration {
         cx.since(self.heard)

@@ -47,6 +47,8 @@ impl Replica {
         } else if cx.since(lead.progressed) > cx.config.timing.election * 2 {
             let is_saved = self.consensus.committed() > self.gate.released();
             Some(if is_saved { Obstacle::NotAgreed } else { Obstacle::NotSaved })
+        } else if self.clock.kept(cx.now).is_none() && writes {
+            Some(Obstacle::NoTime)
         } else if needs_room && (cx.disk_full || !with_us(|juror| !juror.said.disk_full)) {
             Some(Obstacle::DisksFull)
         } else {

@@ -14,7 +14,7 @@ use super::intake::{Origin, Waiter};
 use super::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;
-use crate::message::{Body, Forward, Response};
+use crate::message::{Forward, Response};
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
 
@@ -76,7 +76,7 @@ impl Replica {
                     && forward.date.is_none()
                     && !matches!(operation, Operation::Read(..))
                     && self.obstacle(cx, true).is_none()
-                    && let Some(time) = self.group_time(cx) =>
+                    && let Some(time) = self.group_time(cx).or(self.clock.kept(cx.now)) =>
             {
                 Response::TooOld(time)
             }
@@ -99,9 +99,8 @@ impl Replica {
     }
 
     pub(super) fn respond(&self, cx: &mut Context, origin: Origin, response: Response) {
-        let time = self.lead.as_ref().and(self.clock.reading(cx.now).kept);
-        let body = Body::Return { slip: origin.slip, response, leading: self.leading(), time };
-        cx.send(origin.node, self.id, body);
+        let time = self.lead.as_ref().and(self.clock.kept(cx.now));
+        cx.respond((origin.node, origin.slip), self.id, response, (self.leading(), time));
     }
 
     /// Sends a read's answer to its door, unless no frame would hold it.

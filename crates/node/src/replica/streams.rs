@@ -4,9 +4,6 @@
 //! when to speak: it sends each packet once, holds bare acks back in the hope of a ride, and asks where
 //! the receiver stands when acks stop coming or either side has a new leader. All that it knows has
 //! passed the gate.
-//!
-//! If a question goes unanswered, the link between the two leaders may be at fault. The stream then goes through a
-//! follower for a while, in both directions. That *relay* is trusted with nothing: what it loses is sent again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +14,8 @@ use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 use crate::context::Context;
 use crate::id::era_of;
 use crate::message::Body;
-use crate::routes::Leader;
-use crate::{Instant, NodeId, Remark};
+use crate::way::Way;
+use crate::{Instant, Remark, StuckStream};
 
 /// A bare ack for this many messages does not wait, for the sender's window may depend on it.
 const URGENT_ACK: u64 = 256;
@@ -26,8 +23,8 @@ const URGENT_ACK: u64 = 256;
 /// With less than this unacknowledged, no window is anywhere near full.
 const TRICKLE_BYTES: usize = 8 << 10;
 
-/// A stream tries the direct way again after this many election timeouts.
-const RELAY_ELECTIONS: u32 = 4;
+/// A stream is reported once it has had no ack for so many election timeouts. A change of leader takes less.
+const STUCK_AFTER: u32 = 4;
 
 pub struct Streams {
     me: KernelId,
@@ -57,25 +54,11 @@ struct Stream {
     /// When to probe, if `acked` is still short of `sent` then.
     probe_at: Instant,
     probes: u32,
+    /// Since when `acked` has been what it is, and short of `sent`.
+    waits_since: Instant,
     /// From where messages were last sent again, and when. Every packet that was under way when one
     /// was lost asks for the same, and is not to be answered.
     resent: Option<(u64, Instant)>,
-    relay: Option<Relay>,
-}
-
-/// A node that passes a stream's packets on.
-#[derive(Clone, Copy)]
-struct Relay {
-    node: NodeId,
-    since: Instant,
-    /// The peer's last known leader at that time. The direct way to another may well work.
-    chosen_for: Option<Leader>,
-}
-
-impl Relay {
-    fn new(cx: &Context, node: NodeId, peer: KernelId) -> Self {
-        Self { node, since: cx.now.steady, chosen_for: cx.routes.last_leader(peer) }
-    }
 }
 
 impl Streams {
@@ -97,6 +80,7 @@ impl Streams {
             stream.sent = stream.sent.max(sent);
             stream.acked = stream.acked.max(acked);
             stream.received = stream.received.max(received);
+            stream.waits_since = cx.now.steady;
             self.probe(cx, peer);
         }
     }
@@ -123,18 +107,14 @@ impl Streams {
     }
 
     /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.
-    pub fn hear(
-        &mut self,
-        cx: &mut Context,
-        packet: &Packet,
-        relay: Option<NodeId>,
-    ) -> Option<Query> {
+    pub fn hear(&mut self, cx: &mut Context, packet: &Packet) -> Option<Query> {
         let stream = self.streams.entry(packet.from).or_default();
         if packet.era < stream.era {
             return None;
         }
         if packet.probe {
-            stream.relay = relay.map(|node| Relay::new(cx, node, packet.from));
+            // It may be our acks that are lost.
+            cx.routes.want(packet.from, cx.now.steady);
         }
         // A peer that was reopened may have forgotten what it acknowledged.
         if packet.ack > stream.acked || packet.era > stream.era {
@@ -176,12 +156,10 @@ impl Streams {
         })
     }
 
-    /// A peer has a new leader, which may have missed anything.
+    /// A peer has a new leader, or there is a new way to it. It may have missed anything.
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(stream) = self.streams.get_mut(&peer) {
             (stream.resent, stream.probes) = (None, 0);
-            // The same leader may have been found through the relay, which must then stay.
-            stream.relay.take_if(|relay| relay.chosen_for != cx.routes.last_leader(peer));
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
@@ -200,17 +178,30 @@ impl Streams {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, followers: &[NodeId]) {
+    pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.steady;
         for peer in self.peers(|stream| stream.acked < stream.sent && stream.probe_at <= now) {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
-            // The direct way and each follower take turns.
-            let stream = self.streams.entry(peer).or_default();
-            let turn = stream.probes as usize % (followers.len() + 1);
-            stream.relay = turn.checked_sub(1).map(|place| Relay::new(cx, followers[place], peer));
             self.probe(cx, peer);
         }
+    }
+
+    pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = StuckStream> {
+        let is_long = |since| cx.since(since) > cx.config.timing.election * STUCK_AFTER;
+        let stuck = self.peers(|stream| stream.acked < stream.sent && is_long(stream.waits_since));
+        stuck.into_iter().map(|to| {
+            let reason = match cx.routes.live_leader(to, cx.now.steady) {
+                Some(_) => {
+                    "that kernel's leader answers, but takes no input; mend what its status says"
+                }
+                None => {
+                    "no leader of that kernel answers; start a majority of its replicas, or mend \
+                         the links to them"
+                }
+            };
+            StuckStream { to, reason: reason.to_owned() }
+        })
     }
 
     fn peers(&self, chosen: impl Fn(&Stream) -> bool) -> Vec<KernelId> {
@@ -244,15 +235,17 @@ impl Streams {
 
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
         let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
-        let lasts = cx.config.timing.election * RELAY_ELECTIONS;
-        let relay = stream.relay.filter(|relay| cx.since(relay.since) < lasts);
-        match cx.routes.leader(peer).or(relay.and(cx.routes.last_leader(peer))) {
+        match cx.routes.leader(peer) {
             Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
-                let sender = Leader { node: cx.config.me, term: self.term };
-                let body = Body::Stream { sender, receiver, packet };
-                cx.send(relay.map_or(receiver.node, |relay| relay.node), peer, body);
+                let body = Body::Stream { term: self.term, receiver_term: receiver.term, packet };
+                let way = cx.routes.way(peer);
+                cx.send_by(way, receiver.node, peer, body);
+                if way != Way::Direct {
+                    // Or nobody would notice that the direct way works again.
+                    cx.routes.want(peer, cx.now.steady);
+                }
             }
             // The kernel has the messages, and `peer_found` will take it from here.
             None => {
@@ -265,6 +258,7 @@ impl Streams {
 
 impl Stream {
     fn await_progress(&mut self, cx: &Context) {
+        self.waits_since = cx.now.steady;
         (self.probes, self.probe_at) = (0, cx.now.steady + patience(cx, 0));
     }
 }

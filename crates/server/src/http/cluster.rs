@@ -225,6 +225,7 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
         "checkpoint": replica.checkpoint,
         "history": replica.history,
         "stored": replica.stored,
+        "stuck_streams": replica.stuck_streams,
     })
 }
 

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -23,6 +23,9 @@ const QUEUE_BYTES_MAX: usize = 16 << 20;
 /// A buffer that a burst has grown past this is given back once it is empty.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
 const READ_BYTES: usize = 32 << 10;
+
+/// While one frame takes longer than this to arrive, that is reported as often.
+const SLOW_FRAME: Duration = Duration::from_millis(100);
 
 /// A connection that sent nothing for one beat sends a ping.
 const BEAT: Duration = Duration::from_secs(1);
@@ -124,6 +127,7 @@ impl Connection {
     }
 
     /// Keeps the connection going, passing on the frames of each read with their size, until it ends.
+    /// No frames mean that one is slowly arriving.
     pub async fn serve<F: Future<Output = ()>>(
         &self,
         socket: Reading,
@@ -158,7 +162,7 @@ impl Connection {
         mut socket: Reading,
         receive: impl Fn(Vec<Frame>, usize) -> F,
     ) -> Result<Never, PeerError> {
-        let mut input = BytesMut::new();
+        let (mut input, mut incomplete_since) = (BytesMut::new(), None);
         loop {
             input.reserve(READ_BYTES);
             if socket.read_buf(&mut input).await? == 0 {
@@ -170,6 +174,12 @@ impl Connection {
             while let Some(frame) = frame::take(&mut input, PAYLOAD_BYTES_MAX)? {
                 frames.push(frame);
             }
+            if frames.is_empty()
+                && incomplete_since.get_or_insert_with(Instant::now).elapsed() < SLOW_FRAME
+            {
+                continue;
+            }
+            incomplete_since = frames.is_empty().then(Instant::now);
             let taken = buffered - input.len();
             if taken > BUFFER_BYTES_KEPT {
                 input = BytesMut::from(&input[..]);

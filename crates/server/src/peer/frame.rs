@@ -69,6 +69,14 @@ pub fn take<T: DeserializeOwned>(
     Ok(Some(value))
 }
 
+/// For fuzzing: reads bytes as a connection would, and gives the first frame in them, encoded again.
+pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
+    let _ = take::<super::Greeting>(&mut bytes.into(), PAYLOAD_BYTES_MAX);
+    let taken: super::Frame = take(&mut bytes.into(), PAYLOAD_BYTES_MAX).ok()??;
+    let mut again = BytesMut::new();
+    append(&mut again, &taken).ok().map(|()| again.into())
+}
+
 /// Lets postcard write straight into the buffer that goes to the socket.
 struct Appending<'a>(&'a mut BytesMut);
 

@@ -32,6 +32,7 @@ use tokio::time::{sleep, timeout};
 
 use self::connection::Connection;
 pub use self::error::PeerError;
+pub use self::frame::reframe;
 use self::handshake::{Greeting, Hello};
 use self::link::{Link, Origin, Pushed};
 pub use self::socket::Socket;
@@ -84,14 +85,6 @@ enum Frame {
     Response(u64, Response),
     /// What the sender has learned since it last sent one of these on this connection.
     Incarnations(Latest),
-}
-
-/// For fuzzing: reads bytes as a connection would, and gives the first frame in them, encoded again.
-pub fn reframe(bytes: &[u8]) -> Option<Vec<u8>> {
-    let _ = frame::take::<Greeting>(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX);
-    let taken: Frame = frame::take(&mut bytes.into(), frame::PAYLOAD_BYTES_MAX).ok()??;
-    let mut again = bytes::BytesMut::new();
-    frame::append(&mut again, &taken).ok().map(|()| again.into())
 }
 
 /// Every other node.
@@ -385,6 +378,9 @@ impl Peers {
         let (from, incarnations) = (sender.node, &self.desk.control.incarnations);
         if !incarnations.may_hear(from, &sender.incarnation) {
             return;
+        }
+        if frames.is_empty() && sender.channel == Channel::Urgent {
+            self.desk.inbox.announce(|| Event::PeerSending(from));
         }
         let mut messages = Vec::with_capacity(frames.len());
         for frame in frames {

@@ -357,6 +357,30 @@ async fn an_idle_connection_lasts() {
 }
 
 #[tokio::test]
+async fn a_frame_that_arrives_slowly_is_reported_before_it_is_whole() {
+    let (mut near, far) = sockets().await;
+    let ((far, reading), reported) = (connection(far), Notify::new());
+    let mut bytes = bytes::BytesMut::new();
+    frame::append(&mut bytes, &vec![0_u8; 10_000]).unwrap();
+    let trickle = async {
+        for byte in bytes {
+            near.write_all(&[byte]).await.unwrap();
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let receive = |frames: Vec<Frame>, _| {
+        assert!(frames.is_empty());
+        reported.notify_one();
+        async {}
+    };
+    tokio::select! {
+        () = trickle => panic!("it was not reported"),
+        error = far.serve(reading, receive) => panic!("{error}"),
+        () = reported.notified() => {}
+    }
+}
+
+#[tokio::test]
 async fn a_full_queue_drops_frames_and_what_it_took_arrives_in_order() {
     let ((near, near_reading), (far, far_reading)) = {
         let (near, far) = sockets().await;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_node::{Instant, Members, NodeId};
+use crank_node::{Instant, Members, Message, NodeId};
 
 use super::ledger::is_quorum;
 
@@ -22,11 +22,14 @@ pub(super) struct Listener {
     started: Instant,
     polled: Instant,
     heard: BTreeMap<NodeId, Instant>,
+    /// The same, or through a relay. That is enough for a door, and not for a leader.
+    reached: BTreeMap<NodeId, Instant>,
 }
 
 impl Contact {
     pub fn started(&mut self, node: NodeId, now: Instant) {
-        self.listeners.insert(node, Listener { started: now, polled: now, heard: BTreeMap::new() });
+        let (heard, reached) = Default::default();
+        self.listeners.insert(node, Listener { started: now, polled: now, heard, reached });
     }
 
     pub(super) fn replace(&mut self, node: NodeId, listener: Option<Listener>) -> Option<Listener> {
@@ -35,8 +38,10 @@ impl Contact {
         before
     }
 
-    pub fn heard(&mut self, node: NodeId, peer: NodeId, now: Instant) {
-        self.listener(node).heard.insert(peer, now);
+    pub fn heard(&mut self, node: NodeId, peer: NodeId, message: &Message, now: Instant) {
+        let Listener { heard, reached, .. } = self.listener(node);
+        heard.insert(peer, now);
+        reached.extend(message.relayed_from().into_iter().chain([peer]).map(|it| (it, now)));
     }
 
     /// Notes a poll, and returns when the one before it was.
@@ -47,7 +52,9 @@ impl Contact {
     /// Whether a node has had a message from a majority of a group, itself included, lately.
     pub fn may_have_majority(&self, node: NodeId, members: &Members) -> bool {
         let now = self.listeners[&node].polled;
-        is_quorum(members, |peer| peer == node || self.has_heard(node, peer, now))
+        is_quorum(members, |peer| {
+            peer == node || is_lately(self.listeners[&node].heard.get(&peer), now)
+        })
     }
 
     /// Whether a member of a group has heard from nobody else who ever was one, since well before a moment.
@@ -55,16 +62,18 @@ impl Contact {
         let listened = moment - self.listeners[&node].started >= GRACE;
         let is_cut_off = |members: &Arc<Members>| {
             !is_quorum(members, |voter| voter == node)
-                && !members.all().any(|peer| self.has_heard(node, peer, moment))
+                && !members
+                    .all()
+                    .any(|peer| is_lately(self.listeners[&node].reached.get(&peer), moment))
         };
         listened && named.iter().any(|it| it.contains(node)) && named.iter().all(is_cut_off)
-    }
-
-    fn has_heard(&self, node: NodeId, peer: NodeId, moment: Instant) -> bool {
-        self.listeners[&node].heard.get(&peer).is_some_and(|&time| moment - time < GRACE)
     }
 
     fn listener(&mut self, node: NodeId) -> &mut Listener {
         self.listeners.get_mut(&node).expect("a node that listens has started")
     }
+}
+
+fn is_lately(time: Option<&Instant>, moment: Instant) -> bool {
+    time.is_some_and(|&time| moment - time < GRACE)
 }

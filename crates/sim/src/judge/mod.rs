@@ -143,7 +143,9 @@ impl Judge {
     #[cfg(test)]
     pub fn worst_lateness_ms(&self, kernel: KernelId) -> u64 {
         let lateness = self.dockets[&kernel].ledger.pinned().iter().filter_map(|proposal| {
-            let batch = Batch::decode(&proposal.batch).ok().filter(|it| *it != Batch::default())?;
+            let batch = Batch::decode(&proposal.batch).ok()?;
+            // An election's batch has no time, and nor has a change of members.
+            let batch = Some(batch).filter(|it| it.time.0 > 0 || !it.inputs.is_empty())?;
             true_time(proposal.cut_at, self.skipped).0.checked_sub(batch.time.0)
         });
         lateness.max().unwrap_or(0)
@@ -183,7 +185,7 @@ impl Judge {
     pub fn handling(&mut self, now: Duration, node: NodeId, steady: Instant, event: &Event) {
         match event {
             Event::Message(peer, message) if *peer != node => {
-                self.contact.heard(node, *peer, steady);
+                self.contact.heard(node, *peer, message, steady);
                 if let Some((kernel, since)) = message.referral() {
                     let known = self.referrals.entry((node, kernel)).or_default();
                     *known = since.max(*known);

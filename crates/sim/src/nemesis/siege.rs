@@ -57,11 +57,6 @@ impl Nemesis {
                 Fault::Pause => world.pause(node, false),
                 Fault::FullDisk => world.set_room(node, Room::None),
                 Fault::StuckArchive => world.machine(node).is_archive_stuck = true,
-                // Followers relay streams, but not yet in every case: a node that has never heard
-                // from the other kernel's leader still waits for the link to it.
-                Fault::PartialPartition if world.shape.settings.kernels > 1 => {
-                    world.cut(&self.links(world, Fault::Partition, BTreeSet::from([node])));
-                }
                 _ => world.cut(&self.links(world, fault, BTreeSet::from([node]))),
             }
         }

@@ -3,6 +3,8 @@
 
 mod delays;
 mod gaps;
+mod links;
+mod slow_links;
 mod splits;
 mod vouching;
 

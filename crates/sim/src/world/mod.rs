@@ -48,6 +48,9 @@ const INSPECTION_INTERVAL: Duration = Duration::from_millis(40);
 /// How often an archive that is stuck is looked at again.
 const STUCK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How often a server reports a message that is slowly arriving.
+const SLOW_FRAME: Duration = Duration::from_millis(100);
+
 /// A cluster and all that surrounds it, with a judge looking on.
 pub struct World {
     pub(crate) shape: Shape,
@@ -76,6 +79,11 @@ enum Step {
     Alarm {
         dead: NodeId,
         peer: NodeId,
+    },
+    /// A message that takes long to cross has partly arrived.
+    Trickle {
+        from: NodeId,
+        to: NodeId,
     },
     /// Work of the process with that boot number, which ends with it.
     Chore(NodeId, u64, Chore),
@@ -197,6 +205,7 @@ impl World {
         match step {
             Step::Arrive(letter) => self.arrive(*letter),
             Step::Alarm { dead, peer } => self.post(peer, Event::PeerLost(dead)),
+            Step::Trickle { from, to } => self.post(to, Event::PeerSending(from)),
             Step::Chore(node, boot, chore) => {
                 let machine = &self.machines[&node];
                 if machine.boots == boot && machine.process.is_some() {
@@ -367,6 +376,12 @@ impl World {
             self.agenda.add(again, Step::Arrive(Box::new(letter.clone())));
         }
         if let Some(arrival) = arrival {
+            let (from, to, crossing) =
+                (letter.from, letter.to, self.network.crossing(&letter.message));
+            let moments = (1..).map(|count| SLOW_FRAME * count).take_while(|&it| it < crossing);
+            for moment in moments.filter(|_| !letter.message.is_bulk()) {
+                self.agenda.add(arrival - crossing + moment, Step::Trickle { from, to });
+            }
             self.agenda.add(arrival, Step::Arrive(Box::new(letter)));
         }
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use crank_node::sizes::encoded_bytes;
 use crank_node::{Message, NodeId};
 
 use super::doubles::Disks;
@@ -41,6 +42,10 @@ pub(crate) struct Network {
     chance: Chance,
     latency: Duration,
     pub weather: Weather,
+    /// What each connection carries, if that is limited.
+    pub bytes_per_second: Option<u32>,
+    /// From whom to whom every message takes so much longer.
+    pub delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// From whom to whom nothing passes, and for how many reasons, since partitions overlap.
     cuts: BTreeMap<(NodeId, NodeId), u32>,
     /// The nodes whose traffic is held up, in and out, and until when.
@@ -56,6 +61,8 @@ impl Network {
             chance,
             latency,
             weather: Weather::default(),
+            bytes_per_second: None,
+            delays: BTreeMap::new(),
             cuts: BTreeMap::new(),
             clogs: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -78,15 +85,23 @@ impl Network {
         }
         let clogs = [from, to].into_iter().filter_map(|node| self.clogs.get(&node).copied());
         let mut arrival = clogs.fold(now, Duration::max) + self.chance.about(self.latency);
+        arrival += self.delays.get(&(from, to)).copied().unwrap_or_default();
+        let crossing = self.crossing(&letter.message);
         if self.chance.odds(self.weather.reordering) {
             arrival += self.detour();
         } else {
             let last = self.connections.entry((from, to, letter.message.is_bulk())).or_default();
-            arrival = arrival.max(*last);
+            arrival = arrival.max(*last) + crossing;
             *last = arrival;
         }
         let again = self.chance.odds(self.weather.duplication).then(|| arrival + self.detour());
         [Some(arrival), again]
+    }
+
+    /// The time from the arrival of a message's first byte to that of its last.
+    pub fn crossing(&self, message: &Message) -> Duration {
+        let time = |rate| Duration::from_secs(encoded_bytes(message) as u64) / rate;
+        self.bytes_per_second.map_or(Duration::ZERO, time)
     }
 
     /// When `peer` sees its connection close, if `dead` dies now.

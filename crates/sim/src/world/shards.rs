@@ -47,6 +47,7 @@ impl Sharded {
                 None => return to_all(&|| Event::Message(*from, message.clone())),
             },
             Event::PeerLost(peer) => return to_all(&|| Event::PeerLost(*peer)),
+            Event::PeerSending(peer) => return to_all(&|| Event::PeerSending(*peer)),
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
             Event::Removed(nodes) => return to_all(&|| Event::Removed(nodes.clone())),

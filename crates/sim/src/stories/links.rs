@@ -1,0 +1,243 @@
+//! Links that are cut, or come and go, while every kernel keeps a leader and a majority.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crank_kernel::{KernelId, Key, Request};
+use crank_node::{Event, NodeId, Operation, ReplicaState, Reply, Until};
+use serde_json::json;
+
+use super::{Node, PATIENCE, Stage, call, links, world};
+use crate::shape::ms;
+use crate::workload::encode;
+use crate::{App, Call, Optimize, Shape};
+
+type Links = BTreeSet<(NodeId, NodeId)>;
+
+const SETTLED: &str = r#"contract/t settle: {"status":"settled"}"#;
+
+impl Stage {
+    /// Two kernels, with the buyer on kernel 1 and the seller on kernel 0.
+    fn trading(app: &App, nodes: u64, shards: usize) -> Self {
+        let world = world(app, Shape::new(1, 1, 1));
+        let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(Shape { shards, ..Shape::new(nodes, 2, 3) });
+        let openings = [
+            call("firm/a", "open", json!({"cash": 1_000_000})),
+            call("firm/c", "open", json!({"cash": 0, "holdings": {"ACME": 100_000}})),
+            call("contract/t", "open", json!({"buyer": "a", "seller": "c", "symbol": "ACME"})),
+        ];
+        assert_eq!([0, 1].map(|firm| stage.home(&openings[firm])), [1, 0].map(KernelId));
+        for opening in openings {
+            assert!(stage.call(Node(NodeId(3)), opening, None).ends_with("done"));
+        }
+        assert_eq!(stage.trade(3), SETTLED);
+        stage
+    }
+
+    fn trade(&mut self, door: u64) -> String {
+        self.call(Node(NodeId(door)), settle(), None)
+    }
+
+    fn leaders(&self) -> [u64; 2] {
+        [0, 1].map(|kernel| self.world.leader(KernelId(kernel)).map_or(0, |node| node.0))
+    }
+
+    fn prefer(&mut self, kernel: u32, group: [u64; 3]) {
+        self.world.place(KernelId(kernel), group.map(NodeId).to_vec());
+        self.world.shape.node_ids().for_each(|node| self.world.inform(node));
+        self.wait(ms(4_000));
+        assert_eq!(self.leaders()[kernel as usize], group[0]);
+    }
+
+    /// Every node settles a trade and reads both firms, with one attempt each.
+    #[track_caller]
+    fn serves_everywhere(&mut self, when: &str) {
+        for door in self.world.shape.node_ids() {
+            assert_eq!(self.trade(door.0), SETTLED, "at node {door}, {when}");
+            for firm in ["firm/a", "firm/c"] {
+                let cash =
+                    self.read(Node(door), &call(firm, "balance", json!(null)), "cash", false);
+                assert!(cash.ends_with('0'), "{cash}, {when}");
+            }
+        }
+    }
+
+    /// The longest that a trade takes, of those that a door gets in 20 s while links are down for 300 ms in every 600.
+    fn longest_trade_while_flapping(&mut self, door: u64, links: &Links, breaks: bool) -> Duration {
+        let (mut open, mut longest) = (BTreeMap::new(), Duration::ZERO);
+        for step in 0..400 {
+            match step % 12 {
+                0 => self.world.cut(links),
+                6 => self.world.mend(links),
+                _ => {}
+            }
+            for &(from, to) in links.iter().filter(|_| breaks && step % 12 == 6) {
+                self.world.post(from, Event::PeerLost(to));
+            }
+            let mut attempts = vec![(step, self.world.now())];
+            let until = self.world.now() + ms(50);
+            loop {
+                for (key, began) in attempts.drain(..) {
+                    let Call { actor, method, argument } = settle();
+                    let kernel = self.world.home(&actor);
+                    let request = Request {
+                        principal: String::new(),
+                        key: Key::Text(format!("flap{key}")),
+                        actor,
+                        method,
+                        argument: encode(&argument),
+                    };
+                    let operation = Operation::Call(request, Until::Finished);
+                    let ticket = self.world.ask(NodeId(door), kernel, operation, PATIENCE);
+                    open.insert(ticket.unwrap(), (key, began));
+                }
+                let Some((ticket, reply)) = self.world.advance(until) else { break };
+                let (key, began) = open.remove(&ticket).unwrap();
+                longest = longest.max(self.world.now() - began);
+                attempts
+                    .extend((!matches!(reply, Some(Reply::Finished(_)))).then_some((key, began)));
+            }
+        }
+        open.values().map(|(_, began)| self.world.now() - *began).fold(longest, Ord::max)
+    }
+}
+
+fn tidewater() -> App {
+    App::new(crank_forge::app("tidewater"), Optimize::None).abridged()
+}
+
+fn settle() -> Call {
+    call("contract/t", "settle", json!({"qty": 1, "price": 10}))
+}
+
+fn one_way(from: &[u64], to: &[u64]) -> Links {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (NodeId(from), NodeId(to)))).collect()
+}
+
+fn between(these: &[u64], those: &[u64]) -> Links {
+    &one_way(these, those) | &one_way(those, these)
+}
+
+/// Nodes 1 to 3 hold kernel 0, and nodes 4 to 6 kernel 1.
+#[test]
+fn a_leader_that_only_its_followers_can_reach_serves_every_node() {
+    let app = tidewater();
+    let cuts = [
+        between(&[1], &[4, 5, 6]),
+        between(&[4], &[1, 2, 3]),
+        one_way(&[1], &[4, 5, 6]),
+        one_way(&[4, 5, 6], &[1]),
+        &between(&[1], &[4, 5, 6]) | &between(&[4], &[1, 2, 3]),
+        between(&[1], &[2, 4, 5, 6]),
+        one_way(&[2], &[1]),
+    ];
+    for cut in cuts {
+        let mut stage = Stage::trading(&app, 6, 1);
+        stage.world.cut(&cut);
+        stage.serves_everywhere(&format!("just after the cut of {cut:?}"));
+        stage.wait(ms(10_000));
+        stage.serves_everywhere(&format!("long after the cut of {cut:?}"));
+        assert_eq!(stage.leaders(), [1, 4]);
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn leaders_that_have_never_met_trade_across_their_cut_link() {
+    let app = tidewater();
+    for shards in [1, 2] {
+        for cut in [between(&[1], &[2]), one_way(&[1], &[2]), one_way(&[2], &[1])] {
+            let mut stage = Stage::trading(&app, 3, shards);
+            stage.prefer(1, [3, 2, 1]);
+            stage.world.cut(&cut);
+            stage.prefer(1, [2, 3, 1]);
+            assert_eq!(stage.trade(3), SETTLED, "{cut:?}");
+            stage.serves_everywhere(&format!("with {cut:?} cut"));
+            assert_eq!(stage.leaders(), [1, 2]);
+            stage.world.audit();
+        }
+    }
+}
+
+#[test]
+fn another_relay_takes_over_from_one_that_is_cut_off_and_the_direct_way_from_both() {
+    let mut stage = Stage::trading(&tidewater(), 6, 1);
+    let direct = between(&[1], &[4, 5, 6]);
+    stage.world.cut(&direct);
+    for relay in [2, 3, 2] {
+        let cut = between(&[relay], &[4, 5, 6]);
+        stage.world.cut(&cut);
+        assert_eq!(stage.trade(5), SETTLED);
+        stage.world.mend(&cut);
+    }
+    stage.world.mend(&direct);
+    let until = stage.world.now() + ms(2_000);
+    while stage.world.now() < until {
+        assert_eq!(stage.trade(5), SETTLED);
+    }
+    stage.world.cut(&between(&[2, 3], &[4, 5, 6]));
+    let began = stage.world.now();
+    assert_eq!(stage.trade(5), SETTLED);
+    assert!(stage.world.now() - began < ms(100), "the trade has waited for a relay");
+}
+
+#[test]
+fn trades_go_on_while_the_links_of_a_leader_flap() {
+    let app = tidewater();
+    for (nodes, door) in [(3, 3), (6, 5)] {
+        for (is_all, breaks) in [(true, false), (true, true), (false, false), (false, true)] {
+            for leader in 0..2 {
+                let mut stage = Stage::trading(&app, nodes, 1);
+                let leaders = stage.leaders();
+                let flapping = match is_all {
+                    true => links(&stage.world, NodeId(leaders[leader])),
+                    false => between(&[leaders[leader]], &[leaders[1 - leader], door]),
+                };
+                let longest = stage.longest_trade_while_flapping(door, &flapping, breaks);
+                assert!(longest < ms(2_000), "{longest:?} with {flapping:?}, breaks: {breaks}");
+                stage.world.audit();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_its_leader_cannot_count_on_says_so_and_still_answers_old_reads() {
+    let app = tidewater();
+    for cut in [between(&[1], &[2]), one_way(&[1], &[2]), one_way(&[2], &[1])] {
+        let mut stage = Stage::trading(&app, 6, 1);
+        stage.world.cut(&cut);
+        stage.wait(ms(3_000));
+        let status = stage.world.status(NodeId(2), KernelId(0)).unwrap();
+        assert_eq!(status.state, ReplicaState::CatchingUp, "{cut:?}");
+        assert!(status.answers && status.reason.unwrap().contains("link"));
+        stage.world.mend(&cut);
+        stage.wait(ms(1_000));
+        assert!(stage.world.agrees());
+    }
+}
+
+#[test]
+fn a_stream_that_is_stuck_is_reported_with_its_cause_until_it_moves() {
+    let cut = between(&[1, 2, 3], &[4, 5, 6]);
+    for cause in ["no leader", "takes no input"] {
+        let mut stage = Stage::trading(&tidewater(), 6, 1);
+        let is_cut = cause == "no leader";
+        let disks_are_full = |stage: &mut Stage, are_full| {
+            (4..=6).for_each(|node| stage.world.post(NodeId(node), Event::DiskFull(are_full)));
+        };
+        disks_are_full(&mut stage, !is_cut);
+        stage.world.cut(&cut.iter().copied().filter(|_| is_cut).collect());
+        let stuck =
+            |stage: &Stage| stage.world.status(NodeId(1), KernelId(0)).unwrap().stuck_streams;
+        assert_eq!(stuck(&stage), []);
+        assert!(stage.trade(1).ends_with("unknown"));
+        let [stream] = &stuck(&stage)[..] else { panic!("{:?}", stuck(&stage)) };
+        assert!(stream.to == KernelId(1) && stream.reason.contains(cause), "{stream:?}");
+        disks_are_full(&mut stage, false);
+        stage.world.mend(&cut);
+        stage.wait(ms(3_000));
+        assert_eq!(stuck(&stage), []);
+    }
+}

@@ -1,0 +1,161 @@
+//! Messages that come late, which must be told from those of a machine that has slept.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::KernelId;
+use crank_node::sizes::encoded_bytes;
+use crank_node::{NodeId, Operation, ReplicaState, Reply};
+use serde_json::json;
+
+use super::{Node, Stage, call, world};
+use crate::shape::ms;
+use crate::{App, Death, Optimize, Shape};
+
+const KERNEL: KernelId = KernelId(0);
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const HOUR_MS: i64 = 3_600_000;
+
+impl Stage {
+    fn of_three(app: &App) -> Self {
+        let world = world(app, Shape::new(1, 1, 1));
+        let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(Shape::new(3, 1, 3));
+        stage
+    }
+
+    /// Opens a new firm, which holds a symbol with so long a name.
+    fn open_with(&mut self, door: NodeId, padding_bytes: usize) -> String {
+        let opening = json!({"cash": 1, "holdings": {"X".repeat(1 + padding_bytes): 1}});
+        self.call(Node(door), call(&format!("firm/f{}", self.keys), "open", opening), None)
+    }
+
+    #[track_caller]
+    fn assert_takes_calls(&mut self) {
+        let answer = self.open_with(NODES[0], 0);
+        assert!(answer.ends_with("done"), "{answer}{}", self.world.describe());
+    }
+}
+
+fn tidewater() -> App {
+    App::new(crank_forge::app("tidewater"), Optimize::None).abridged()
+}
+
+#[test]
+fn an_entry_that_takes_seconds_to_cross_a_link_is_saved() {
+    let app = tidewater();
+    for (door, crossing_s) in [(NODES[0], 3), (NODES[1], 3), (NODES[0], 10)] {
+        let mut stage = Stage::of_three(&app);
+        stage.world.stop(NODES[2], Death::Killed);
+        stage.world.network.bytes_per_second = Some(60_000);
+        stage.assert_takes_calls();
+        stage.open_with(door, 60_000 * crossing_s);
+        stage.wait(ms(40_000));
+        stage.assert_takes_calls();
+        stage.world.audit();
+    }
+}
+
+/// It takes 3.2 s to cross, and twice that from a follower's door.
+#[test]
+fn a_module_is_installed_over_a_slow_link_and_the_leader_stays() {
+    let app = tidewater();
+    for door in &NODES[..2] {
+        let mut stage = Stage::of_three(&app);
+        stage.world.stop(NODES[2], Death::Killed);
+        // Its demotion would have to cross the link too.
+        stage.wait(ms(4_000));
+        let install = App::new(crank_forge::app("tidewater"), Optimize::None).deploy()[0].clone();
+        stage.world.network.bytes_per_second = Some(encoded_bytes(&install) as u32 * 5 / 16);
+        let term = |stage: &Stage| stage.world.status(NODES[0], KERNEL).unwrap().term;
+        let (before, patience) = (term(&stage), ms(20_000));
+        stage.world.ask(*door, KERNEL, Operation::Command(install), patience);
+        let answer = stage.world.advance(stage.world.now() + patience * 2);
+        assert!(matches!(answer, Some((_, Some(Reply::Done(_))))), "at node {door}: {answer:?}");
+        stage.wait(ms(200));
+        stage.assert_takes_calls();
+        assert_eq!(term(&stage), before);
+    }
+}
+
+#[test]
+fn a_follower_behind_a_link_that_delays_everything_keeps_up() {
+    let mut stage = Stage::of_three(&tidewater());
+    stage.world.network.delays.insert((NODES[0], NODES[2]), ms(3_000));
+    stage.wait(ms(5_000));
+    stage.assert_takes_calls();
+    stage.wait(ms(20_000));
+    let batch = |node| stage.world.status(node, KERNEL).unwrap().batch;
+    assert_eq!(batch(NODES[2]), batch(NODES[0]));
+}
+
+/// The cuts of different lengths let each of the two win the election.
+#[test]
+fn late_messages_do_not_make_a_replica_forget_the_time() {
+    let app = tidewater();
+    for cut_ms in (0..8).map(|step| 4_000 + 130 * step) {
+        let mut stage = Stage::of_three(&app);
+        stage.world.set_clock(NODES[1], HOUR_MS);
+        stage.world.stop(NODES[2], Death::Killed);
+        stage.assert_takes_calls();
+        stage.world.network.delays.insert((NODES[1], NODES[0]), ms(3_000));
+        stage.wait(ms(7_000));
+        let link = [(NODES[0], NODES[1]), (NODES[1], NODES[0])].into();
+        stage.world.cut(&link);
+        stage.world.network.delays.clear();
+        stage.wait(ms(cut_ms));
+        stage.world.mend(&link);
+        stage.wait(ms(4_000));
+        stage.assert_takes_calls();
+        assert!(stage.world.judge.worst_lateness_ms(KERNEL) < 1_000);
+        stage.world.audit();
+    }
+}
+
+/// Its campaigns reach the follower for long, and it has heard nothing that could put its time right.
+#[test]
+fn a_sleeper_that_hears_nobody_is_not_believed() {
+    let mut stage = Stage::of_three(&tidewater());
+    stage.world.stop(NODES[2], Death::Killed);
+    stage.assert_takes_calls();
+    stage.world.pause(NODES[0], true);
+    stage.wait(ms(60_000));
+    stage.world.set_clock(NODES[0], -60_000);
+    let link = [(NODES[1], NODES[0])].into();
+    stage.world.cut(&link);
+    stage.world.resume(NODES[0]);
+    stage.open_with(NODES[0], 0);
+    stage.wait(ms(5_000));
+    stage.world.mend(&link);
+    stage.wait(ms(10_000));
+    stage.assert_takes_calls();
+    assert!(stage.world.judge.worst_lateness_ms(KERNEL) < 1_000);
+    stage.world.audit();
+}
+
+/// Node 3 is there to let the others join, and is gone again before it has told them its clock.
+#[test]
+fn a_leader_that_cannot_know_the_time_refuses_input_and_says_what_mends_that() {
+    let mut stage = Stage::of_three(&tidewater());
+    NODES.into_iter().for_each(|node| stage.world.stop(node, Death::Killed));
+    stage.world.set_clock(NODES[1], HOUR_MS);
+    NODES.into_iter().for_each(|node| stage.world.start(node));
+    let has_joined = |stage: &Stage, node| {
+        let reason = stage.world.status(node, KERNEL).unwrap().reason.unwrap_or_default();
+        reason.contains("for a leader") || reason.starts_with("loading")
+    };
+    while !NODES[..2].iter().all(|&node| has_joined(&stage, node)) {
+        stage.wait(ms(1) / 10);
+    }
+    stage.world.stop(NODES[2], Death::Killed);
+    stage.wait(ms(3_000));
+    for _ in 0..20 {
+        assert!(stage.open_with(NODES[0], 0).ends_with("refused (Unavailable)"));
+        let status = stage.world.status(stage.world.leader(KERNEL).unwrap(), KERNEL).unwrap();
+        assert_eq!(status.state, ReplicaState::CatchingUp);
+        assert!(status.reason.as_ref().unwrap().contains("clock"), "{status:?}");
+        stage.wait(ms(330));
+    }
+    stage.world.set_clock(NODES[1], 0);
+    stage.wait(ms(1_000));
+    stage.assert_takes_calls();
+}

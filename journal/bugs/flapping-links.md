@@ -1,0 +1,29 @@
+# Trades waited for over five seconds while a leader's links came and went
+
+Reproduction: its test.
+
+## How it showed
+
+The review saw it with links that flapped every 0.3 s, and left no script. In the simulator, single trades waited for 6 and 7.6 s.
+
+## Cause
+
+A leader that is silent for 0.3 s stays leader, and stays live for doors. A forward that was lost was sent again only after 0.8, 2.4 and 4.8 s, and each of those tries could fall into the next outage.
+
+With real processes, four kinds of flapping gave no wait of over 0.9 s even before the fix: connections closed, bytes held, bytes dropped by a proxy, and packets dropped. So the review may have met another cause,
+such as a link whose handshakes keep timing out. That is [a cut link](leader-cut-off.md).
+
+## Fix
+
+The leader's answer names the question that it answers. If an earlier question has had none, it was lost and not slow, so the door sends its unanswered operations again at once, and streams ask where they stand.
+A route that has gone round a link returns to it only after that has answered without a gap for an election timeout.
+
+Sending again after any silence was rejected: an overloaded leader is silent too, and would get everything twice.
+
+## Test
+
+`links::trades_go_on_while_the_links_of_a_leader_flap` allows no trade two seconds of simulated time. Without the fix, and also with only the ways round cut links, the longest took 7.6 s.
+
+## Cost
+
+Peer protocol: `WhoLeads` and `Leading` carry the time of the question.
