@@ -445,3 +445,13 @@ These have not been checked independently.
 | The story `vouched_minority` shows node 2 as demoted | Nobody hears it for 13 s. The vouch still has no effect |
 | After a `majority-wipe`, the simulator demands a shut kernel only if most of a list of voters were wiped | That is the old rule for lists of odd size. One of two, or two of four, hold no batch alone |
 | The simulator again restores backups from before a change of members | *Stricter.* It ends the excuse under "Membership", except where [nothing is left to show the change](bugs/referral-proves-a-loss.md) |
+
+## Work that a loss cuts in two
+
+These have not been checked independently.
+
+| Change | Why |
+|---|---|
+| `a_call_that_lost_batches_had_passed_on_is_right_or_listed` is gone | It demanded the incident of a call that had run twice. `…takes_effect_once` takes the same steps, and demands the right cash, no incident and a replay |
+| `the_home_grants_nothing_to_a_task_that_was_written_off` loses the batch that began its task, where it lost an unrelated one, and has a new name | That task [is no longer written off](bugs/waiting-task-written-off.md). The old steps are kept, and must now end with the hold committed |
+| The simulator demands that what is left of a trade after a vouch is whole or listed | *Stricter.* It did not look at trades that had a part in a loss, unless their answers survived |

@@ -71,6 +71,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
 - [long-node-number-stops-peers](long-node-number-stops-peers.md): A node that joined after a vouch for the control kernel made its peers crash.
+- [lost-trade-has-no-incident](lost-trade-has-no-incident.md): After a vouch, one leg of a trade stood, and no incident named it.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
@@ -81,10 +82,13 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
 - [orders-report-falsely](orders-report-falsely.md): Operators' commands said what was not so.
 - [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
+- [pause-while-reopened-splits-replicas](pause-while-reopened-splits-replicas.md): A pause that came just after a vouch left state that no checkpoint held.
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
 - [paused-node-applies-twice](paused-node-applies-twice.md): A trade that waited at a paused node settled twice.
+- [paused-through-a-vouch-unreadable](paused-through-a-vouch-unreadable.md): A split actor that was paused through a vouch could not be read.
 - [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md): A trade that waited behind other requests settled twice.
+- [pooled-home-overspends](pooled-home-overspends.md): After a vouch, a home in a pool spent what its branches had spent.
 - [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
@@ -152,6 +156,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
+- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call took effect a second time.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.
@@ -174,6 +179,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [vouch-reuses-node-number](vouch-reuses-node-number.md): After a vouch for the control kernel, a node's number was given out again.
 - [vouch-settles-unpaid](vouch-settles-unpaid.md): After a vouch, a trade on a kernel that had lost nothing was settled and never paid.
 - [vouch-splits-brain](vouch-splits-brain.md): A vouch gave a kernel two leaders, and the empty one won.
+- [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
 - [what-if-says-same](what-if-says-same.md): `what-if` found no difference in a candidate that broke the recorded calls.
 - [wiped-founder-begins-again](wiped-founder-begins-again.md): A founder that was wiped began its kernel again, without a word.
 - [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
@@ -182,5 +188,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
-- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call ran a second time and no incident named it.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -17,7 +17,8 @@ there asks again. The same goes for a change that is to be applied.
 
 ## Test
 
-`kernel/lost_books::the_home_grants_nothing_to_a_task_that_was_written_off`, in both languages. It fails with an earlier Rust SDK.
+`kernel/lost_books::the_home_grants_a_hold_only_to_a_task_that_has_outlived_the_loss`, in both languages. Its first form failed with an earlier Rust SDK, and
+[waiting-task-written-off](waiting-task-written-off.md) says how it has changed.
 
 The reproduction pauses a home and expects its branch to go on, but a pause now stops both. A copy that resumes the branches after that pause no longer shows the bug.
 

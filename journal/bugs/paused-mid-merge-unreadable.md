@@ -15,8 +15,7 @@ A closing branch deletes its accounts as it sends them. While they waited in the
 The branch keeps a copy of each page that it sends, until the home says that it has taken that page over. The home counts the pages that it has. A read adds
 the copies that the home lacks, so no read has to wait for a merge any more. Nothing but reads uses the copies.
 
-An actor that is paused during a recovery from lost batches still cannot be read until it is resumed, since its amounts have yet to be corrected.
-That is the known issue `paused-through-a-vouch-unreadable`, whose test is in `kernel/lost_splits`.
+An actor that is paused during a recovery from lost batches is [another case](paused-through-a-vouch-unreadable.md).
 
 ## Test
 

@@ -1,31 +1,35 @@
-# After a vouch, a call ran a second time and no incident named it
+# After a vouch, a call took effect a second time
 
 Reproduction: none with real nodes. The tests below show it.
 
 ## How it showed
 
 Lost batches had carried out a buyer's call and passed it on to the seller, but their ack never reached the contract. After the vouch the call was delivered
-again. The seller was paid twice, and nothing was listed.
+again, and the seller was paid twice.
 
 ## Cause
 
-The reopened kernel cannot tell such a call from one that was sent during the outage.
+The reopened kernel cannot tell such a call from one that was sent during the outage, so it must run both. The seller's kernel had forgotten the first run.
 
 ## Fix
 
-It is only partly fixed. Each call or one-way message that was unacknowledged at the tally is now listed as stalled when it comes, with its sender and its
-argument (`kernel/src/write_off.rs`). That happens only if a third kernel has heard from lost batches, since all that those sent to the sender had the ack with it.
+The seller's kernel now [lists the first run](lost-trade-has-no-incident.md). A message that is sent again has the same lineage, so it finds that incident. It is answered with the first run's
+result and is not run, and the incident is closed (`kernel/src/lost_work.rs`). The buyer's leg is made anew, so the trade is whole.
 
-The message still runs. To withhold it would break requests that lost nothing. To know which had run, every kernel would have to remember all that it has delivered.
+Where the first answer cannot be trusted, the second run stalls: the first is still under way, its task has made a later call that may have undone it, or the arguments differ.
+A change of a split actor may come once as the app's call and once as the escrow's, so there the request and the actor are compared, and it stalls too.
+
+A first run may be too old to have been kept. So before a peer can forget anything, a kernel tells it how far it has taken in all its streams. The peer's tally gives that back, and messages
+up to there stall when they come again. All of them had reached a lost batch.
+
+An earlier attempt listed every unacknowledged message at the reopened kernel, and ran it. The money stayed wrong, and most of what it listed had only been waiting. That is removed.
 
 ## Test
 
-`kernel/lost_books::a_call_that_lost_batches_had_passed_on_is_right_or_listed`, which was expected to fail until now, and `a_call_that_no_third_kernel_can_have_heard_of_is_not_listed`.
+`kernel/lost_books::a_call_that_lost_batches_had_passed_on_takes_effect_once`, which was expected to fail until now. It also demands that no incident is left, and so replaces
+`a_call_that_lost_batches_had_passed_on_is_right_or_listed`. `lost_work` has one-way messages, first runs that wait, go on, were undone or are forgotten, and random trades of split firms.
 
 ## Cost
 
-A vouch can list up to a stream's window of messages for each peer, and most of them were only waiting. The record of eras has the new field `doubted`, so checkpoints changed.
-
-## Still open
-
-The money is wrong until an operator mends it: `a_call_that_lost_batches_had_passed_on_takes_effect_once` is expected to fail.
+While such an incident is open, each message that starts a method on its kernel costs a search. An incident has a new field, and a tally has two.
+Streams have the new frame `Taken`, with a number for each kernel. One goes with every 1 MiB of a stream, divided by the number of kernels. With hundreds of kernels that is up to a fifth more bytes.

@@ -38,7 +38,4 @@ There is the new map `escrow_moved`. The escrow's messages `report`, `rebuild` a
 A tally named 2,000 actors at most, and the homes of any others showed totals that left out their branches. Now the reopened kernel asks for the next 2,000 until it has
 them all, so the question for a tally may carry an actor's name. `lost_books::no_home_that_has_forgotten_its_split_shows_a_wrong_total_however_many_there_are` fails without that.
 
-## Still open
-
-`pooled-home-overspends`: in a pooled vat, a home may get a call between its neighbours' notices and its own. An amount that is overspent then is corrected, and listed.
-`lost_splits::a_home_in_a_pool_hears_of_its_lost_split_before_it_spends` shows it, and is expected to fail. A cure needs a lane that goes before the others of its vat, and was not tried.
+A home in a pool could still spend first: see [pooled-home-overspends](pooled-home-overspends.md).

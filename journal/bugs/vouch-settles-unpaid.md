@@ -33,14 +33,10 @@ The simulator now judges answers and books after a vouch (`tidewater/losses.rs`)
 A hold writes a row and removes it, and its task ends with one look for such rows. That was not timed. There is the new map `escrow_holds` and the new ask `Name`.
 Tasks, incidents and the frame `Loss` have new fields, so checkpoints, packets and hashes changed.
 
-## Still open
+## What was left
 
-These requests all had a part in a lost batch. The vouch counts their messages. Each has a test in `lost_books` that is expected to fail.
-
-- `lost-trade-has-no-incident`: a request whose work had ended in the lost batches. Its leg on another kernel stands, and no kernel's state says that the other is gone. No incident names it, and only a replay of the surviving histories could.
-- [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md), which is now listed as an incident.
-
-And a task that waits on the reopened kernel is written off even if the lost batches never woke it. It is listed, with its hold.
+[lost-trade-has-no-incident](lost-trade-has-no-incident.md), [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md) and
+[waiting-task-written-off](waiting-task-written-off.md) were fixed later.
 
 ## Independent check
 

@@ -182,13 +182,13 @@ fn what_was_found(id: u32, recovery: &Recovery) -> String {
     }
     for Gap { peer, lost, orphaned, in_doubt } in gaps {
         words += &format!(
-            "  kernel {peer}: {lost} of its messages are lost, {in_doubt} may take effect a second \
-             time, and it holds {orphaned} from lost batches\n"
+            "  kernel {peer}: {lost} of its messages are lost, {in_doubt} were not \
+             acknowledged, and it holds {orphaned} from lost batches\n"
         );
     }
     words
         + &format!(
             "  {written_off} waiting messages and tasks were given up. Any call that was lost will stall, \
-             within 30 s unless a kernel is down.\n  The app's books may no longer balance.\n"
+             within 30 s unless a kernel is down.\n  The app's books may no longer balance: see `crank incidents list`.\n"
         )
 }

@@ -6,15 +6,13 @@
 use crank_abi::{Address, Caller, Envelope, home_id, parse_branch_id};
 
 use crate::Fault;
-use crate::actors::ActorName;
-use crate::branches::{STATUS, Status};
 use crate::crank::Crank;
 use crate::message::{Manner, Start};
 
 impl Crank<'_> {
     /// Whether an actor of this crank's vat is a branch that is not open.
     pub fn is_closed_branch(&self, actor: Address<'_>) -> Result<bool, Fault> {
-        Ok(parse_branch_id(actor.id).is_some() && self.escrow_status(actor)?.is_none())
+        Ok(parse_branch_id(actor.id).is_some() && self.state.escrow_status(actor)?.is_none())
     }
 
     pub fn pass_timer_home(&mut self, start: Start<'_>) -> Result<(), Fault> {
@@ -28,14 +26,9 @@ impl Crank<'_> {
 
     /// At the home: whether such a timer was set before a `destroy`. A branch that the merge under way has closed has heard of any.
     pub fn is_predecessors(&self, timer: &Start<'_>) -> Result<bool, Fault> {
-        let Some(home) = self.escrow_status(timer.envelope.to)? else { return Ok(false) };
+        let Some(home) = self.state.escrow_status(timer.envelope.to)? else { return Ok(false) };
         let Caller::Actor(branch) = timer.caller else { return Ok(false) };
         let number = parse_branch_id(branch.id).map_or(0, |(_, number)| number);
         Ok(home.uncleared > 0 && !(1..=number).contains(&home.branches))
-    }
-
-    fn escrow_status(&self, actor: Address<'_>) -> Result<Option<Status>, Fault> {
-        let row = self.state.actors.row(&ActorName::new(self.vat, actor), STATUS.0, STATUS.1)?;
-        Ok(row.map(|row| Status::read(row, self.state.mail.slots.kernels)))
     }
 }

@@ -21,6 +21,7 @@ use crate::actors::{ActorName, Place};
 use crate::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::reader::{Halt, check_size};
 use crate::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
+use crate::shape::unmark;
 use crate::state::State;
 use crate::work::Work;
 use crate::{Answer, Attempt, Code, Fault, Invocation, NAME_BYTES_MAX, Problem, Source};
@@ -172,6 +173,13 @@ impl State {
             && self.apps.resolve_for(written_for, None, to, ESCROW_VIEW).is_ok()
     }
 
+    /// The status of a part on this kernel, if it has one.
+    pub fn escrow_status(&self, part: Address<'_>) -> Result<Option<Status>, Fault> {
+        let Some(vat) = self.apps.vat_of(part) else { return Ok(None) };
+        let row = self.actors.row(&ActorName::new(vat, part), STATUS.0, STATUS.1)?;
+        Ok(row.map(|row| Status::read(unmark(row).1, self.mail.slots.kernels)))
+    }
+
     /// Whether an actor's type has an escrow.
     pub fn has_escrow(&self, actor: Address<'_>) -> bool {
         self.apps.resolve(None, actor, ESCROW_VIEW).is_ok()
@@ -182,10 +190,11 @@ impl State {
         call.method == ESCROW && self.has_escrow(call.actor.address())
     }
 
-    /// Sends one of the escrow library's messages to a part on this kernel, in that part's own name.
+    /// Sends one of the escrow library's messages to a part on this kernel, in that part's own name, ahead of all that waits for its vat.
     pub fn tell_part(&mut self, to: Address<'_>, argument: &[u8], at: Attempt, work: &mut Work) {
         if let Some(message) = self.message_to_part(to, argument, Source::Request(at), work) {
-            self.mail.post(message);
+            self.mail
+                .post(Message { lane: Lane { from: Sender::Kernel, ..message.lane }, ..message });
         }
     }
 
@@ -249,12 +258,15 @@ pub(crate) struct Status {
     pub has_split: bool,
     /// How many former branches have yet to say that they have heard of a `destroy`.
     pub uncleared: u32,
+    /// Whether it waits for answers from other kernels, as it does before it splits by itself.
+    pub is_waiting: bool,
 }
 
 impl Status {
     /// One that cannot be read may have a branch anywhere.
     pub fn read(row: &[u8], kernels: u32) -> Self {
-        let members = || {
+        let mut is_waiting = false;
+        let mut members = || {
             let (mut row, mut branches, mut generation, mut uncleared) =
                 (Decoder::new(row), 0, 0, 0);
             for _ in 0..row.map().ok()?? {
@@ -262,6 +274,7 @@ impl Status {
                     "branches" => branches = row.u32().ok()?,
                     "generation" => generation = row.u64().ok()?,
                     "uncleared" => uncleared = row.u32().ok()?,
+                    "awaited_counts" => is_waiting = row.u32().ok()? > 0,
                     _ => row.skip().ok()?,
                 }
             }
@@ -272,6 +285,7 @@ impl Status {
             branches: branches.min(kernels),
             has_split: branches > 0 || generation > 0,
             uncleared,
+            is_waiting,
         }
     }
 }

@@ -56,6 +56,8 @@ pub(crate) enum Section {
     PendingReleases = 27,
     Heirs = 28,
     LargeValues = 30,
+    Recent = 35,
+    RecentMarks = 36,
     Registry = 40,
     Rests = 41,
     ToldLimits = 42,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::lost_work::Loss;
 use crate::roll_call::RollCall;
 use crate::{ActorId, BatchIndex, Code, KernelId, Problem, Time};
 
@@ -38,19 +39,22 @@ pub struct Gap {
     pub lost: u64,
     /// Messages that it took in from lost batches. They stand, though their cause is gone.
     pub orphaned: u64,
-    /// Its messages that were not acknowledged. They are delivered, but lost batches may have acted
-    /// on them already.
+    /// Its messages that were not acknowledged. They are delivered, though lost batches may have acted
+    /// on them already. Other kernels do not run again what those had passed on.
     pub in_doubt: u64,
 }
 
 /// A peer's account of its two streams with a reopened kernel.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Tally {
     pub sent: u64,
     pub acked: u64,
     pub received: u64,
     /// The checksum of the last message received.
     pub last_received: u64,
+    /// The number of the last frame received that it no longer keeps, and how far the sender had taken in each stream by then.
+    pub forgotten: u64,
+    pub taken: Box<[u64]>,
 }
 
 /// What a kernel knows of its own reopenings and of its peers'.
@@ -63,14 +67,14 @@ pub(crate) struct Eras {
     pub ask_at: Option<Time>,
     /// A key from before this may have been used in a lost batch, with effects on other kernels.
     pub keys_lost_until: Time,
-    /// The first and last of each run of numbers that lost tasks may have had.
-    pub lost_numbers: Vec<(u64, u64)>,
     /// The actors here of which a tally has shown a branch, until they have been told.
     pub branched: BTreeSet<ActorId>,
-    /// How many calls and replies from peers' lost batches wait here, by their checksums.
+    /// How many messages wait here that are to be given up since lost batches had a part in them, by their checksums.
     pub orphans: BTreeMap<u64, u32>,
-    /// By peer, the number of the last message that lost batches may have acted on, until that has come.
-    pub doubted: BTreeMap<KernelId, u64>,
+    /// What each peer is to be told, once all have given their tallies.
+    pub losses: BTreeMap<KernelId, Loss>,
+    /// By peer, the number of the last frame that must not be acted on again, until that has come.
+    pub spent: BTreeMap<KernelId, u64>,
     /// The highest number of a roll call that a tally has named.
     pub peers_roll_number: u32,
     /// The number of the last roll call that this kernel has begun, and its part in that until it is over.

@@ -1,5 +1,7 @@
 //! Failures that an operator must be able to find: dead letters and stalled tasks.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,10 +12,12 @@ use crate::apps::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::dead_letters::DeadLetters;
 use crate::keys::Owner;
+use crate::lineage::Lineage;
+use crate::lost_work::FirstRun;
 use crate::message::Waiter;
 use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
-use crate::usage::{Calls, Origin, Usage};
+use crate::usage::{Account, Calls, Origin, Usage};
 use crate::{ActorId, Attempt, DeliveryId, Fault, OpenHold, Outcome, RequestId, Source, Time};
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
@@ -73,6 +77,8 @@ pub struct Incident {
     /// How many dead letters were dropped for lack of room, if this is the one that stays to say so.
     pub dropped: u64,
     pub(crate) origin: Origin,
+    /// What came of it, if it is a message from a peer's lost batches.
+    pub(crate) first_run: Option<FirstRun>,
     /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
     pub(crate) has_delivery: bool,
     pub(crate) owner: Owner,
@@ -94,8 +100,14 @@ impl Incident {
             Outcome::Failed(why) | Outcome::Stalled(why) => Some(why.message.len()),
         });
         let holds = self.holds.iter().map(|hold| hold.row.len());
-        let parts = calls.chain(outcomes).chain(holds).chain([self.failure.message.len()]);
+        let result = self.first_run.iter().flat_map(|run| &run.result).map(Bytes::len);
+        let parts =
+            calls.chain(outcomes).chain(holds).chain(result).chain([self.failure.message.len()]);
         parts.map(|bytes| INCIDENT_ENTRY_BYTES + bytes as u64).sum()
+    }
+
+    fn first_run_key(&self) -> Option<FirstRunKey> {
+        Some((self.origin.account, self.vat, self.first_run.as_ref()?.lineage, self.number))
     }
 
     /// What a message is put down to that a remedy sends, so that a request's trace has its repairs.
@@ -131,12 +143,17 @@ pub(crate) enum Kind {
     Stalled,
 }
 
+/// The request, the receiver and the lineage of a message from lost batches, and the number of its incident.
+type FirstRunKey = (Account, VatId, Option<Lineage>, u64);
+
 pub(crate) struct Incidents {
     dead_letters: DeadLetters,
     /// Each marks books that do not balance, so only an operator removes one.
     stalled: Table<u64, Arc<Incident>>,
     /// Of the stalled tasks.
     usage: Usage,
+    /// It follows from them too.
+    first_runs: BTreeSet<FirstRunKey>,
 }
 
 impl Incidents {
@@ -144,7 +161,8 @@ impl Incidents {
         let stalled = Table::<u64, Arc<Incident>>::restore(Section::Stalled, saved)?;
         let mut usage = Usage::new();
         stalled.range(..).for_each(|(_, task)| usage.add(task.origin, task.weight()));
-        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, usage })
+        let first_runs = stalled.range(..).filter_map(|(_, task)| task.first_run_key()).collect();
+        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, usage, first_runs })
     }
 
     pub fn usage(&self) -> &Usage {
@@ -180,6 +198,21 @@ impl Incidents {
         dead.or_else(|| self.stalled.get(&number).map(|task| found(Kind::Stalled, task)))
     }
 
+    pub fn has_first_runs(&self) -> bool {
+        !self.first_runs.is_empty()
+    }
+
+    /// The incidents of the messages that lost batches have sent to a vat for one request.
+    pub fn first_runs(
+        &self,
+        Origin { account, .. }: Origin,
+        vat: VatId,
+        lineages: RangeInclusive<Option<Lineage>>,
+    ) -> impl Iterator<Item = &Incident> {
+        let keys = (account, vat, *lineages.start(), 0)..=(account, vat, *lineages.end(), u64::MAX);
+        self.first_runs.range(keys).filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
+    }
+
     /// The repairs that wait for their outcome, each with the vat that is to hear of it.
     pub fn open_repairs(&self) -> impl Iterator<Item = (Waiter, VatId)> {
         self.dead_letters.range(..).chain(self.stalled.range(..)).flat_map(|(&number, incident)| {
@@ -194,9 +227,12 @@ impl Incidents {
             return self.dead_letters.set(number, incident);
         }
         incident.iter().for_each(|new| self.usage.add(new.origin, new.weight()));
+        let key = incident.as_ref().and_then(Incident::first_run_key);
         if let Some(old) = self.stalled.set(&number, incident.map(Arc::new)) {
             self.usage.remove(old.origin, old.weight());
+            old.first_run_key().inspect(|key| _ = self.first_runs.remove(key));
         }
+        self.first_runs.extend(key);
     }
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
@@ -228,7 +264,8 @@ impl Part for Incidents {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { dead_letters, stalled, usage } = self;
+        let Self { dead_letters, stalled, usage, first_runs } = self;
+        listing.unsaved("Incidents::first_runs", || first_runs);
         listing.unsaved("Incidents::usage", || usage.describe());
         dead_letters.list(listing);
         stalled.list(listing);

@@ -12,7 +12,7 @@ use crate::keys::Claim;
 use crate::{Attempt, FetchKey};
 
 /// No two messages of one history have the same, unless a reopening has had one sent twice. The default is none.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lineage(#[serde(with = "crank_abi::words")] u64);
 
 /// How many messages and calls have been made. The escrow's count apart, since they depend on how an actor is split.
@@ -29,6 +29,8 @@ enum Kind {
 }
 
 impl Lineage {
+    pub const MAX: Self = Self(u64::MAX);
+
     /// One that no other batch of any cluster gives, for the nth thing that a place in this batch starts.
     pub fn fresh(seed: u64, at: Attempt, nth: u64) -> Self {
         Self::hash(&[seed, at.batch.0, at.position.into(), nth], 0)

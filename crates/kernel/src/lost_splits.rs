@@ -1,28 +1,31 @@
 //! Telling the parts of split actors that batches were lost, so that the escrow library can work each actor out anew.
 //!
 //! A home on the reopened kernel may have forgotten that it had split. So the peers name its branches in their tallies,
-//! and it hears of them before it runs anything else. Until then its totals cannot be read.
+//! and it hears of them before it runs anything else. A view that is read until then can ask whether such news waits.
 
 use std::collections::BTreeSet;
 use std::mem;
 
-use crank_abi::{Envelope, VatId, home_id};
+use crank_abi::{Address, Envelope, home_id};
 
 use crate::actors::{ActorName, RowName};
 use crate::branches::{ESCROW, ESCROW_VIEW, STATUS};
 use crate::message::{Body, Lane, Sender, Start};
 use crate::state::State;
+use crate::task::open_start;
 use crate::work::Work;
 use crate::{ActorId, Attempt, Fault, KernelId};
 
 /// The escrow library's messages `"lost"` and `"recover"`, as CBOR.
 const LOST: &[u8] = b"\x64lost";
 const RECOVER: &[u8] = b"\x67recover";
+/// Its view that gives what the changes at one part add up to.
+const RECOUNT_VIEW: &str = "escrow_made";
 /// The most actors that one tally names. If it names so many, the reopened kernel asks for those after the last.
 pub(crate) const BRANCHED_MAX: usize = 2000;
 
 impl State {
-    /// Tells every part on this kernel.
+    /// Tells every part on this kernel, unless its actor has never begun to split.
     pub fn tell_parts_of_loss(&mut self, at: Attempt, work: &mut Work) -> Result<(), Fault> {
         self.repeat_pauses()?;
         // The recovery replaces these messages. One that came after it could open a branch that the home does not know.
@@ -31,7 +34,12 @@ impl State {
             call.method == ESCROW && apps.resolve(None, call.actor.address(), ESCROW_VIEW).is_ok()
         });
         let mut parts = self.branches()?;
-        parts.extend(self.actors.with_row(RowName::new(STATUS.0, STATUS.1)));
+        for name in self.actors.with_row(RowName::new(STATUS.0, STATUS.1)) {
+            let status = name.address().map(|part| self.escrow_status(part)).transpose()?.flatten();
+            if status.is_some_and(|status| status.has_split || status.is_waiting) {
+                parts.insert(name);
+            }
+        }
         let parts = parts.iter().filter_map(ActorName::address);
         parts.for_each(|part| self.tell_part(part, LOST, at, work));
         Ok(())
@@ -67,19 +75,21 @@ impl State {
         }
     }
 
-    /// Whether a vat's actors may still believe what they did before this kernel was reopened.
-    pub fn has_yet_to_hear_of_loss(&self, vat: VatId) -> Result<bool, Fault> {
-        if self.eras.is_reconciling() || self.eras.recoveries.is_empty() {
-            return Ok(self.eras.is_reconciling());
-        }
-        for message in self.mail.queued_in(Lane { to: vat, from: Sender::Clock }) {
-            if let Body::Start(Start { envelope, .. }) = message.open()?.body
-                && (envelope.method, envelope.argument) == (ESCROW, RECOVER)
-            {
+    /// Whether news of a loss waits for an actor, as it does for as long as that is paused.
+    pub fn has_yet_to_hear_of_loss(&self, actor: Address<'_>) -> Result<bool, Fault> {
+        let Some(to) = self.apps.vat_of(actor) else { return Ok(false) };
+        for message in self.mail.queued_in(Lane { to, from: Sender::Kernel }) {
+            if open_start(message)?.envelope.to == actor {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether an actor's view would trust a status that may be out of date. Only a library that can recount asks about that.
+    pub fn would_miscount(&self, actor: Address<'_>) -> Result<bool, Fault> {
+        let can_recount = || self.apps.resolve(None, actor, RECOUNT_VIEW).is_ok();
+        Ok(self.eras.is_reconciling() || (self.has_yet_to_hear_of_loss(actor)? && !can_recount()))
     }
 
     /// The branches here, open or not. One that has nothing stored, but a message or a task waiting, may be about to open.

@@ -11,6 +11,7 @@ use crate::encoding::{decode_own, encode};
 use crate::id::TaskId;
 use crate::keys::Claim;
 use crate::lineage::Lineage;
+use crate::slots::Slots;
 use crate::stored::Stored;
 use crate::usage::Origin;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time};
@@ -29,6 +30,15 @@ pub(crate) enum Sender {
     Vat(VatId),
     /// The vat's own timers, sleeps and timeouts, and answers from the world outside.
     Clock,
+    /// News of lost batches. This lane goes before all others of its vat.
+    Kernel,
+}
+
+impl Sender {
+    /// The kernel of a vat.
+    pub fn kernel(self, slots: Slots) -> Option<KernelId> {
+        if let Self::Vat(vat) = self { Some(slots.owner(vat)) } else { None }
+    }
 }
 
 /// An encoded [`Letter`], and the lane that it belongs in.

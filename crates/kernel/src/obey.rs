@@ -125,6 +125,12 @@ impl State {
             // An operator's order, which its note names.
             Command::Revise(revision) => self.registry.revise(revision)?,
             Command::Activate { module } => self.activate(*module)?,
+            // The streams have yet to be numbered anew, so the branches cannot be told.
+            Command::Pause(vat) | Command::Resume(vat)
+                if self.eras.is_reconciling() && self.has_split_actor(self.own(vat)?)? =>
+            {
+                self.eras.obstacle().map_or(Ok(()), Err)?
+            }
             Command::Pause(vat) => {
                 let (principal, note) = (Some(principal.to_owned()), note.to_owned());
                 self.pause(Pause {

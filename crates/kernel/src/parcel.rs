@@ -4,12 +4,13 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::congestion::Load;
-use crate::encoding::append;
+use crate::encoding::{append, take};
 use crate::limits::Limits;
+use crate::lost_work::Loss;
 use crate::message::Message;
 use crate::roll_call::Roll;
 use crate::stored::Stored;
-use crate::{BatchIndex, Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
+use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +18,8 @@ pub(crate) enum Frame {
     Message(Message),
     /// News of one of the sender's vats, or of a third kernel's for which the sender's messages pile up.
     Load(VatId, Load),
-    /// The sender has lost batches that some kernel had heard from. This is the first of them.
-    Loss(BatchIndex),
+    /// The sender has lost batches that some kernel had heard from.
+    Loss(Box<Loss>),
     /// Whatever follows may come from this release of the named app.
     Release(String, Release),
     /// An operator has paused the home of this branch, which lives on the receiver.
@@ -31,6 +32,8 @@ pub(crate) enum Frame {
     Limits(Box<Limits>),
     /// A step of the roll call that follows a loss.
     Roll(Box<Roll>),
+    /// How many frames the sender has taken in from each kernel. See [`recent`](crate::recent).
+    Taken(Box<[u64]>),
 }
 
 impl Frame {
@@ -80,5 +83,33 @@ impl Parcel {
         }
         let last = first + u64::from(count) - 1;
         Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[..]) })
+    }
+
+    /// Its frames with their numbers.
+    pub fn open(&self) -> Result<impl Iterator<Item = (u64, Frame)>, Fault> {
+        let mut rest = &self.frames.read()?[..];
+        Ok((self.first()..=self.last).map(move |number| {
+            let frame;
+            (frame, rest) = take(rest).expect("its checksum is right");
+            (number, frame)
+        }))
+    }
+
+    /// Its messages from the given number on.
+    pub fn messages_from(&self, first: u64) -> Result<impl Iterator<Item = Message>, Fault> {
+        Ok(self.open()?.filter_map(move |frame| match frame {
+            (number, Frame::Message(message)) if number >= first => Some(message),
+            _ => None,
+        }))
+    }
+
+    /// The same bytes as a parcel that ends before the given number, unless that is empty.
+    pub fn before(&self, number: u64) -> Option<Self> {
+        let count = number.checked_sub(self.first()).filter(|count| *count > 0)? as u32;
+        Some(Self { last: number - 1, count, ..self.clone() })
+    }
+
+    pub fn first(&self) -> u64 {
+        self.last + 1 - u64::from(self.count)
     }
 }

@@ -71,6 +71,11 @@ impl State {
         paused.into_iter().filter(|(it, _)| it.branches > 0).try_for_each(|(it, _)| self.pause(it))
     }
 
+    /// Whether a pause or a resume of this vat concerns other kernels.
+    pub fn has_split_actor(&self, vat: &Vat) -> Result<bool, Fault> {
+        Ok(self.homes_in(vat)?.iter().any(|(_, status)| status.has_split))
+    }
+
     /// The actors of a vat that have an escrow.
     fn homes_in(&self, vat: &Vat) -> Result<Vec<(ActorId, Status)>, Fault> {
         let mut homes = Vec::new();

@@ -165,7 +165,12 @@ impl Queue {
     }
 
     fn open_lane(&mut self, vat: usize, lane: Lane, ticket: u64) -> usize {
-        let turn = Turn::after(self.vats[vat].turn.lane_round, ticket);
+        let round = self.vats[vat].turn.lane_round;
+        let turn = if lane.from == Sender::Kernel {
+            Turn::first(round)
+        } else {
+            Turn::after(round, ticket)
+        };
         let place =
             self.lanes.insert(LaneQueue { turn: Tracked::young(turn), messages: Fifo::new() });
         let vat = &mut self.vats[vat];

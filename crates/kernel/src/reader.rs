@@ -170,6 +170,12 @@ impl Reader<'_> {
                 answer.extend_from_slice(self.branches()?.result(branch)?);
                 Ok(0)
             }
+            (Ask::UnheardLoss, Some(Lens { state, actor, .. })) => {
+                self.branches()?;
+                let is_unheard = state.has_yet_to_hear_of_loss(*actor)?;
+                append(answer, &if is_unheard { state.mail.slots.kernels } else { 0 });
+                Ok(0)
+            }
             (Ask::Log { level, text }, _) => {
                 if let Some(logs) = &mut self.logs {
                     logs.push((level, text.to_owned()));

@@ -10,15 +10,18 @@
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
 //! 3. If there is no gap anywhere, no kernel ever saw the lost batches, and it goes on as if it had only
 //!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight,
-//!    and a [roll call](crate::roll_call) finds the calls that are gone.
+//!    a [roll call](crate::roll_call) finds the calls that are gone, and the peers list the [work that was cut in two](crate::lost_work).
 //!
 //! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
+
+use std::mem;
 
 use bytes::Bytes;
 
 use crate::encoding::{append, decode};
 use crate::era::{Era, Recovery, Tally};
 use crate::lost_splits::BRANCHED_MAX;
+use crate::lost_work::Loss;
 use crate::parcel::Frame;
 use crate::state::State;
 use crate::work::Work;
@@ -45,9 +48,7 @@ impl State {
             self.eras.recoveries.push(Recovery { batch, time, awaited, gaps, written_off: 0 });
         }
         // A reply to a task that is lost must not find a new task of the same number.
-        let first_lost = self.head.number + 1;
         self.head.number += u64::from(era.0 - self.eras.own.0) * NUMBERS_PER_ERA;
-        self.eras.lost_numbers.push((first_lost, self.head.number));
         (self.eras.own, self.eras.ask_at) = (era, Some(time));
         self.eras.recovery().awaited = self.peers().collect();
         self.resume_if_reconciled(at, work)
@@ -74,14 +75,15 @@ impl State {
                 return Ok(());
             }
             let listens = self.eras.roll_call.as_ref().is_some_and(|call| call.listens_to(peer));
-            let doubts = self.eras.doubted.contains_key(&peer);
-            let news = self.mail.receive(packet, &mut work.needs, listens || doubts);
-            if doubts {
-                self.list_in_doubt(peer, &news.messages, work)?;
+            let repeats = self.eras.spent.contains_key(&peer);
+            let news = self.mail.receive(packet, &mut work.needs, listens || repeats);
+            if repeats {
+                self.mark_spent(peer, &news.messages)?;
             }
             news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
-            if news.has_lost_batches {
-                self.mark_orphans(&news.orphans)?;
+            for (loss, waiting) in news.losses {
+                self.mark_orphans(waiting.iter().filter(|it| it.is_from(peer, loss.batch)))?;
+                self.list_lost_work(peer, loss, &waiting, work)?;
                 self.tell_parts_of_loss(at, work)?;
                 self.renew_limits(peer);
             }
@@ -110,7 +112,11 @@ impl State {
                 work.packets.push(Packet { probe, messages, ..self.tally_packet(peer) });
                 return Ok(());
             }
-            let gap = self.mail.streams.reconcile(peer, tally)?;
+            let (gap, loss) = self.mail.streams.reconcile(peer, &tally)?;
+            if loss.orphaned.contains(&tally.forgotten) {
+                self.note_spent(peer, &tally.taken);
+            }
+            self.eras.losses.entry(peer).or_default().widen(loss);
             releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             self.eras.peers_roll_number = self.eras.peers_roll_number.max(roll_number);
             let recovery = self.eras.recovery();
@@ -145,7 +151,7 @@ impl State {
         self.eras.ask_at = None;
         self.mail.streams.announce();
         self.follow_pending();
-        let first_lost = self.eras.recovery().batch;
+        let (batch, mut losses) = (self.eras.recovery().batch, mem::take(&mut self.eras.losses));
         let gaps = &mut self.eras.recovery().gaps;
         // Acting on a message again repeats nothing, unless a peer saw the first time.
         let was_seen = gaps.iter().any(|gap| gap.orphaned > 0);
@@ -157,11 +163,11 @@ impl State {
         }
         for peer in self.peers() {
             self.mail.forget_loads_of(peer);
-            self.mail.streams.send(peer, Frame::Loss(first_lost));
+            let loss = Loss { batch, ..losses.remove(&peer).unwrap_or_default() };
+            self.mail.streams.send(peer, Frame::Loss(Box::new(loss)));
             self.renew_limits(peer);
         }
         if was_seen {
-            self.note_doubts();
             self.eras.keys_lost_until = self.eras.recovery().time;
             self.eras.recovery().written_off = self.write_off(work)?;
         }

@@ -24,14 +24,19 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    /// The place of a newcomer during the given round. Tickets must only ever grow.
+    /// The place of a newcomer during the given round. Tickets begin at 1, and must only ever grow.
     pub fn after(round: u64, ticket: u64) -> Self {
         Self { round: round + 1, ticket, spent: 0 }
     }
 
+    /// The place before all others during the given round, which is kept whatever is spent. Only one member may have it.
+    pub fn first(round: u64) -> Self {
+        Self { round, ticket: 0, spent: 0 }
+    }
+
     /// The place after spending some fuel. The ticket is used if that ends the turn.
     pub fn charged(self, fuel: u64, ticket: u64) -> Self {
-        let spent = self.spent + fuel;
+        let spent = if self.ticket == 0 { 0 } else { self.spent + fuel };
         match spent / TURN_FUEL {
             0 => Self { spent, ..self },
             rounds => Self { round: self.round + rounds, ticket, spent: spent % TURN_FUEL },

@@ -96,6 +96,10 @@ pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
+/// How much a kernel keeps of its [recent](crate::recent) messages, in equal shares for all its streams, and what a parcel
+/// of them weighs besides its bytes.
+pub(crate) const RECENT_BYTES_MAX: u64 = 4 << 20;
+pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
 /// How much a kernel keeps of the dead letters of one sender, or of one request.
 pub(crate) const OWN_LETTER_BYTES_MAX: u64 = 12 << 20;
 /// The room for all of them: what calls may fill before they are refused, and what those that were admitted may.

@@ -4,6 +4,8 @@
 //! encoded, once, into a parcel, which is kept until it is acknowledged. The receiver takes only the
 //! next number. Nothing here has a timer: sending again is the node's job.
 
+mod losses;
+
 use std::collections::VecDeque;
 use std::mem;
 
@@ -16,14 +18,15 @@ use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::congestion::Load;
 use crate::encoding::{decode, encode, take};
-use crate::era::Tally;
 use crate::lookahead::Needs;
 use crate::message::{Body, Letter, Manner, Sender, Start};
 use crate::parcel::{Frame, Parcel};
 use crate::prefetch::prefetch;
+use crate::recent::{Recent, Way};
 use crate::rules::FORMAT;
 use crate::slots::Slots;
-use crate::{Era, Fault, Gap, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
+use crate::stored::Stored;
+use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
 
 /// The frames of a packet, which are mostly one or two.
 type Frames = SmallVec<[Frame; 2]>;
@@ -69,6 +72,7 @@ pub(crate) struct Streams {
     outgoing: Vec<(KernelId, Frame)>,
     /// Derived: the frames that are sent and not acknowledged, on all streams.
     unacknowledged: u64,
+    pub recent: Recent,
 }
 
 impl Streams {
@@ -91,7 +95,8 @@ impl Streams {
         }
         let (parcels, creditors, outgoing) =
             (Changes::new(Section::Unacknowledged), vec![], vec![]);
-        Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged })
+        let recent = Recent::restore(slots.kernels, saved)?;
+        Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged, recent })
     }
 
     /// Fetches the streams that these packets came on. A batch of many messages will send on most others.
@@ -147,7 +152,10 @@ impl Streams {
         }
         let mut frames = Frames::new();
         if packet.first <= received + 1 && received < last {
-            self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
+            let bytes = self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
+            let (count, letter_bytes) = (frames.len() as u32, frames.iter().map(Frame::len).sum());
+            let parcel = Parcel { last, count, letter_bytes, frames: Stored::new(bytes) };
+            self.recent.keep(peer, Way::In, parcel);
             let position = &mut self.streams[peer.0 as usize].position;
             let checksum = frames.iter().rev().find_map(Frame::checksum);
             position.last_received = checksum.unwrap_or(position.last_received);
@@ -165,28 +173,6 @@ impl Streams {
         Some(self.streams.get(peer.0 as usize)?.position.received)
     }
 
-    pub fn tally(&self, peer: KernelId) -> Tally {
-        let Position { sent, acked, received, last_received, .. } = *self.position(peer);
-        Tally { sent, acked, received, last_received }
-    }
-
-    /// Moves both streams past all that a peer has seen of lost batches. Nothing may be owed to it.
-    pub fn reconcile(&mut self, peer: KernelId, theirs: Tally) -> Result<Gap, Fault> {
-        let Position { sent, acked, received, .. } = *self.position(peer);
-        // The log that survived may end on a branch that was never committed. The peer then has other
-        // messages under these numbers, and none of them can be vouched for.
-        let ours = self.checksum_through(peer, theirs.received)?;
-        let branched = theirs.received <= sent && ours.is_some_and(|it| it != theirs.last_received);
-        let orphaned = theirs.received.saturating_sub(if branched { acked } else { sent });
-        let lost = theirs.acked.saturating_sub(received);
-
-        self.acknowledge(peer, theirs.received.min(sent));
-        let position = &mut self.streams[peer.0 as usize].position;
-        (position.sent, position.acked) = (sent.max(theirs.received), acked.max(theirs.received));
-        position.received += lost;
-        Ok(Gap { peer, lost, orphaned, in_doubt: theirs.sent.saturating_sub(position.received) })
-    }
-
     /// Has the batch end with a packet on every stream that was ever used, to say where it stands.
     pub fn announce(&mut self) {
         self.positions().into_iter().for_each(|stream| self.owed(stream.peer).ack = true);
@@ -195,10 +181,11 @@ impl Streams {
     /// The packets that end a batch.
     pub fn flush(&mut self) -> Result<Vec<Packet>, Fault> {
         let scratch = &mut Vec::with_capacity(1024);
-        let (mut creditors, mut outgoing) =
+        self.outgoing.sort_by_key(|(peer, _)| *peer);
+        self.tell_taken();
+        let (mut creditors, outgoing) =
             (mem::take(&mut self.creditors), mem::take(&mut self.outgoing));
         creditors.sort_unstable();
-        outgoing.sort_by_key(|(peer, _)| *peer);
         let (mut frames, mut packets) = (&outgoing[..], Vec::with_capacity(creditors.len()));
         for peer in creditors {
             let stream = &mut self.streams[peer.0 as usize];
@@ -277,23 +264,8 @@ impl Streams {
         self.unacknowledged -= ack - mem::replace(&mut position.acked, ack);
         while let Some(parcel) = parcels.pop_front_if(|parcel| parcel.last <= ack) {
             position.unacknowledged_bytes -= parcel.letter_bytes;
-            self.parcels.remove(&(peer, parcel.last), parcel);
+            self.recent.keep(peer, Way::Out, self.parcels.remove(&(peer, parcel.last), parcel));
         }
-    }
-
-    /// The checksum of the last unacknowledged message up to the given number.
-    fn checksum_through(&self, peer: KernelId, through: u64) -> Result<Option<u64>, Fault> {
-        let (Stream { position, parcels, .. }, mut checksum) =
-            (&self.streams[peer.0 as usize], None);
-        for parcel in parcels {
-            let mut rest = &parcel.frames.read()?[..];
-            for number in parcel.last + 1 - u64::from(parcel.count)..=parcel.last.min(through) {
-                let frame: Frame;
-                (frame, rest) = take(rest).expect("its checksum is right");
-                checksum = frame.checksum().filter(|_| number > position.acked).or(checksum);
-            }
-        }
-        Ok(checksum)
     }
 
     /// Its era and batch are filled in as it leaves the kernel.
@@ -314,29 +286,32 @@ impl Streams {
         for parcel in parcels {
             scratch.extend_from_slice(parcel.frames.read()?);
         }
-        let first = parcels[0].last + 1 - u64::from(parcels[0].count);
+        let first = parcels[0].first();
         let count = parcels.iter().map(|parcel| parcel.count).sum();
         Ok(self.packet(to, first, count, Bytes::copy_from_slice(scratch)))
     }
 
-    /// Reads and checks all of a packet's frames, and keeps those after the first so many.
-    fn unpack(
+    /// Reads and checks all of a packet's frames, and keeps those after the first so many. Returns the bytes of those.
+    fn unpack<'a>(
         &self,
-        packet: &Packet,
+        packet: &'a Packet,
         repeated: u64,
         frames: &mut Frames,
         needs: &mut Needs,
-    ) -> Option<()> {
+    ) -> Option<&'a [u8]> {
         let (header, mut rest) = take::<(u8, u64)>(&packet.messages)?;
+        let mut kept = rest;
         for number in 0..u64::from(packet.count) {
             let frame;
             (frame, rest) = take(rest)?;
             self.may_come_from(packet.from, &frame, needs).then_some(())?;
             if number >= repeated {
                 frames.push(frame);
+            } else {
+                kept = rest;
             }
         }
-        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(())
+        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(kept)
     }
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
@@ -344,6 +319,7 @@ impl Streams {
             Frame::Load(vat, Load::Full) => return self.slots.owner(*vat) == peer,
             Frame::Load(vat, _) => return self.slots.owner(*vat) != self.id,
             Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) => return true,
+            Frame::Taken(taken) => return taken.len() == self.streams.len(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
@@ -376,12 +352,22 @@ impl Part for Streams {
             }
         }
         self.parcels.checkpoint(delta);
+        self.recent.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
         // `parcels` is the list of changes. The id and the slots are those of the mail.
-        let Self { id: _, slots: _, streams, parcels: _, creditors, outgoing, unacknowledged } =
-            self;
+        let Self {
+            id: _,
+            slots: _,
+            streams,
+            parcels: _,
+            creditors,
+            outgoing,
+            unacknowledged,
+            recent,
+        } = self;
+        recent.list(listing);
         for (peer, Stream { position, parcels, owed }) in (0..).map(KernelId).zip(streams) {
             position.list(listing);
             for parcel in parcels {

@@ -113,6 +113,7 @@ impl State {
         let name = |vat: VatId, actor: Option<Address<'_>>| self.apps.name_vat(vat, actor);
         let from = match (first.lane.from, caller) {
             (Sender::Clock, _) => "clock".to_owned(),
+            (Sender::Kernel, _) => "kernel".to_owned(),
             (_, Some(Caller::Client(principal))) => format!("client {principal}").trim().to_owned(),
             (Sender::Vat(vat), Some(Caller::Actor(sender))) => name(vat, Some(sender)).name,
             (Sender::Vat(vat), None) => name(vat, None).name,

@@ -154,6 +154,7 @@ impl Crank<'_> {
             repairs: Vec::new(),
             holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
+            first_run: None,
             origin: task.map(|task| task.origin).unwrap_or_default(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,

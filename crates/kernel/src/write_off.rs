@@ -2,51 +2,70 @@
 //!
 //! Nobody can say whether it was carried out. To run it might apply it twice, and to wait for it might
 //! take for ever. So it is ended the way that any half-done work is: as stalled, where it can be seen.
+//!
+//! A task that waits for one reply is spared. If that reply still comes, then lost batches either never had it, or had not
+//! acknowledged it, and [their work is not done twice](crate::lost_work). If it is gone, the task is given up then.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_abi::{Failure, FailureKind, VatId};
 
-use crate::branches::ESCROW;
 use crate::crank::Crank;
-use crate::id::TaskId;
 use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
-use crate::task::{OpenCall, Phase, Wait};
+use crate::task::{OpenCall, Phase, Task, Wait};
+use crate::undo::Receiver;
 use crate::work::Work;
 use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
 
 impl State {
-    /// Gives up all that lost batches may have gone on with: every queued message, and every task
-    /// and timer but those that sleep until after now. Runs no guest code. Returns how many there were.
+    /// Gives up all that lost batches may have gone on with: every queued message, and every task and timer but those
+    /// that sleep until after now or wait for one reply. Runs no guest code. Returns how many there were.
     pub fn write_off(&mut self, work: &mut Work) -> Result<u64, Fault> {
         let now = self.head.time;
-        let is_asleep = |call: &OpenCall| match call.wait {
-            Wait::Sleep => call.alarm.is_some_and(|due| due.0 > now),
-            wait => wait == Wait::Receipt,
-        };
-        let awake = self.tasks.sorted().filter(|(_, task)| {
-            !matches!(task.phase, Phase::Waiting { .. }) || !task.calls.iter().all(is_asleep)
-        });
-        let awake: Vec<_> = awake.map(|(id, _)| *id).collect();
         let mut messages = self.mail.drain();
         while let Some(&due) = self.alarms.first().filter(|due| due.0 <= now) {
             messages.extend(self.alarms.remove(&due));
         }
 
+        let mut answered = BTreeSet::new();
+        for message in &messages {
+            if let Body::Reply(Waiter::Task(task, _), _) = message.open()?.body {
+                answered.insert(task);
+            }
+        }
+        let (mut awake, mut waiting) = (Vec::new(), Vec::new());
+        for (&id, task) in self.tasks.sorted() {
+            let mut calls = task.calls.iter().filter(|call| call.wait != Wait::Receipt);
+            let is_asleep =
+                |it: &OpenCall| it.wait == Wait::Sleep && it.alarm.is_some_and(|due| due.0 > now);
+            match (calls.clone().count(), calls.clone().next()) {
+                _ if !matches!(task.phase, Phase::Waiting { .. }) || answered.contains(&id) => {
+                    awake.push(id)
+                }
+                _ if calls.all(is_asleep) => {}
+                (1, Some(OpenCall { wait: Wait::Reply, alarm: None, to, .. }))
+                    if *to != Receiver::Outside =>
+                {
+                    waiting.push(id)
+                }
+                _ => awake.push(id),
+            }
+        }
+        for id in waiting {
+            let mut task = self.tasks.remove(&id).expect("just found");
+            Arc::make_mut(&mut task).may_have_gone_on = true;
+            self.tasks.insert(task);
+        }
+
         let mut count = awake.len() as u64;
         for id in awake {
             let mut task = Arc::unwrap_or_clone(self.tasks.remove(&id).expect("just found"));
-            let mut crank = self.crank_without_guest(task.start.lane.to, work);
-            task.calls.iter().for_each(|call| crank.cancel_alarm(call.alarm));
-            task.undos.add_uncovered();
-            crank.report(&task, written_off())?;
+            self.crank_without_guest(task.start.lane.to, work).give_up(&mut task)?;
         }
         for message in messages {
-            let ours = match message.lane.from {
-                Sender::Vat(from) if self.mail.slots.owner(from) == self.id => from,
-                _ => message.lane.to,
-            };
+            let ours = self.own_end_of(&message);
             count +=
                 u64::from(self.crank_without_guest(ours, work).write_off(&message, written_off())?);
         }
@@ -55,7 +74,10 @@ impl State {
 
     /// Notes the calls that wait here from a peer's lost batches, and the replies that tell of effects in them. To act
     /// on one would finish half of something, and tell nobody. One-way messages stand.
-    pub fn mark_orphans(&mut self, messages: &[Message]) -> Result<(), Fault> {
+    pub fn mark_orphans<'a>(
+        &mut self,
+        messages: impl Iterator<Item = &'a Message>,
+    ) -> Result<(), Fault> {
         for message in messages {
             let is_orphan = match message.open()?.body {
                 Body::Start(Start { manner: Manner::Call(handle), .. }) => !handle.is_for_receipt(),
@@ -68,45 +90,37 @@ impl State {
         Ok(())
     }
 
-    /// Notes the unacknowledged messages that lost batches may have passed on. Whatever those batches sent to a message's
-    /// own sender had the ack with it, so only a third kernel can have heard of it.
-    pub fn note_doubts(&mut self) {
-        let gaps = self.eras.recovery().gaps.clone();
-        for gap in gaps.iter().filter(|gap| gap.in_doubt > 0) {
-            if gaps.iter().any(|other| other.peer != gap.peer && other.orphaned > 0) {
-                let received = self.mail.streams.received(gap.peer).unwrap_or_default();
-                self.eras.doubted.insert(gap.peer, received + gap.in_doubt);
-            }
+    /// Notes how far lost batches had taken in each stream, when they sent a peer what it has forgotten since.
+    pub fn note_spent(&mut self, witness: KernelId, taken: &[u64]) {
+        // Whatever the witness had from them came with the acks of its own stream.
+        for peer in self.peers().filter(|peer| *peer != witness) {
+            let last = taken.get(peer.0 as usize).copied().max(self.eras.spent.get(&peer).copied());
+            self.eras.spent.extend(last.map(|last| (peer, last)));
         }
     }
 
-    /// Lists those of them that have just come. They are delivered all the same, since most were sent during the outage.
+    /// Has such messages given up as they come again, since nobody would recognise what they send.
     #[cold]
-    pub fn list_in_doubt(
-        &mut self,
-        peer: KernelId,
-        messages: &[(u64, Message)],
-        work: &mut Work,
-    ) -> Result<(), Fault> {
-        let last = self.eras.doubted[&peer];
+    pub fn mark_spent(&mut self, peer: KernelId, messages: &[(u64, Message)]) -> Result<(), Fault> {
+        let last = self.eras.spent[&peer];
         for (_, message) in messages.iter().filter(|(number, _)| *number <= last) {
-            // The escrow's recovery accounts for its own messages.
-            let Body::Start(start) = message.open()?.body else { continue };
-            if start.envelope.method == ESCROW && self.has_escrow(start.envelope.to) {
-                continue;
+            // The escrow's recovery accounts for what the parts say to each other.
+            if !matches!(message.open()?.body, Body::Start(start) if self.is_between_parts(start)) {
+                *self.eras.orphans.entry(message.letter.checksum()).or_default() += 1;
             }
-            let words = "this is delivered, but batches that are lost may have carried it out already; \
-                         if so, what it does on other kernels is done twice";
-            let mut crank = self.crank_without_guest(message.lane.to, work);
-            let task = crank.new_task(message, &start, None);
-            let incident =
-                crank.incident(Some(&task), Failure::new(FailureKind::Stalled, words))?;
-            self.incidents.add_stalled(incident);
         }
         if self.mail.streams.received(peer) >= Some(last) {
-            self.eras.doubted.remove(&peer);
+            self.eras.spent.remove(&peer);
         }
         Ok(())
+    }
+
+    /// The vat on this kernel that has sent a message, or else the one that is to get it.
+    pub fn own_end_of(&self, message: &Message) -> VatId {
+        match message.lane.from {
+            Sender::Vat(from) if self.mail.slots.owner(from) == self.id => from,
+            _ => message.lane.to,
+        }
     }
 
     pub fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
@@ -116,13 +130,23 @@ impl State {
 }
 
 impl Crank<'_> {
+    /// Ends a task as stalled, without its undo calls.
+    #[cold]
+    pub fn give_up(&mut self, task: &mut Task) -> Result<(), Fault> {
+        task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
+        task.undos.add_uncovered();
+        self.report(task, written_off())?;
+        task.phase = Phase::Done;
+        Ok(())
+    }
+
     /// Delivers a message as stalled if it was marked as an orphan, and says whether it was.
     #[cold]
     pub fn write_off_orphan(&mut self, message: &Message) -> Result<bool, Fault> {
         let checksum = message.letter.checksum();
         let Some(count) = self.state.eras.orphans.remove(&checksum) else { return Ok(false) };
         let Letter { source, body } = message.open()?;
-        let words = "it comes from batches that are lost, and so is what they did";
+        let words = "batches that are lost had sent it or taken it in, and what they did is gone";
         let failure = Failure::new(FailureKind::Stalled, words);
         if let Body::Reply(waiter, _) = body {
             if let Waiter::Client(key) = waiter {
@@ -139,22 +163,6 @@ impl Crank<'_> {
         Ok(true)
     }
 
-    /// Lists a call that has had effects for a task that nobody remembers.
-    #[cold]
-    pub fn list_if_lost(&mut self, TaskId(task): TaskId) -> Result<(), Fault> {
-        if !self
-            .state
-            .eras
-            .lost_numbers
-            .iter()
-            .any(|(first, last)| (*first..=*last).contains(&task))
-        {
-            return Ok(());
-        }
-        let words = "a call took effect for a task that was in lost batches";
-        self.list_as_stalled(None, Failure::new(FailureKind::Stalled, words))
-    }
-
     /// Makes an incident that has no task, for a request if that still runs.
     pub fn list_as_stalled(&mut self, key: Option<KeyDigest>, why: Failure) -> Result<(), Fault> {
         let mut incident = self.incident(None, why)?;
@@ -169,7 +177,7 @@ impl Crank<'_> {
     }
 
     /// Says whether the message was given up. A reply is not: only the first to a call is heard.
-    fn write_off(&mut self, message: &Message, why: Failure) -> Result<bool, Fault> {
+    pub fn write_off(&mut self, message: &Message, why: Failure) -> Result<bool, Fault> {
         let Body::Start(start) = message.open()?.body else {
             return self.post(message.clone()).map(|()| false);
         };

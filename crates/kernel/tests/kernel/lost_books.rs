@@ -241,19 +241,28 @@ fn a_handler_that_fails_with_a_hold_open_has_it_ended_with_its_incident() {
 }
 
 #[test]
-fn the_home_grants_nothing_to_a_task_that_was_written_off() {
-    for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
-        run(&mut cluster, "split");
-        // The home waits for the rights of its own kernel's branch.
-        let branch = format!("{SHOP}@branch-{}", 1 - away);
-        cluster.pull(&branch, Command::Pause);
-        let booked = cluster.start(&till, "reserve", &booking(-90, 0));
-        cluster.pass_time(100);
-        cluster.lose_a_harmless_batch(away);
-        cluster.pull(&branch, Command::Resume);
-        (0..3).for_each(|_| cluster.pass_time(1_000));
-        cluster.wait(booked).stall();
-        assert_free(&mut cluster, 100);
+fn the_home_grants_a_hold_only_to_a_task_that_has_outlived_the_loss() {
+    for is_lost in [true, false] {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            run(&mut cluster, "split");
+            // The home waits for the rights of its own kernel's branch.
+            let branch = format!("{SHOP}@branch-{}", 1 - away);
+            cluster.pull(&branch, Command::Pause);
+            let survives = cluster.batch(away);
+            let booked = cluster.start(&till, "reserve", &booking(-90, 0));
+            cluster.pass_time(100);
+            match is_lost {
+                true => cluster.lose(away, survives),
+                false => cluster.lose_a_harmless_batch(away),
+            }
+            cluster.drain();
+            cluster.pull(&branch, Command::Resume);
+            (0..3).for_each(|_| cluster.pass_time(1_000));
+            if !is_lost {
+                cluster.wait(booked).bytes();
+            }
+            assert_free(&mut cluster, if is_lost { 100 } else { 10 });
+        }
     }
 }
 
@@ -270,8 +279,17 @@ fn slow_trade() -> (Cluster, [String; 2], crate::cluster::Ticket) {
 
 #[test]
 fn a_slow_trade_between_unharmed_kernels_settles_whenever_it_can() {
+    settle_slowly_across_a_loss(0);
+}
+
+#[test]
+fn a_trade_that_only_waited_while_its_kernel_lost_batches_settles() {
+    settle_slowly_across_a_loss(1);
+}
+
+fn settle_slowly_across_a_loss(loser: usize) {
     let (mut cluster, firms, trade) = slow_trade();
-    cluster.lose_a_harmless_batch(0);
+    cluster.lose_a_harmless_batch(loser);
     cluster.pass_time(3_600_000);
     cluster.pull(&format!("firm/{}", firms[1]), Command::Resume);
     assert_eq!(verdict(&cluster.wait(trade)), "settled");
@@ -373,29 +391,21 @@ fn lose_the_buyers_part(is_acknowledged: bool) -> (Cluster, i64) {
     (cluster, cash)
 }
 
-/// This is the known issue `lost-trade-has-no-incident`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "220 in cash, and no incident")]
 fn a_trade_that_had_ended_in_the_lost_batches_is_right_or_listed() {
     let (cluster, cash) = lose_the_buyers_part(true);
     assert!(cash == 200 || !cluster.all_incidents().is_empty(), "{cash} in cash, and no incident");
+    // The contract's kernel lists the leg that is gone, and the seller's the one that stands.
+    let methods = cluster.all_incidents().into_iter().map(|it| it.invocation.unwrap().method);
+    assert_eq!(Vec::from_iter(methods), ["exchange", "decide"]);
+    cluster.assert_replays(1);
 }
 
-/// This is the known issue `unacknowledged-call-runs-again`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "220 in cash")]
 fn a_call_that_lost_batches_had_passed_on_takes_effect_once() {
-    let (_, cash) = lose_the_buyers_part(false);
-    assert!(cash == 200, "{cash} in cash");
-}
-
-#[test]
-fn a_call_that_lost_batches_had_passed_on_is_right_or_listed() {
     let (cluster, cash) = lose_the_buyers_part(false);
-    assert!(cash == 200 || !cluster.all_incidents().is_empty(), "{cash} in cash, and no incident");
-    let [incident] = cluster.all_incidents().try_into().unwrap();
-    let (call, sender) = (incident.invocation.unwrap(), incident.sender.unwrap());
-    assert_eq!((&*call.actor.actor_type, &*sender.actor_type), ("firm", "contract"));
+    assert!(cash == 200, "{cash} in cash");
+    cluster.assert_no_incidents();
     cluster.assert_replays(1);
 }
 

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Command, Remedy};
+use crank_kernel::{Code, Command, Remedy, Vat};
 use rand::RngExt;
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, actor};
 use crate::exchange::verdict;
 use crate::network::Weather::{self, Calm, Stormy};
-use crate::shops::{SHOP, run, seats, shops};
+use crate::shops::{SHOP, order, run, seats, shops};
 
 /// A firm on kernel 0, and for each kernel a contract in which it buys and one in which it sells.
 struct Market {
@@ -216,9 +216,7 @@ fn a_firm_whose_opening_was_lost_can_be_opened_while_it_recovers() {
     assert_eq!(cluster.books(&id), (55, 1, 0));
 }
 
-/// This is the known issue `pooled-home-overspends`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "has sold 110 of its 100 items")]
 fn a_home_in_a_pool_hears_of_its_lost_split_before_it_spends() {
     let mut cluster = Cluster::new(2, &["traps"], Calm, 0);
     let booths = ["a", "b", "c", "d", "e", "f"];
@@ -243,16 +241,65 @@ fn a_home_in_a_pool_hears_of_its_lost_split_before_it_spends() {
     }
 }
 
-/// This is the known issue `paused-through-a-vouch-unreadable`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "shop/a stock: ")]
 fn a_split_actor_that_is_paused_through_a_loss_can_be_read() {
+    for (mut cluster, away, _) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        let branch = format!("{SHOP}@branch-{away}");
+        cluster.pull(&branch, Command::Pause);
+        cluster.lose_a_harmless_batch(away);
+        cluster.pull(SHOP, Command::Pause);
+        cluster.drain();
+        assert_eq!(seats(&cluster), 100);
+    }
+}
+
+#[test]
+fn a_read_at_any_moment_of_a_recovery_shows_what_the_surviving_changes_add_up_to() {
+    for (loses_home, keeps_split) in [(false, true), (true, true), (true, false)] {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            let loser = if loses_home { 1 - away } else { away };
+            let mut survives = cluster.batch(loser);
+            run(&mut cluster, "split");
+            for (asset, change) in [("seats", -20), ("hats", 7)] {
+                cluster.call(&till, "change", &order(asset, change, 0)).bytes();
+            }
+            cluster.start(&till, "reserve", &order("seats", -3, 3_600_000));
+            cluster.drain();
+            survives = if keeps_split { cluster.batch(loser) } else { survives };
+            run(&mut cluster, "merge");
+            // The home is paused before it has heard of the loss.
+            cluster.fuel = Some(0);
+            cluster.lose(loser, survives);
+            (0..20).for_each(|_| cluster.step());
+            cluster.pull(SHOP, Command::Pause);
+            cluster.fuel = None;
+            cluster.drain();
+            let check = |cluster: &Cluster| {
+                let stock: Value = cluster.combined(SHOP, "stock");
+                assert_eq!(stock["amounts"], json!({"seats": 80, "hats": 7}));
+                assert_eq!(stock["holds"], 1);
+            };
+            check(&cluster);
+            cluster.fuel = Some(1);
+            cluster.pull(SHOP, Command::Resume);
+            for _ in 0..60 {
+                cluster.step();
+                check(&cluster);
+            }
+            assert!(!cluster.has_branches(SHOP, "stock"));
+        }
+    }
+}
+
+#[test]
+fn a_pause_of_a_split_actor_is_refused_until_its_reopened_kernel_can_tell_the_branches() {
     let [(mut cluster, away, _), _] = shops(&[("seats".into(), 100)]);
     run(&mut cluster, "split");
-    let branch = format!("{SHOP}@branch-{away}");
-    cluster.pull(&branch, Command::Pause);
-    cluster.lose_a_harmless_batch(away);
-    cluster.pull(SHOP, Command::Pause);
-    cluster.drain();
-    assert_eq!(seats(&cluster), 100);
+    let vat = Vat { id: cluster.vat(&actor(SHOP)), name: SHOP.into() };
+    for command in [Command::Pause(vat.clone()), Command::Resume(vat)] {
+        cluster.lose(1 - away, cluster.batch(1 - away));
+        assert_eq!(cluster.direct(1 - away, command).refusal().code, Code::Unavailable);
+        cluster.drain();
+    }
 }

@@ -202,13 +202,17 @@ fn renew_holds(
 /// paid for one that survives. An operator must hear of that, so it leaves a dead letter.
 fn correct(store: &mut impl Store, asset: &str, account: Account) {
     let Account { owned: sum, outgoing, incoming, .. } = account;
-    let owned = if sum < WRAPPED_BELOW { i64::MAX } else { sum };
-    let owned = owned.min(i64::MAX - incoming.max(0)).max(outgoing.max(0));
+    let owned = in_range(sum).min(i64::MAX - incoming.max(0)).max(outgoing.max(0));
     if owned != sum {
         store.set_account(asset, &Account { owned, ..account });
         let words = format!("after lost batches, {asset} added up to {sum} and is now {owned}");
         store.set_timer(store.now_ms(), &Message::Corrected { words });
     }
+}
+
+/// The amount that is nearest to a sum of changes.
+pub fn in_range(sum: i64) -> i64 {
+    if sum < WRAPPED_BELOW { i64::MAX } else { sum.max(0) }
 }
 
 /// The first rows that fill a page, and the key of the next.

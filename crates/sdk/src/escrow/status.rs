@@ -83,6 +83,11 @@ impl Status {
         Self { awaited_counts: 0, probed_ms: 0, ..self }
     }
 
+    /// What a recount goes by, in place of the home's own.
+    pub fn recounting(kernels: u32) -> Self {
+        Self { branches: kernels, stage: Stage::Recovering, ..Self::default() }
+    }
+
     /// The room that the home began with, less that of its branches.
     pub fn home_room(&self) -> i64 {
         i64::MAX - i64::from(self.branches) * self.branch_room

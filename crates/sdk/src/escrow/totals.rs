@@ -4,12 +4,18 @@
 //! parts. A branch that closes keeps a copy of each page of accounts until the home has taken it over, so what is on its
 //! way is counted too, even if it waits for a home that is paused.
 //!
-//! All parts are read again during a recovery, and if they cannot be of one moment: the home has pages that the branch
-//! had not sent, or a sum is negative.
+//! All parts are read again if they cannot be of one moment: the home has pages that the branch had not sent, or a sum
+//! is negative.
+//!
+//! After lost batches, the parts may disagree on what was moved. So until the actor has recovered, a read *recounts*: it adds
+//! up the changes that were made at each part, on every kernel. No step of a recovery alters those sums.
+
+use std::collections::BTreeMap;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::recovery::in_range;
 use super::status::{Stage, Status};
 use super::store::Store;
 use super::sums::Sums;
@@ -66,18 +72,30 @@ impl Part {
         Self { generation, pages, sent: store.pages().collect(), holds, owned }.narrow(only)
     }
 
+    /// The same for a recount: what the changes that were made at a part add up to, and the holds of its own tasks.
+    pub fn made(store: &impl Store, is_home: bool, only: Option<&str>) -> Self {
+        let mut sums = BTreeMap::from_iter(Self::read(store, &Status::default(), only).owned);
+        let moved = store.moved_from(only.unwrap_or_default());
+        for (asset, moved) in moved.take_while(|(asset, _)| only.is_none_or(|only| only == asset)) {
+            let sum = sums.entry(asset).or_default();
+            *sum = if is_home { sum.wrapping_sub(moved) } else { sum.wrapping_add(moved) };
+        }
+        let owned = sums.into_iter().filter(|(_, amount)| *amount != 0).collect();
+        Self { holds: store.holds_from("").count() as i64, owned, ..Self::default() }
+    }
+
     /// Has each branch added to the home's own part, in turn, so that only one is in memory. Gives nothing if they must be read again.
     pub fn combine(
         mut self,
         home: &Status,
         mut add: impl FnMut(u32, &mut Combined<'_>) -> Option<()>,
     ) -> Option<Self> {
-        if home.stage == Stage::Recovering {
-            return None;
-        }
         let mut combined = Combined { home, holds: self.holds, sums: Sums::new(self.owned) };
         (0..home.branches).try_for_each(|number| add(number, &mut combined))?;
         (self.holds, self.owned) = (combined.holds, combined.sums.into_sorted());
+        if home.stage == Stage::Recovering {
+            self.owned.iter_mut().for_each(|(_, amount)| *amount = in_range(*amount));
+        }
         self.owned.iter().all(|(_, amount)| *amount >= 0).then_some(self)
     }
 }

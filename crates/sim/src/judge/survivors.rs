@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Answer, Batch, BatchIndex, Content, Delivery, DeliveryId, Incident, Kernel, KernelId, Query,
-    Source,
+    Answer, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Incident, Input, Invocation,
+    Kernel, KernelId, Query, Source,
 };
 
 use crank_node::archive::Recorded;
@@ -20,6 +20,8 @@ pub struct Survivors {
     /// The first batch after each kernel's last reopening.
     reopened: BTreeMap<KernelId, BatchIndex>,
     stalled: Vec<Incident>,
+    /// Those that an operator has dealt with.
+    closed: Vec<Incident>,
 }
 
 /// The cranks that one request has caused.
@@ -42,6 +44,14 @@ impl Survivors {
         };
         for recorded in history {
             let batch = Batch::decode(&recorded.batch).expect("a committed batch decodes");
+            for command in batch.inputs.iter().filter_map(Input::command) {
+                if let Command::Resolve { incident, .. } = command
+                    && let Ok(Answer::Stalled(page)) =
+                        kernel.query(&Query::Stalled { after: incident.saturating_sub(1) })
+                {
+                    self.closed.extend(page.into_iter().find(|it| it.number == *incident));
+                }
+            }
             kernel.run_observed(&batch, &mut keep).expect("a lone kernel has no faults");
         }
         if let Ok(Answer::Recoveries(all)) = kernel.query(&Query::Recoveries) {
@@ -66,6 +76,49 @@ impl Survivors {
         &self.stalled
     }
 
+    /// Every stalled task that an operator could have seen, or still can.
+    pub fn listed(&self) -> impl Iterator<Item = &Incident> {
+        self.stalled.iter().chain(&self.closed)
+    }
+
+    /// Sorts the cranks that `matters` accepts into what is left of each request. A crank belongs with the one that
+    /// has caused it, and with all others of the same call, since a loss may have cut the chain or had it run twice.
+    pub fn remains(&self, matters: fn(&Invocation) -> bool) -> Vec<Vec<&Delivery>> {
+        let mut by_call = BTreeMap::<_, Vec<DeliveryId>>::new();
+        let mut links = BTreeMap::<DeliveryId, Vec<DeliveryId>>::new();
+        for crank in self.cranks().filter(|crank| call_of(crank).is_some_and(matters)) {
+            let Invocation { actor, method, argument } = call_of(crank).expect("just checked");
+            let same = by_call.entry((actor, method, argument)).or_default();
+            same.push(crank.id);
+            let cause = match crank.source {
+                Source::Delivery(source) => self.cranks.get(&source),
+                Source::Request(_) => None,
+            };
+            let has_sent = |cause: &&Delivery| {
+                cause
+                    .sends
+                    .iter()
+                    .any(|sent| sent.vat == crank.vat && sent.content == crank.content)
+            };
+            for other in cause.filter(has_sent).map(|it| it.id).into_iter().chain([same[0]]) {
+                links.entry(crank.id).or_default().push(other);
+                links.entry(other).or_default().push(crank.id);
+            }
+        }
+        let mut all = Vec::new();
+        while let Some(&first) = links.keys().next() {
+            let (mut cranks, mut next) = (Vec::new(), vec![first]);
+            while let Some(id) = next.pop() {
+                if let Some(others) = links.remove(&id) {
+                    cranks.push(&self.cranks[&id]);
+                    next.extend(others);
+                }
+            }
+            all.push(cranks);
+        }
+        all
+    }
+
     /// Follows a request from its first crank, along its sleeps and those messages that `matters` accepts.
     pub fn course<'a>(&'a self, first: &'a Delivery, matters: fn(&Content) -> bool) -> Course<'a> {
         let (mut cranks, mut is_unharmed, mut next) = (vec![first], true, 0);
@@ -87,5 +140,13 @@ impl Survivors {
             }
         }
         Course { cranks, is_unharmed }
+    }
+}
+
+/// The call that a crank has run, gone on with, or only answered.
+fn call_of(crank: &Delivery) -> Option<&Invocation> {
+    match &crank.content {
+        Content::Start(call) => Some(call),
+        Content::Reply(_) | Content::Wake => crank.handler.as_ref(),
     }
 }

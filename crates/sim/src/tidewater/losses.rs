@@ -51,6 +51,32 @@ pub fn check_answers(survivors: &Survivors) {
     }
 }
 
+/// Whatever is left of a trade must have made both legs once, or neither, unless an incident names one of its calls.
+pub fn check_legs(survivors: &Survivors) {
+    // An incident for messages that are too old to be named stands for any.
+    if survivors.listed().any(|it| it.failure.message.contains("too old to be listed")) {
+        return;
+    }
+    let listed = Vec::from_iter(survivors.listed().filter_map(|it| it.invocation.as_ref()));
+    for cranks in survivors.remains(|call| !is_bookkeeping(call) && call.method != "open") {
+        let legs = changes(cranks.iter().copied());
+        let sum = |asset: usize| legs.values().fold(0, |sum, leg| leg[asset].wrapping_add(sum));
+        let sent =
+            cranks.iter().flat_map(|crank| &crank.sends).filter_map(|sent| match &sent.content {
+                Content::Start(call) => Some(call),
+                _ => None,
+            });
+        let mut calls = cranks.iter().flat_map(|crank| &crank.handler).chain(sent);
+        // An operator has ended a hold, and so knows of it.
+        let is_known = |call| listed.contains(&call) || is_message(call, "abandon");
+        let path = Vec::from_iter(cranks.iter().map(|it| (it.id, it.source, &it.content)));
+        assert!(
+            [CASH, SHARES].map(sum) == [0, 0] || calls.any(is_known),
+            "a trade is left with the legs {legs:?}, and no incident: {path:?}"
+        );
+    }
+}
+
 /// A firm must own just what its surviving changes add up to, but for corrections that an operator was told of. Each of
 /// its holds must be one that closing an incident would end. `balance` gives nothing for a firm that is not open.
 pub fn check_books(survivors: &Survivors, balance: &mut dyn FnMut(&str) -> Option<Value>) {
@@ -113,10 +139,11 @@ fn correction(timer: &Content) -> Option<(String, i64)> {
 }
 
 fn is_bookkeeping(call: &Invocation) -> bool {
-    call.method == "escrow" && {
-        let message = decode(&call.argument);
-        !CHANGING.iter().any(|kind| message.get(kind).is_some())
-    }
+    call.method == "escrow" && !CHANGING.iter().any(|kind| is_message(call, kind))
+}
+
+fn is_message(call: &Invocation, kind: &str) -> bool {
+    call.method == "escrow" && decode(&call.argument).get(kind).is_some()
 }
 
 fn name(first: &Delivery) -> String {

@@ -206,6 +206,7 @@ impl Workload for Market {
 
     fn check_survivors(&self, survivors: &Survivors, read: &mut dyn FnMut(Call) -> Option<Value>) {
         losses::check_answers(survivors);
+        losses::check_legs(survivors);
         losses::check_books(survivors, &mut |firm| read(balance(firm)));
     }
 

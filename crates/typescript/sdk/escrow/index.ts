@@ -19,7 +19,7 @@ import { type Action, type Changes, MESSAGE, type Message, ONLY, PART, type ToBr
 import { Home, type Request } from "./home.ts";
 import { Lifecycle } from "./lifecycle.ts";
 import * as store from "./store.ts";
-import { combine, readPart, VIEW } from "./totals.ts";
+import { combine, readMade, readPart, RECOUNT_VIEW, VIEW } from "./totals.ts";
 
 /** The shortest and the longest pause between two looks at whether a wait is over. */
 const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [8, 1000];
@@ -32,6 +32,7 @@ export function addEscrow(actorType: string): void {
   const common = { actorType, use: "none", takesArgument: true } as const;
   type.methods.set(store.METHOD, { ...common, name: store.METHOD, argument: MESSAGE, result: VERDICT, handler: hear });
   type.methods.set(VIEW, { ...common, name: VIEW, argument: ONLY, result: PART, handler: showPart });
+  type.methods.set(RECOUNT_VIEW, { ...common, name: RECOUNT_VIEW, argument: ONLY, result: PART, handler: showMade });
   type.escrow = escrow;
   type.destroy = ending.destroy;
 }
@@ -189,6 +190,11 @@ function hear(message: Message): Verdict | Promise<Verdict> {
 function showPart(only: string | null) {
   callingBranch();
   return readPart(only);
+}
+
+function showMade(only: string | null) {
+  callingBranch();
+  return readMade(!isBranch(), only);
 }
 
 /** The number of the branch that calls, unless the home does. Refuses every other actor. */

@@ -141,6 +141,11 @@ function correct(asset: string, account: Account): void {
   store.setTimer(scene.nowMs, { corrected: { words: `after lost batches, ${asset} added up to ${sum} and is now ${owned}` } });
 }
 
+/** The amount that is nearest to a sum of changes. */
+export function inRange(sum: bigint): bigint {
+  return sum < WRAPPED_BELOW ? AMOUNT_MAX : sum < 0n ? 0n : sum;
+}
+
 /** The first rows that fill a page, and the key of the next. */
 function page<T>(rows: Iterable<[string, T]>, amountsIn = (_: T) => 1): [[string, T][], string | undefined] {
   const page: [string, T][] = [];

@@ -39,6 +39,7 @@ export const enum Ask {
   Interlude,
   Revert,
   Name,
+  UnheardLoss,
 }
 
 /** The glue sets this byte when the engine reads the time. */

@@ -83,6 +83,7 @@ impl Host for Crank<'_> {
             }
             Ask::SetTimer { .. } => Ok(vec![0]),
             Ask::Name => postcard::to_allocvec(&format!("{:032x}", self.world.cranks)),
+            Ask::UnheardLoss => Ok(vec![0]),
             Ask::Kernels => postcard::to_allocvec(&KERNELS),
             Ask::Locate(shop) => postcard::to_allocvec(&self.world.locate(shop.id, 1)),
             Ask::BranchResult(number) => Ok(self.world.parts[&branch_id(self.id, number)].clone()),

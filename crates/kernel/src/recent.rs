@@ -1,0 +1,190 @@
+//! The last messages that a kernel has exchanged with each peer, kept in case that peer loses batches.
+//!
+//! Nobody reads them otherwise. [`lost_work`](crate::lost_work) finds in them what the lost batches did.
+//!
+//! A message that is forgotten can no longer be recognised if it comes again. So before a peer can have forgotten
+//! anything, it is told how far this kernel has [taken in](Frame::Taken) all its streams. Should that
+//! be lost, the peer gives it back, and nothing up to there is run a second time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::changes::{Changes, Register, Tracked};
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::message::Message;
+use crate::parcel::{Frame, Parcel};
+use crate::rules::{RECENT_BYTES_MAX, RECENT_ENTRY_BYTES};
+use crate::{Fault, KernelId};
+
+/// One of the two streams between this kernel and a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Way {
+    /// To the peer, which has acknowledged these.
+    Out,
+    In,
+}
+
+/// What is left of some stretch of a stream.
+pub(crate) struct Stretch {
+    pub messages: Vec<Message>,
+    /// The numbers that are too old to have been kept.
+    pub forgotten: Range<u64>,
+}
+
+/// Invariant: `bytes` is the weight of `parcels`, and is within the limit unless there is only one.
+struct Tail {
+    parcels: VecDeque<Tracked<Parcel>>,
+    bytes: u64,
+    marks: Register<(KernelId, Way), Marks>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Marks {
+    /// The number of the last frame that was dropped for lack of room.
+    forgotten: u64,
+    /// Inwards: what the peer has last said that it has taken in.
+    taken: Box<[u64]>,
+    /// Outwards: the weight of the parcels that have left since this kernel last said so.
+    untold_bytes: u64,
+}
+
+pub(crate) struct Recent {
+    /// By the peer's number and the way. Each has its own room, so that other traffic pushes out nothing of a peer that is down.
+    tails: Vec<[Tail; 2]>,
+    /// There are few enough to stay young until a checkpoint.
+    parcels: Changes<(KernelId, Way, u64), Parcel>,
+}
+
+impl Recent {
+    pub fn restore(kernels: u32, saved: &mut Saved) -> Result<Self, Fault> {
+        let mut marks = saved.take::<(KernelId, Way), Marks>(Section::RecentMarks)?;
+        let mut tail = |key| Tail {
+            parcels: VecDeque::new(),
+            bytes: 0,
+            marks: Register::new(Section::RecentMarks, key, marks.remove(&key)),
+        };
+        let both = |peer| [Way::Out, Way::In].map(|way| tail((KernelId(peer), way)));
+        let mut tails: Vec<_> = (0..kernels).map(both).collect();
+        for ((peer, way, _), parcel) in
+            saved.take::<(KernelId, Way, u64), Parcel>(Section::Recent)?
+        {
+            let damaged = || Fault::Damaged("a recent parcel is of no kernel".into());
+            let tail = &mut tails.get_mut(peer.0 as usize).ok_or_else(damaged)?[way as usize];
+            tail.bytes += weight(&parcel);
+            tail.parcels.push_back(Tracked::saved(parcel));
+        }
+        Ok(Self { tails, parcels: Changes::new(Section::Recent) })
+    }
+
+    /// Keeps the next parcel of a stream, in place of the oldest.
+    pub fn keep(&mut self, peer: KernelId, way: Way, parcel: Parcel) {
+        let room = self.room();
+        let tail = &mut self.tails[peer.0 as usize][way as usize];
+        tail.bytes += weight(&parcel);
+        while let Some(oldest) = tail.parcels.pop_front_if(|_| tail.bytes > room) {
+            (tail.bytes, tail.marks.forgotten) = (tail.bytes - weight(&oldest), oldest.last);
+            self.parcels.remove(&(peer, way, oldest.last), oldest);
+        }
+        tail.parcels.push_back(Tracked::young(parcel));
+    }
+
+    /// Counts the frames that a batch sends to a peer, and says whether a [`Taken`](Frame::Taken) must go before them.
+    pub fn must_tell<'a>(
+        &mut self,
+        peer: KernelId,
+        frames: impl Iterator<Item = &'a Frame>,
+    ) -> bool {
+        // That is no less than they weigh there, however they are wrapped. The other half of the room is for frames of other kinds.
+        let bytes: u64 = frames.map(|frame| 2 * RECENT_ENTRY_BYTES + frame.len()).sum();
+        let room = self.room() / 2;
+        let untold = &mut self.tails[peer.0 as usize][Way::Out as usize].marks.untold_bytes;
+        let is_due = *untold + bytes > room;
+        *untold = if is_due { 0 } else { *untold + bytes };
+        is_due
+    }
+
+    pub fn hear_taken(&mut self, peer: KernelId, taken: &[u64]) {
+        self.tails[peer.0 as usize][Way::In as usize].marks.taken = taken.into();
+    }
+
+    /// The number of a peer's last frame that is forgotten, and how far it had taken in its streams by then at most.
+    pub fn forgotten_of(&self, peer: KernelId) -> (u64, Box<[u64]>) {
+        let Marks { forgotten, taken, .. } = &*self.tails[peer.0 as usize][Way::In as usize].marks;
+        (*forgotten, taken.clone())
+    }
+
+    fn room(&self) -> u64 {
+        RECENT_BYTES_MAX / (2 * self.tails.len() as u64)
+    }
+
+    /// The messages that were sent to a peer and are still kept, oldest first.
+    pub fn sent_to(&self, peer: KernelId) -> Result<Vec<Message>, Fault> {
+        let mut messages = Vec::new();
+        for parcel in &self.tails[peer.0 as usize][Way::Out as usize].parcels {
+            messages.extend(parcel.messages_from(0)?);
+        }
+        Ok(messages)
+    }
+
+    /// Takes out the messages with these numbers, so that no further loss finds them again. No parcel goes beyond the last.
+    pub fn take(
+        &mut self,
+        peer: KernelId,
+        way: Way,
+        numbers: Range<u64>,
+    ) -> Result<Stretch, Fault> {
+        let tail = &mut self.tails[peer.0 as usize][way as usize];
+        let forgotten = numbers.start..numbers.end.min(tail.marks.forgotten + 1);
+        let mut messages = Vec::new();
+        for tracked in std::mem::take(&mut tail.parcels) {
+            if !numbers.contains(&tracked.last) {
+                tail.parcels.push_back(tracked);
+                continue;
+            }
+            let parcel = self.parcels.remove(&(peer, way, tracked.last), tracked);
+            messages.extend(parcel.messages_from(numbers.start)?);
+            match parcel.before(numbers.start) {
+                Some(rest) => {
+                    tail.parcels.push_back(self.parcels.insert((peer, way, rest.last), rest));
+                }
+                None => tail.bytes -= weight(&parcel),
+            }
+        }
+        Ok(Stretch { messages, forgotten })
+    }
+}
+
+fn weight(parcel: &Parcel) -> u64 {
+    RECENT_ENTRY_BYTES + parcel.frames.len() as u64
+}
+
+impl Part for Recent {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        for (peer, tails) in (0..).map(KernelId).zip(&mut self.tails) {
+            for (way, tail) in [Way::Out, Way::In].into_iter().zip(tails) {
+                tail.marks.checkpoint(delta);
+                for parcel in tail.parcels.iter_mut().filter(|parcel| parcel.is_young()) {
+                    self.parcels.adopt((peer, way, parcel.last), parcel);
+                }
+            }
+        }
+        self.parcels.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        // `parcels` is the list of changes.
+        let Self { tails, parcels: _ } = self;
+        for (peer, tails) in (0..).map(KernelId).zip(tails) {
+            for (way, tail) in [Way::Out, Way::In].into_iter().zip(tails) {
+                let Tail { parcels, bytes, marks } = tail;
+                marks.list(listing);
+                for parcel in parcels {
+                    listing.push(Section::Recent, &(peer, way, parcel.last), &**parcel);
+                }
+                listing.unsaved("Tail::bytes", || (peer, way, bytes));
+            }
+        }
+    }
+}
