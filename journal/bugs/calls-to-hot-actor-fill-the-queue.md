@@ -14,10 +14,15 @@ A call is undecided until its first crank, and a leader lets 10,000 be so. One v
 
 If most undecided calls are for one actor, those for other actors get half of the reserve, and so do commands (`node/src/replica/serve.rs`).
 
+The neighbour then still waited behind thousands of those calls, since a leader took 32 a batch while the hot vat rested. A kernel whose only work is resting no longer counts as behind.
+
 ## Test
 
-That test. Without the fix the neighbour's call was refused.
+That test. Without the fix the neighbour's call was refused. `fairness::costly_messages_wait_for_only_a_few_batches..` checks the second part.
+
+With 15,000 calls that each spin out their fuel, on real processes and a very busy machine, no neighbour's call was refused. The longest wait was 2.6 and 2.7 s before the second part, and 1.3 s with it.
+One more run with it, at a load average of 215 on 32 cores, gave 5.7 s.
 
 ## Cost
 
-Such a queue can be half as long again. Calls to several slow actors, of which none has most, can still fill it.
+Such a queue can be half as long again. Calls to several slow actors, of which none has most, can still fill it. A neighbour's call still waits its turn behind those that came first.

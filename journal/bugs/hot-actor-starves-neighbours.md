@@ -25,6 +25,7 @@ In `kernel/fairness`: `costly_messages_get_no_more_fuel_than_the_batches_have_fo
 `a_vat_whose_costly_messages_come_one_at_a_time_rests_all_the_same`. Both count fuel, and failed without the fix. `costly_messages_wait_for_only_a_few_batches..` bounds the cost.
 
 On real processes the longest wait is now 0.1 s, and nothing is refused. With cranks of nearly 500,000,000 fuel it was 0.5 s on two kernels and on four, and 0.4 s beside five floods at once.
+One later run of the reproduction, at a load average of 215 on 32 cores, waited 13.8 s. The same build gave 0.2 s once the machine had eased, so the load is the likely cause: a kernel that needs over half of its time for the others still falls behind.
 
 ## Cost
 

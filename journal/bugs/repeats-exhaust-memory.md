@@ -28,4 +28,4 @@ Results: the hash and the fuel of a batch that repeats a large result.
 
 ## Independent check
 
-The fix was read, and the reproduction says gone.
+The fix was read, and the reproduction says gone. A second reading followed repeats within the batch in which their request ends, copies that wait in a lane, and answers to other nodes, and found each bounded.

@@ -139,7 +139,7 @@ impl Backlog {
             self.flood_until = now + FLOOD_LASTS;
         }
         self.others_fuel = self.others_fuel - self.others_fuel.div_ceil(16) + others_fuel / 16;
-        self.is_behind = outputs.pressure.runnable;
+        self.is_behind = outputs.pressure.is_behind;
     }
 }
 
@@ -211,7 +211,7 @@ mod tests {
             deliveries: 1,
             fuel_used: flood_fuel + others_fuel,
             flood_fuel,
-            pressure: Pressure { runnable: true, ..Pressure::default() },
+            pressure: Pressure { runnable: true, is_behind: true, ..Pressure::default() },
         };
         (0..100).for_each(|_| backlog.ran(&outputs, at(at_ms * 1_000)));
         beat.fuel(&Limits::default(), backlog, 1, at(at_ms * 1_000))

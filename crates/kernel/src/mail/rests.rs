@@ -16,12 +16,16 @@ impl Mail {
 
     /// Counts a batch towards the rests. It is idle if it has no inputs, and finds nothing else to run.
     pub fn pass_batch(&mut self, has_inputs: bool) {
-        let is_idle = !has_inputs && self.run_queue.vats_in_line() == 0;
+        let is_idle = !has_inputs && !self.has_vats_in_line();
         self.run_queue.pass_batches(if is_idle { IDLE_BATCH_WORTH } else { 1 });
     }
 
     /// Whether a batch would run a crank, or bring the end of a rest nearer.
     pub fn is_runnable(&self) -> bool {
-        self.run_queue.vats_in_line() > 0 || self.run_queue.has_rests()
+        self.has_vats_in_line() || self.run_queue.has_rests()
+    }
+
+    pub fn has_vats_in_line(&self) -> bool {
+        self.run_queue.vats_in_line() > 0
     }
 }
