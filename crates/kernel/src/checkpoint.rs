@@ -66,6 +66,10 @@ pub(crate) enum Section {
     FeedExtent = 51,
     Fetches = 52,
     WaitingFetches = 53,
+    Jams = 70,
+    JamFeeders = 71,
+    JamCounts = 72,
+    HeardJams = 73,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

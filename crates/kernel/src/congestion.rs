@@ -3,9 +3,6 @@
 //! The news travels as frames of the stream, so it is logged, ordered and never lost. There are two
 //! levels, because a busy vat must close the door on every kernel, but may hold back only the
 //! traffic that is swamping it: others' settlements are halfway through, and need their turn.
-//!
-//! A kernel also warns of a third kernel's vat, when the calls that it is sent make its own messages to that
-//! vat pile up. The caller's kernel may send nothing there itself, and would not learn that it is down.
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -33,7 +30,7 @@ struct Warning {
 }
 
 pub(crate) struct Congestion {
-    /// What peers were told of our vats, and of those that our messages wait for. Only a busy vat costs any bookkeeping.
+    /// What peers were told of our vats. Only a busy vat costs any bookkeeping.
     warnings: Table<(VatId, KernelId), Warning>,
     /// What we were told, and by whom.
     busy: Table<(VatId, KernelId), ()>,
@@ -45,12 +42,13 @@ impl Congestion {
         Ok(Self { warnings, busy: Table::restore(Section::BusyVats, saved)? })
     }
 
-    /// A peer's message has raised a vat's backlog. Returns what to tell that peer.
+    /// A peer's message has raised a vat's backlog, and its share by `growth`, unless that is not to count.
+    /// Returns what to tell that peer.
     pub fn arrived(
         &mut self,
         vat: VatId,
         peer: KernelId,
-        weight: u64,
+        growth: Option<u64>,
         (backlog, limit): (u64, u64),
     ) -> Option<Load> {
         let before = self.warnings.get(&(vat, peer)).copied();
@@ -58,7 +56,7 @@ impl Congestion {
             None if backlog < limit => return None,
             None => Warning { load: Load::Busy, grown: 0 },
             Some(Warning { load, grown }) => {
-                let grown = grown + weight;
+                let grown = grown + growth?;
                 Warning { load: if grown >= limit / 2 { Load::Full } else { load }, grown }
             }
         };
@@ -92,21 +90,15 @@ impl Congestion {
         (load != before.load).then_some((from, load)).into_iter().collect()
     }
 
-    /// A peer's message has added to what waits here for a third kernel's vat. Says whether to tell that peer.
-    pub fn passed_on(&mut self, vat: VatId, peer: KernelId) -> bool {
-        let is_news = !self.warnings.contains(&(vat, peer));
-        if is_news {
-            self.warnings.insert((vat, peer), Warning { load: Load::Busy, grown: 0 });
-        }
-        is_news
-    }
-
-    /// Forgets the warnings about vats that are clear. Returns whom to tell of which.
-    pub fn withdraw(&mut self, is_clear: impl Fn(VatId) -> bool) -> Vec<(VatId, KernelId)> {
-        let warned = self.warnings.range(..).map(|(key, _)| *key);
-        let cleared: Vec<_> = warned.filter(|(vat, _)| is_clear(*vat)).collect();
-        cleared.iter().for_each(|key| _ = self.warnings.remove(key));
-        cleared
+    /// Starts every peer's share of a vat's backlog anew. Returns those that were keeping messages for it.
+    pub fn hold_back_nobody(&mut self, vat: VatId) -> Vec<KernelId> {
+        let warned = self.warnings.range((vat, KernelId(0))..=(vat, KernelId(u32::MAX)));
+        let mut peers: Vec<_> = warned.map(|((_, peer), _)| *peer).collect();
+        peers.retain(|peer| {
+            let before = self.warnings.insert((vat, *peer), Warning { load: Load::Busy, grown: 0 });
+            before.is_some_and(|before| before.load == Load::Full)
+        });
+        peers
     }
 
     /// A peer has told us of a vat.

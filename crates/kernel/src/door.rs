@@ -48,9 +48,10 @@ impl State {
         &mut self,
         attempt: Attempt,
         claim: Claim,
-        Request { principal, key, actor, method, argument }: &Request,
+        request: &Request,
         work: &mut Work,
     ) -> Result<(), Problem> {
+        let Request { principal, key, actor, method, argument } = request;
         if let Key::Text(key) = key {
             check_size("an idempotency key", key.len(), NAME_BYTES_MAX)?;
         }
@@ -64,7 +65,8 @@ impl State {
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let lineage = Lineage::of_request(claim, work.seed, attempt);
         let client = xxh3_64(principal.as_bytes());
-        let origin = Origin::from(Account::new(client, envelope, claim.digest));
+        let trail = self.mail.jams.trail(self.id, request);
+        let origin = Origin { trail, ..Account::new(client, envelope, claim.digest).into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
         work.needs.note(vat, &body);

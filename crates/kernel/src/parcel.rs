@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::congestion::Load;
 use crate::encoding::{append, take};
+use crate::jams::{Jam, Report};
 use crate::limits::Limits;
 use crate::lost_work::Loss;
 use crate::message::Message;
@@ -16,7 +17,7 @@ use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Message(Message),
-    /// News of one of the sender's vats, or of a third kernel's for which the sender's messages pile up.
+    /// News of one of the sender's vats.
     Load(VatId, Load),
     /// The sender has lost batches that some kernel had heard from.
     Loss(Box<Loss>),
@@ -34,6 +35,8 @@ pub(crate) enum Frame {
     Roll(Box<Roll>),
     /// How many frames the sender has taken in from each kernel. See [`recent`](crate::recent).
     Taken(Box<[u64]>),
+    /// News of messages that pile up at the sender.
+    Jam(Jam, Report),
 }
 
 impl Frame {

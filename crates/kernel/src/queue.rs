@@ -92,6 +92,13 @@ impl VatQueue {
 struct LaneQueue {
     turn: Tracked<Turn>,
     messages: Fifo<(u64, Tracked<Message>)>,
+    backlog: u64,
+}
+
+impl LaneQueue {
+    fn new(turn: Tracked<Turn>) -> Self {
+        Self { turn, messages: Fifo::new(), backlog: 0 }
+    }
 }
 
 impl Queue {
@@ -135,6 +142,7 @@ impl Queue {
         let vat = self.vat_places.get(&lane.to).copied();
         let vat = vat.unwrap_or_else(|| self.open_vat(lane.to, ticket));
         let place = self.place_of(vat, lane).unwrap_or_else(|| self.open_lane(vat, lane, ticket));
+        self.lanes[place].backlog += weight;
         let (vat, messages) = (&mut self.vats[vat], &mut self.lanes[place].messages);
         if !messages.back().is_some_and(|(_, last)| last.is_young()) {
             self.young.push(place);
@@ -171,8 +179,7 @@ impl Queue {
         } else {
             Turn::after(round, ticket)
         };
-        let place =
-            self.lanes.insert(LaneQueue { turn: Tracked::young(turn), messages: Fifo::new() });
+        let place = self.lanes.insert(LaneQueue::new(Tracked::young(turn)));
         let vat = &mut self.vats[vat];
         match vat.first_lane {
             None => vat.first_lane = Some((lane.from, place)),
@@ -193,7 +200,9 @@ impl Queue {
     /// batch, it leaves a checkpoint nothing to do.
     pub fn adopt_young(&mut self) {
         for place in self.young.drain(..) {
-            let Some(LaneQueue { turn, messages }) = self.lanes.get_mut(place) else { continue };
+            let Some(LaneQueue { turn, messages, .. }) = self.lanes.get_mut(place) else {
+                continue;
+            };
             let lane = messages.front().expect("a lane has a message").1.lane;
             let vat = *self.vat_places.get(&lane.to).expect("a lane has a vat");
             self.vat_turns.adopt((self.kernel, lane.to), &mut self.vats[vat].turn);
@@ -233,6 +242,7 @@ impl Queue {
         let message = self.messages.remove(&(kernel, number), message);
         self.len -= 1;
         vat.backlog -= message.weight();
+        queue.backlog -= message.weight();
         let (lane, backlog) = (message.lane, vat.backlog);
         self.spread_backlog -= message.weight().min(self.vat_backlog_max.saturating_sub(backlog));
 
@@ -348,6 +358,12 @@ impl Queue {
     /// The weight of the messages that wait for a vat.
     pub fn backlog(&self, vat: VatId) -> u64 {
         self.vat_places.get(&vat).map_or(0, |place| self.vats[*place].backlog)
+    }
+
+    /// The weight of the messages in one lane.
+    pub fn lane_backlog(&self, lane: Lane) -> u64 {
+        let place = self.vat_places.get(&lane.to).and_then(|&vat| self.place_of(vat, lane));
+        place.map_or(0, |place| self.lanes[place].backlog)
     }
 
     /// The whole backlog, but counting no vat for more than its own limit. One flooded vat thus

@@ -16,7 +16,6 @@ use smallvec::SmallVec;
 
 use crate::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::congestion::Load;
 use crate::encoding::{decode, encode, take};
 use crate::lookahead::Needs;
 use crate::message::{Body, Letter, Manner, Sender, Start};
@@ -316,9 +315,8 @@ impl Streams {
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
-            Frame::Load(vat, Load::Full) => return self.slots.owner(*vat) == peer,
-            Frame::Load(vat, _) => return self.slots.owner(*vat) != self.id,
-            Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) => return true,
+            Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
+            Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) | Frame::Jam(..) => return true,
             Frame::Taken(taken) => return taken.len() == self.streams.len(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,

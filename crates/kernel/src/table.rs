@@ -65,6 +65,12 @@ impl<K: Field + Ord, V: Field> Table<K, V> {
         self.entries.remove(key).map(|tracked| self.changes.remove(key, tracked))
     }
 
+    pub fn remove_if(&mut self, is_unwanted: impl Fn(&K) -> bool) {
+        for (key, tracked) in self.entries.extract_if(.., |key, _| is_unwanted(key)) {
+            self.changes.remove(&key, tracked);
+        }
+    }
+
     /// Inserts or, with no value, removes.
     pub fn set(&mut self, key: &K, value: Option<V>) -> Option<V> {
         match value {

@@ -265,7 +265,7 @@ impl Clients {
             Some(Reply::Read(answer, _)) if job.purpose == Purpose::Operator => {
                 self.operator.hear(world, job.kernel, answer);
             }
-            // Clients that wait for a parked vat can fill the node that the operator needs to resume it.
+            // Clients that wait for a paused vat can fill the node that the operator needs to resume it.
             Some(Reply::Refused(Problem { code: Code::Overloaded, .. }))
                 if job.purpose == Purpose::Operator && job.attempts < OPERATOR_ATTEMPTS =>
             {

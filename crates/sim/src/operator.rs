@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crank_kernel::{
     ActorId, Answer, Command, Directive, Incident, KernelId, Key, Outcome, Query, Quotas, Remedy,
-    Standing, Vat,
+    Standing,
 };
 use crank_node::{Freshness, Operation};
 use serde_json::Value;
@@ -103,7 +103,7 @@ impl Operator {
         self.resumes_only_held = false;
     }
 
-    /// From now on, puts back all that was changed, and resumes parked vats.
+    /// From now on, puts back all that was changed, but for `runaway_backlog`: parked vats must go on by themselves.
     pub fn restore(&mut self, world: &World) {
         self.stop();
         self.is_restoring = true;
@@ -135,7 +135,6 @@ impl Operator {
                 Plan::Review => {
                     for kernel in world.shape.placement.kernels() {
                         self.read(world.now(), kernel, Query::Standing);
-                        self.read(world.now(), kernel, Query::Parked);
                     }
                     self.agenda.add(world.now() + REVIEW_INTERVAL, Plan::Review);
                 }
@@ -156,18 +155,13 @@ impl Operator {
                     paused.into_iter().filter(|(it, _)| it.note.ends_with("deploy it again"));
                 held.map(|(pause, _)| Command::Resume(pause.vat)).collect()
             }
-            Answer::Parked(_) if self.resumes_only_held => Vec::new(),
             Answer::Standing(Standing { quotas, limits, paused, .. }) if self.is_restoring => {
-                let usual = world.shape.settings.quotas;
+                let Quotas { runaway_backlog, .. } = quotas;
+                let usual = Quotas { runaway_backlog, ..world.shape.settings.quotas };
                 let quotas = (quotas != usual).then_some(Command::SetQuotas(usual.into()));
                 let limits = limits.into_iter().map(|(vat, _)| Command::LimitVat(vat, None));
                 let paused = paused.into_iter().map(|(pause, _)| Command::Resume(pause.vat));
                 quotas.into_iter().chain(limits).chain(paused).collect()
-            }
-            // Under a low quota, two vats can each be parked on what waits for the other.
-            Answer::Parked(parked) if self.is_restoring => {
-                let vat = |id: crank_abi::VatId| Vat { id, name: format!("{:016x}", id.0) };
-                parked.into_iter().map(|parked| Command::Resume(vat(parked.vat))).collect()
             }
             _ => Vec::new(),
         };

@@ -110,6 +110,7 @@ impl Mail {
         for queue in self.outboxes.values_mut().chain([&mut self.run_queue]) {
             queue.set_vat_backlog_max(quotas.vat_backlog);
         }
+        self.parked().into_iter().for_each(|parked| self.wake_if_due(parked.vat));
     }
 
     pub fn limit_vat(&mut self, vat: &Vat, limit: Option<u64>) {

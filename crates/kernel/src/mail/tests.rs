@@ -6,7 +6,7 @@ use super::*;
 use crate::id::TaskId;
 use crate::message::{Body, Lane, Letter, Verdict, Waiter};
 use crate::shadow::Shadow;
-use crate::{Attempt, BatchIndex, Source};
+use crate::{Attempt, BatchIndex, ParkedVat, Source};
 
 const QUOTAS: Quotas = Quotas {
     vat_backlog: 100,
@@ -197,6 +197,59 @@ fn a_runaway_is_parked_until_half_of_its_messages_have_gone() {
     let mut delivered = std::iter::from_fn(|| deliver(&mut a));
     let waited = delivered.position(|message| message.lane.to == VatId(0)).unwrap() as u64;
     assert!(waited.abs_diff(QUOTAS.runaway_backlog / 2) <= 1, "{waited}");
+    assert_eq!(a.parked(), []);
+}
+
+#[test]
+fn vats_that_have_sent_too_much_to_each_other_or_to_themselves_get_all_of_it() {
+    let count = 2 * QUOTAS.runaway_backlog;
+    // One vat; two and three on one kernel; two on different kernels.
+    for ring in [&[0][..], &[0, 2], &[0, 2, 4], &[0, 1]] {
+        let (mut mails, mut delivered) = (pair(), 0);
+        ring.iter().for_each(|&vat| mails[vat as usize % 2].post(message(vat, vat, 0)));
+        for (&from, &to) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+            let mail = &mut mails[from as usize % 2];
+            assert_eq!(mail.next().unwrap().lane.to, VatId(from));
+            (0..count).for_each(|number| mail.post(message(from, to, number)));
+            mail.delivered(TURN_FUEL);
+        }
+        exchange(&mut mails);
+        while mails.iter_mut().filter_map(deliver).inspect(|_| delivered += 1).count() > 0 {
+            exchange(&mut mails);
+        }
+        assert_eq!(delivered, count * ring.len() as u64, "{ring:?}");
+        assert!(mails.iter().all(|mail| mail.parked().is_empty()));
+    }
+}
+
+#[test]
+fn a_vat_that_was_holding_back_a_peer_stops_that_when_it_is_parked() {
+    let mut mails = pair();
+    send(&mut mails[0], 0, 1, 2 * QUOTAS.runaway_backlog);
+    exchange(&mut mails);
+    assert_eq!(mails[0].parked().len(), 1);
+    send(&mut mails[1], 1, 3, QUOTAS.runaway_backlog);
+    exchange(&mut mails);
+    assert_eq!(mails.map(|mail| mail.parked().len()), [0, 1]);
+}
+
+#[test]
+fn a_vat_that_floods_itself_without_end_is_still_parked() {
+    let ([mut a, _], large) = (pair(), sized(0, 0, 0, 1 << 20));
+    a.post(large.clone());
+    for _ in 0..10_000 {
+        let Some(_) = a.next() else { return assert_eq!(a.parked().len(), 1) };
+        (0..2).for_each(|_| a.post(large.clone()));
+        a.delivered(TURN_FUEL);
+    }
+    panic!("it runs on");
+}
+
+#[test]
+fn a_higher_quota_wakes_a_parked_vat() {
+    let [mut a, _] = pair();
+    send(&mut a, 0, 2, QUOTAS.runaway_backlog);
+    a.set_quotas(Quotas { runaway_backlog: 2 * QUOTAS.runaway_backlog, ..QUOTAS });
     assert_eq!(a.parked(), []);
 }
 

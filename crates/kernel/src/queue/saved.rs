@@ -7,7 +7,6 @@ use crank_abi::VatId;
 use super::{Clock, LaneQueue, Queue, Rests, VatQueue, VatTurn};
 use crate::changes::{Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::fifo::Fifo;
 use crate::message::{Lane, Message};
 use crate::rotation::Turn;
 use crate::table::Table;
@@ -53,7 +52,7 @@ impl Queue {
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
             let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
-            let waiting = LaneQueue { turn: Tracked::saved(turn), messages: Fifo::new() };
+            let waiting = LaneQueue::new(Tracked::saved(turn));
             let place = queue.lanes.insert(waiting);
             queue.vats[vat].rotation.join(place, turn);
             queue.lane_places.add(lane, place);
@@ -65,6 +64,7 @@ impl Queue {
             let lane = *queue.lane_places.get(&message.lane).ok_or_else(damaged)?;
             let vat = *queue.vat_places.get(&message.lane.to).ok_or_else(damaged)?;
             queue.vats[vat].backlog += message.weight();
+            queue.lanes[lane].backlog += message.weight();
             queue.len += 1;
             queue.lanes[lane].messages.push_back((number, Tracked::saved(message)));
         }
@@ -115,11 +115,13 @@ impl Part for Queue {
         suspended.list(listing);
         rests.list(listing);
         let (mut vat_at, mut lane_at) = (BTreeMap::new(), BTreeMap::new());
+        let mut lane_backlogs = BTreeMap::new();
         let first_lanes = vat_places.unordered(0).filter_map(|&(to, vat)| {
             vats[vat].first_lane.map(|(from, place)| (Lane { to, from }, place))
         });
         for (lane, place) in lane_places.unordered(0).copied().chain(first_lanes) {
-            let LaneQueue { turn, messages } = &lanes[place];
+            let LaneQueue { turn, messages, backlog } = &lanes[place];
+            lane_backlogs.insert(lane, backlog);
             listing.push(Section::LaneTurns, &(kernel, lane), &**turn);
             for (number, message) in messages.iter() {
                 listing.push(Section::Messages, &(kernel, number), &**message);
@@ -134,6 +136,7 @@ impl Part for Queue {
             listing.unsaved("a vat's queue", || (vat, backlog, rotation.order(&lane_at)));
             vat_at.insert(place, vat);
         }
+        listing.unsaved("the lanes' backlogs", || (kernel, lane_backlogs));
         listing.unsaved("Queue::rotation", || (kernel, rotation.order(&vat_at)));
         listing.unsaved("a queue's size", || {
             (vats.len(), lanes.len(), len, vat_backlog_max, spread_backlog)

@@ -79,7 +79,7 @@ pub struct Cluster {
     pub fuel: Option<u64>,
     pub time: Time,
     pub random: StdRng,
-    settings: Settings,
+    pub settings: Settings,
     steps: u64,
     placement: BTreeMap<String, VatRule>,
     fates: Vec<Fate>,

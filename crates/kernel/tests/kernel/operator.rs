@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crank_kernel::{
     Answer, Command, Directive, Incident, Input, Kernel, KernelId, Key, Query, Remedy, RootSum,
-    Settings, Standing, Traffic, Vat,
+    Standing, Traffic, Vat,
 };
 use rand::RngExt;
 
@@ -101,7 +101,7 @@ impl Cluster {
 
     /// Runs every log again, on a kernel that is restored from its checkpoint after every so many batches.
     pub fn assert_replays(&self, restore_every: u64) {
-        let settings = Settings::new(self.members.len() as u32);
+        let settings = &self.settings;
         for (id, member) in (0..).map(KernelId).zip(&self.members) {
             let mut kernel = Kernel::new(id, settings.clone(), SANDBOX.clone());
             let (mut records, mut sum) = (BTreeMap::new(), RootSum::default());

@@ -1,8 +1,9 @@
 //! A kernel that is down delays only the trades that need it, and those do not pile up without limit.
 
-use crank_kernel::KernelId;
+use crank_kernel::{Command, KernelId, Settings};
+use probe_actors::Step::{self, Add, Call, Forward, Put, Send};
 
-use crate::cluster::{Cluster, cramped};
+use crate::cluster::{Cluster, Ticket, cramped};
 use crate::exchange::verdict;
 use crate::network::Weather::Calm;
 
@@ -131,4 +132,107 @@ fn a_first_firms_kernel_that_warned_of_the_second_and_then_went_down_delays_no_o
     assert!((0..300).any(is_refused));
     cluster.network.cut_off = Some(KernelId(1));
     assert_eq!(cluster.trade(&direct, 1, 1), "settled");
+}
+
+/// Limits that a few hundred requests pass.
+fn narrow() -> Settings {
+    let mut settings = cramped(3);
+    settings.quotas.kernel_backlog = 60;
+    settings
+}
+
+/// Makes one request after another while the kernel is down, and returns those that wait.
+fn press(
+    cluster: &mut Cluster,
+    mut request: impl FnMut(&mut Cluster, usize) -> Ticket,
+) -> Vec<Ticket> {
+    let mut tickets = Vec::new();
+    for number in 0..400 {
+        tickets.push(request(cluster, number));
+        (0..2).filter(|_| number % 5 == 4).for_each(|_| cluster.step());
+    }
+    (0..6).for_each(|_| cluster.step());
+    tickets.retain(|ticket| !cluster.fate(*ticket).is_overloaded());
+    tickets
+}
+
+#[test]
+fn trades_for_many_firms_of_a_dead_kernel_are_refused_and_others_of_the_same_firm_are_not() {
+    let mut cluster = Cluster::with_settings(&narrow(), &["tidewater"], Calm, 0);
+    let [buyer, healthy] = [1, 1].map(|it| cluster.open_firm(it, (10_000, 10_000), false));
+    let open = |_| {
+        let seller = cluster.open_firm(DOWN, (0, 10_000), false);
+        cluster.open_contract(0, &buyer, &seller)
+    };
+    let contracts: Vec<_> = (0..120).map(open).collect();
+    let unrelated = cluster.open_contract(0, &buyer, &healthy);
+    cut_off(&mut cluster);
+
+    let waiting = press(&mut cluster, |it, number| it.offer(&contracts[number % 120], 1, 1));
+    assert!((60..90).contains(&waiting.len()), "{} waited", waiting.len());
+    assert_eq!(cluster.trade(&unrelated, 1, 1), "settled");
+
+    cluster.network.cut_off = None;
+    assert!(waiting.iter().all(|ticket| verdict(&cluster.wait(*ticket)) == "settled"));
+    cluster.drain();
+    assert_eq!(cluster.trade(&contracts[0], 1, 1), "settled");
+    cluster.assert_replays(50);
+}
+
+/// Requests come in at kernel 0, and `script` has them reach a puppet of the dead kernel by way of one on kernel 1.
+/// Returns whether the first of their actors was still open to a request that stops short of the dead kernel.
+fn pile_up(most: usize, script: impl Fn(usize, [String; 2]) -> (usize, Vec<Step>)) -> bool {
+    let mut cluster = Cluster::with_settings(&narrow(), &["probe"], Calm, 0);
+    let [middle, last] = [1, DOWN].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+    let begin = |cluster: &mut Cluster, (actor, script): (usize, Vec<Step>)| {
+        cluster.begin(&cluster.id_on(0, "puppet", &format!("first{actor}-")), &script)
+    };
+    let far = |number| script(number, [middle.clone(), last.clone()]);
+    cut_off(&mut cluster);
+    let admitted = press(&mut cluster, |cluster, number| begin(cluster, far(number)));
+    assert!((60..most).contains(&admitted.len()), "{} were admitted", admitted.len());
+    let near = begin(&mut cluster, (0, vec![Call(middle.clone(), vec![Add(1)])]));
+    let is_open = !cluster.wait(near).is_overloaded();
+
+    cluster.network.cut_off = None;
+    admitted.iter().for_each(|ticket| _ = cluster.wait(*ticket).bytes());
+    cluster.drain();
+    assert_eq!(cluster.count(&last), admitted.len() as i64);
+    let again = begin(&mut cluster, far(0));
+    cluster.wait(again).bytes();
+    cluster.assert_replays(50);
+    is_open
+}
+
+#[test]
+fn a_request_like_one_that_got_stuck_later_is_refused_however_it_is_passed_on() {
+    let hops: [fn(String, Vec<Step>) -> Step; 3] = [Call, Send, Forward];
+    for hop in hops {
+        let script =
+            |_, [middle, last]: [String; 2]| (0, vec![hop(middle, vec![hop(last, vec![Add(1)])])]);
+        assert!(pile_up(100, script), "another argument is still taken");
+    }
+}
+
+#[test]
+fn requests_that_differ_in_argument_or_in_actor_do_not_pile_up_either() {
+    let script = |number, [middle, last]: [String; 2]| {
+        vec![Put(number as u64, String::new()), Call(middle, vec![Call(last, vec![Add(1)])])]
+    };
+    pile_up(110, |number, path| (0, script(number, path)));
+    pile_up(150, |number, path| (number, script(0, path)));
+}
+
+#[test]
+fn requests_do_not_pile_up_behind_a_paused_vat_that_is_two_hops_away() {
+    let mut cluster = Cluster::with_settings(&narrow(), &["probe"], Calm, 0);
+    let [first, middle, last] = ["a", "b", "c"].map(|stem| cluster.id_on(0, "puppet", stem));
+    cluster.pull(&format!("puppet/{last}"), Command::Pause);
+    let script = [Call(middle, vec![Call(last.clone(), vec![Add(1)])])];
+    let admitted = press(&mut cluster, |cluster, _| cluster.begin(&first, &script));
+    assert!((40..70).contains(&admitted.len()), "{} were admitted", admitted.len());
+    cluster.pull(&format!("puppet/{last}"), Command::Resume);
+    cluster.drain();
+    cluster.tell(&first, &script);
+    assert_eq!(cluster.count(&last), admitted.len() as i64 + 1);
 }
