@@ -5,6 +5,9 @@
 //! telling where the old ones end. So all that a connection brings counts as being as old as the absences
 //! since it was opened, and a connection that has seen too many is closed.
 //!
+//! That is too coarse for a command, which is refused if it seems older than another by a tenth of a second. Its
+//! connection may have seen only a second of absences, and what waited through so little is soon read.
+//!
 //! A thread looks at the clocks often, and a long gap between two looks is an absence. Whoever asks
 //! looks too, so it does not matter which thread wakes first.
 
@@ -33,6 +36,7 @@ static ABSENCES: LazyLock<Absences> = LazyLock::new(|| {
         run: rand::random(),
         began: Instant::now(),
         last_look,
+        last_ended: Mutex::new(Instant::now()),
         total: watch::Sender::default(),
     }
 });
@@ -42,6 +46,7 @@ struct Absences {
     run: u64,
     began: Instant,
     last_look: Mutex<(Moment, Mark)>,
+    last_ended: Mutex<Instant>,
     total: watch::Sender<Mark>,
 }
 
@@ -61,6 +66,13 @@ pub struct Moment {
 pub struct Arrival {
     read: Moment,
     waited: Duration,
+}
+
+/// For how long a connection was not read, in all, and when that last ended.
+#[derive(Clone, Copy, Default)]
+pub struct Unread {
+    pub total: Duration,
+    pub until: Option<Instant>,
 }
 
 /// A moment that this process has named to another, and that counts its absences in full.
@@ -95,6 +107,7 @@ impl Mark {
         let is_absence = gap >= GAP_MIN;
         *last_look = (now, Self(if is_absence { total + gap } else { total }));
         if is_absence {
+            *ABSENCES.last_ended.lock() = now.steady;
             ABSENCES.total.send_replace(last_look.1);
         }
         *last_look
@@ -105,9 +118,26 @@ impl Mark {
         Self::now().0 - self.0
     }
 
+    /// Adds the absences since to the other time for which a connection was not read.
+    pub fn add_to(self, Unread { total, until }: Unread) -> Unread {
+        let absent = self.absent();
+        let ended = (!absent.is_zero()).then(|| *ABSENCES.last_ended.lock());
+        Unread { total: total + absent, until: until.max(ended) }
+    }
+
     /// Returns once it has been away for longer than this since.
     pub async fn absent_for(self, limit: Duration) {
         let _ = ABSENCES.total.subscribe().wait_for(|now| now.0 - self.0 > limit).await;
+    }
+}
+
+impl Unread {
+    /// How much of it may have been waited through by bytes that were read at this moment.
+    ///
+    /// A sender whose bytes are not taken doubles its pauses, so it tries again before it has waited as long once more.
+    pub fn before(self, read: Instant) -> Duration {
+        let is_over = |until| read >= until + self.total + 2 * GAP_MIN;
+        if self.until.is_some_and(is_over) { Duration::ZERO } else { self.total }
     }
 }
 
@@ -134,6 +164,12 @@ impl Arrival {
         Self { read, waited: now.0 - opened.0 + unread }
     }
 
+    /// Of a command whose first bytes were read `queued` ago, at the earliest.
+    pub fn of_command(opened: Mark, unread: Unread, queued: Duration) -> Self {
+        let read = Moment::now();
+        Self { read, waited: queued + opened.add_to(unread).before(read.steady - queued) }
+    }
+
     /// Of what this node has just made itself.
     pub fn now() -> Self {
         Self { read: Moment::now(), waited: Duration::ZERO }
@@ -142,5 +178,34 @@ impl Arrival {
     /// The longest that it can have been on this machine.
     pub fn age(self) -> Duration {
         self.waited + self.read.elapsed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The age of a command on a connection that was open through an absence of 600 ms, which ended so long ago.
+    fn age_ms(ended_ms: u64, queued_ms: u64) -> u128 {
+        let opened = Mark::now();
+        ABSENCES.last_look.lock().1.0 += Duration::from_millis(600);
+        loop {
+            let mark = Mark::now();
+            *ABSENCES.last_ended.lock() = Instant::now() - Duration::from_millis(ended_ms);
+            let queued = Duration::from_millis(queued_ms);
+            let arrival = Arrival::of_command(opened, Unread::default(), queued);
+            // A busy machine can add an absence of its own.
+            if mark == Mark::now() {
+                return arrival.waited.as_millis();
+            }
+        }
+    }
+
+    #[test]
+    fn a_command_is_as_old_as_an_absence_only_if_it_can_have_waited_through_it() {
+        assert_eq!(age_ms(30_000, 0), 0);
+        assert!(age_ms(0, 0) >= 600);
+        assert!(age_ms(600, 0) >= 600, "its sender may have had to try again");
+        assert!(age_ms(30_000, 30_000) >= 30_600, "it has waited behind others since");
     }
 }

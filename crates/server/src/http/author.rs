@@ -57,7 +57,7 @@ impl<State: Sync> FromRequestParts<State> for Author {
     async fn from_request_parts(request: &mut Parts, state: &State) -> Result<Self, ApiError> {
         let Ok(pass) = Pass::from_request_parts(request, state).await;
         let visit: &Arc<Visit> = request.extensions.get().expect("every connection has one");
-        let (key, arrival) = (key_in(&request.headers)?, visit.arrival());
+        let (key, arrival) = (key_in(&request.headers)?, visit.arrival_of_command(request.version));
         let author = Self { pass, key, arrival, visit: Arc::clone(visit) };
         author.check()?;
         Ok(author)

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::Request;
+use axum::http::Version;
 use crank_kernel::{Code, Problem, delay_max_ms};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::allowance::{Account, Places};
 use super::{Pass, too_many};
 use crate::Settings;
-use crate::absence::{Arrival, GAP_MIN, Mark};
+use crate::absence::{Arrival, GAP_MIN, Mark, Unread};
 use crate::http::error::ApiError;
 
 /// Signatures that one connection may have checked in vain, in each period.
@@ -26,8 +27,8 @@ const GRACE: Duration = Duration::from_secs(10);
 pub struct Visit {
     /// From before it was opened.
     opened: Mark,
-    /// For how long the node has left its streams unread, in all.
-    unread: Mutex<Duration>,
+    /// For how long the node has left its streams unread.
+    unread: Mutex<Unread>,
     /// For how long its present request has waited behind others, over HTTP/1.1.
     queued: Mutex<Duration>,
     /// What it brings is refused for its age, or soon would be.
@@ -57,7 +58,14 @@ impl Visit {
 
     /// Of what has just been read from it.
     pub fn arrival(&self) -> Arrival {
-        Arrival::on(self.opened, *self.unread.lock() + *self.queued.lock())
+        Arrival::on(self.opened, self.unread.lock().total + *self.queued.lock())
+    }
+
+    /// The same for a command. Over HTTP/2 its head does not wait for a stream that is left unread.
+    pub fn arrival_of_command(&self, version: Version) -> Arrival {
+        let unread =
+            if version < Version::HTTP_2 { *self.unread.lock() } else { Unread::default() };
+        Arrival::of_command(self.opened, unread, *self.queued.lock())
     }
 
     /// The request whose turn has come may have waited for so long.
@@ -72,8 +80,8 @@ impl Visit {
     pub fn note_unread(&self, span: Duration, settings: &Settings) {
         if span >= GAP_MIN {
             let mut unread = self.unread.lock();
-            *unread += span;
-            if *unread + self.opened.absent() > wait_max(settings) {
+            *unread = Unread { total: unread.total + span, until: Some(Instant::now().into_std()) };
+            if unread.total + self.opened.absent() > wait_max(settings) {
                 self.stale.send_replace(true);
             }
         }
