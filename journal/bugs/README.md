@@ -35,6 +35,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [failed-vouch-stops-kernel](failed-vouch-stops-kernel.md): A vouch that had failed took effect later, on a healthy kernel.
 - [false-summary-restored](false-summary-restored.md): A checkpoint with a false summary passed replay and was restored.
 - [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
+- [firms-park-each-other](firms-park-each-other.md): With a low quota two firms parked each other for good.
 - [first-refusal-comes-late](first-refusal-comes-late.md): The first refusal without a majority came after over two seconds.
 - [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
 - [flapping-links](flapping-links.md): Trades waited for over five seconds while a leader's links came and went.
@@ -45,12 +46,14 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [former-member-keeps-gap-open](former-member-keeps-gap-open.md): Replicas waited for ever for lost history from a former member.
 - [forwarded-results-pass-lower-quota](forwarded-results-pass-lower-quota.md): A quota that was lowered on one kernel did not bound the results that others sent it.
 - [forwarded-results-pass-quota](forwarded-results-pass-quota.md): Results from another kernel went beyond their quota.
+- [fresh-command-called-overtaken](fresh-command-called-overtaken.md): A new command was refused as overtaken, long after its node had been stopped.
 - [fuel-lasts-minutes](fuel-lasts-minutes.md): One crank's fuel lasted for minutes.
 - [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
 - [full-disks-look-well](full-disks-look-well.md): The status looked well while full disks refused every call.
 - [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
+- [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
@@ -104,6 +107,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
 - [repeats-exhaust-memory](repeats-exhaust-memory.md): Repeats of a key copied its whole result.
 - [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md): A replaced disk that was put back opened a kernel without its confirmed batches.
+- [requests-pile-up-behind-dead-kernel](requests-pile-up-behind-dead-kernel.md): Requests that reached a dead kernel by way of another were never refused.
 - [restart-aborts](restart-aborts.md): A node that was starting itself again could abort instead.
 - [restore-half-deployed](restore-half-deployed.md): A restored cluster had half of a deploy.
 - [restore-hangs](restore-hangs.md): A restore of one kernel never ended.
@@ -144,10 +148,12 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [suspended-node-honours-revoked-token](suspended-node-honours-revoked-token.md): A node that had been suspended honoured a revoked token.
 - [swapped-addresses](swapped-addresses.md): Nodes that came back at each other's addresses never started.
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
+- [time-step-hides-late-command](time-step-hides-late-command.md): A step of a kernel's time let a late resume lift a later pause.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
 - [timers-starve-neighbours](timers-starve-neighbours.md): One actor's due timers held up everyone's.
 - [trace-cancelled-pending](trace-cancelled-pending.md): A trace listed a cancelled timer as pending.
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
+- [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
@@ -188,4 +194,5 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
+- [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -23,3 +23,7 @@ That story, which failed without the fix. `delays::a_command_that_is_held_up_is_
 ## Cost
 
 Where every answer takes over 100 ms to reach a node, a command that closely follows another about the same thing, through another node, may be refused as `overtaken`.
+
+## Independent check
+
+The door's clock no longer matters, but the kernel's did. That was reproduced and fixed: [time-step-hides-late-command](time-step-hides-late-command.md).

@@ -22,3 +22,8 @@ That story. It failed without the fix.
 ## Cost
 
 Requests are refused during an election that takes over 1.8 s from the leader's last word, where it was 2 s. The first request at an idle node still waits up to 1.5 s to be refused.
+
+## Independent check
+
+The story was run with the followers or the leader paused or killed, at a member and at a node without a replica, and with the first call at nine times after the loss. It holds under steady calls.
+With few calls it [does not](refusal-late-after-resignation.md), which may explain the 2.4 s.

@@ -26,3 +26,7 @@ All three failed without the fix.
 ## Cost
 
 Every order raises the map's version. The map has up to one empty note for each node and kernel. A refused order takes one more batch of the control kernel.
+
+## Independent check
+
+By reading only: every kind of order names a subject, and a resize of all kernels names each. The key is looked up before the date, so an order that is tried again is not overtaken by itself. Nothing was found.

@@ -19,8 +19,13 @@ The socket is also looked at before each write, with a read of no bytes. If it i
 ## Test
 
 `pipeline::tests::a_request_that_follows_an_answer_at_once_is_not_dated_with_the_one_before` failed without the fix. With it, none of the 150 commands was refused, and the connection stayed open.
-That run was without TLS. Nobody else has tried to break this fix.
+That run was without TLS.
 
 ## Cost
 
 One more poll of the socket for each write over HTTP/1.1. No format changed.
+
+## Independent check
+
+By reading only: a request that was sent ahead keeps the earlier date, since the look before a write counts only at the next read. Nothing was found in that.
+An old absence or an unread stream also aged a new command: [fresh-command-called-overtaken](fresh-command-called-overtaken.md).

@@ -21,3 +21,7 @@ That test. It failed without the fix.
 ## Cost
 
 A revocation has an entry in the control kernel's logbook.
+
+## Independent check
+
+By reading only: a revocation's date is always later than the map's, so it always has a fact to log, and spends its key. A repeat is done without its new date. Nothing was found.

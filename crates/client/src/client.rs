@@ -261,9 +261,11 @@ pub fn fresh_key() -> String {
 ///
 /// An election takes a few hundred milliseconds, and `Retry-After` cannot say less than a second.
 /// So pauses start short and grow by half: a request is late by at most about half of what it had
-/// to wait anyway. Overload starts and ends higher, since retries are what would keep it going.
+/// to wait anyway. Overload starts and ends higher, since retries are what would keep it going. So does a
+/// timeout, which a full node gives early to calls that wait.
 fn backoff(problem: &Problem, attempts: u32) -> Duration {
-    let (first_ms, last_ms) = if problem.status == 429 { (400.0, 4000.0) } else { (8.0, 1000.0) };
+    let is_overload = problem.status == 429 || (problem.status == 504 && problem.code == "timeout");
+    let (first_ms, last_ms) = if is_overload { (400.0, 4000.0) } else { (8.0, 1000.0) };
     let pause_ms = first_ms * 1.5_f64.powi(attempts.min(20) as i32 - 1);
     Duration::from_secs_f64(pause_ms.min(last_ms) / 1000.0)
 }

@@ -8,10 +8,13 @@
 //! and a leader logs none that is too old, wherever it was held up. A door that does not know the kernel's
 //! time first sends a try without a date, which the leader answers with the time.
 //!
+//! Calls can wait long for a kernel that is down, and must not keep out those that have no need of it. So when
+//! the door is full, a call that has gone unanswered ends early, as it would at its deadline, and the newcomer has its place.
+//!
 //! A view that needs the branches of a split actor goes on as one of the [`CombinedReads`] of the door
 //! beside its kernel's leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +28,7 @@ use crate::rejoin::REMEDY;
 use crate::sizes::encoded_bytes;
 use crate::step::StepId;
 use crate::way::Way;
-use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket};
+use crate::{Effect, Freshness, Instant, NodeId, Operation, Remark, Reply, Ticket, Until};
 
 /// The longest pause between tries of anything but a module, in election timeouts. Leaders forget a try some time after this.
 pub const LONGEST_RETRY: u32 = 4;
@@ -38,6 +41,8 @@ pub struct Door {
     /// By kernel, then in order of arrival.
     pending: BTreeMap<KernelId, BTreeMap<u64, Pending>>,
     count: usize,
+    /// The calls that may have to make room, oldest first. Some have ended since the last tick.
+    lingering: BTreeSet<(u64, KernelId)>,
     last_number: u64,
     combined: CombinedReads,
 }
@@ -85,7 +90,7 @@ impl Door {
     ) {
         let refusal = if cx.config.placement.wanted(kernel).is_none() {
             Some(Problem::new(Code::WrongKernel, format!("there is no kernel {kernel}")))
-        } else if self.count >= cx.config.limits.operations {
+        } else if self.count >= cx.config.limits.operations && !self.make_room(cx) {
             cx.remark(kernel, Remark::DoorFull);
             Some(Problem::new(Code::Overloaded, "this node is full; retry after a pause"))
         } else {
@@ -104,6 +109,20 @@ impl Door {
             other => other,
         };
         self.begin(cx, (Waiter::Client(ticket), arrival), kernel, operation, here);
+    }
+
+    /// Ends the oldest call that lingers, if there is one. It runs on, and its key leads to its answer.
+    fn make_room(&mut self, cx: &mut Context) -> bool {
+        while let Some((id, kernel)) = self.lingering.pop_first() {
+            if let Some(mut pending) = self.pending.get_mut(&kernel).and_then(|it| it.remove(&id)) {
+                pending.abandon_try();
+                let detail = "this request has not ended yet, and this node is full; retry with the same key";
+                pending.give_up(cx, kernel, Problem::new(Code::Timeout, detail));
+                self.count -= 1;
+                return true;
+            }
+        }
+        false
     }
 
     /// Takes a try from some door if it is for a combined read, and otherwise gives it back.
@@ -227,6 +246,14 @@ impl Door {
                 (pending.operation, pending.sent) = (Arc::new(combined), None);
                 pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
             }
+            // It repeats a call that was saved before, and may still be running.
+            Response::Reply(Reply::Saved(..))
+                if matches!(*pending.operation, Operation::Call(_, Until::Finished)) =>
+            {
+                pending.maybe_saved = true;
+                self.lingering.insert((slip.operation, kernel));
+                true
+            }
             Response::Reply(reply) => pending.end(cx, reply),
             Response::NotTaken | Response::LostTrack => {
                 if let Some(term) = pending.sent.as_ref().and_then(|sent| sent.term) {
@@ -269,6 +296,13 @@ impl Door {
         for kernel in self.pending.keys().copied().collect::<Vec<_>>() {
             self.review(cx, kernel);
         }
+        let lingering = self.pending.iter().flat_map(|(&kernel, queue)| {
+            queue
+                .iter()
+                .filter(|(_, pending)| pending.lingers(cx))
+                .map(move |(&id, _)| (id, kernel))
+        });
+        self.lingering = lingering.collect();
     }
 }
 
@@ -360,6 +394,12 @@ impl Pending {
             return None;
         };
         Some(Operation::Read(query.clone(), Freshness::Combined(self.deadline - cx.now.steady)))
+    }
+
+    /// A command never does, since its door's deadline is what keeps it from being logged late.
+    fn lingers(&self, cx: &Context) -> bool {
+        let is_slow = cx.since(self.arrival.at.steady) >= cx.config.timing.election;
+        (self.maybe_saved || is_slow) && matches!(*self.operation, Operation::Call(..))
     }
 
     fn may_take_effect(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, RequestId};
+use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, Request, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::hog::{SAMPLE, Sender, majority};
@@ -35,6 +35,8 @@ pub struct Waiter {
     pub date: Option<Date>,
     pub sender: Sender,
     pub actor: Sender,
+    /// A hash of its whole request, taken only while repeats are about.
+    pub mark: Option<Hash>,
 }
 
 /// Invariant: a waiter is in exactly one of the three collections.
@@ -48,6 +50,10 @@ pub struct Intake {
     attempts: FxHashMap<Attempt, Waiter>,
     /// Saved, and running.
     running: FxHashMap<RequestId, Vec<Waiter>>,
+    /// When the last repeat came, unless its waiter would be forgotten by now.
+    last_repeat: Option<Instant>,
+    /// By mark: requests that were repeated, and their receipts. Some have ended since the last tick.
+    repeated: FxHashMap<Hash, (RequestId, BatchIndex, Hash)>,
 }
 
 impl Intake {
@@ -84,6 +90,22 @@ impl Intake {
         // The order of a hashed table is as good as a shuffle.
         let batched = self.attempts.values().take(SAMPLE).map(|waiter| (whose(waiter), of_batched));
         majority(queued.chain(batched))
+    }
+
+    /// What tells a request from all others, if it may be a repeat of one that is running.
+    pub fn mark(&self, request: &Request) -> Option<Hash> {
+        let encode = || postcard::to_extend(request, Vec::new()).expect("a request encodes");
+        self.last_repeat.map(|_| Hash::of(&encode()))
+    }
+
+    /// Lets a repeat wait for a request that is known to be running, and returns the word that this is saved.
+    ///
+    /// All that wait for a kernel that is down are repeated every few seconds. To log each would crowd out other work.
+    pub fn join(&mut self, waiter: Waiter) -> Option<Reply> {
+        let &(request, batch, hash) = self.repeated.get(&waiter.mark?)?;
+        self.running.get_mut(&request)?.push(waiter);
+        self.last_repeat = Some(waiter.since);
+        Some(Reply::Saved(request, batch, hash))
     }
 
     pub fn push(&mut self, input: Input, waiter: Waiter) {
@@ -134,10 +156,11 @@ impl Intake {
         inputs
     }
 
-    /// Passes a released notice of the given batch on to whoever waits for it.
+    /// Passes a notice of a released batch on to whoever waits for it, with its receipt.
     pub fn notify(
         &mut self,
         notice: Notice,
+        released: BatchIndex,
         (batch, hash): (BatchIndex, Hash),
         mut reply: impl FnMut(Origin, Reply),
     ) {
@@ -153,7 +176,15 @@ impl Intake {
             }
         };
         match (self.attempts.remove(&attempt), last_word) {
-            (Some(waiter), Reply::Saved(request, ..)) if waiter.until == Until::Finished => {
+            (Some(waiter), saved @ Reply::Saved(request, ..))
+                if waiter.until == Until::Finished =>
+            {
+                // Its door may need the place, and a request that is repeated can take long yet.
+                if request.batch < released {
+                    reply(waiter.origin, saved);
+                    self.last_repeat = Some(waiter.since);
+                    self.repeated.extend(waiter.mark.map(|mark| (mark, (request, batch, hash))));
+                }
                 self.running.entry(request).or_default().push(waiter);
             }
             (Some(waiter), last_word) => reply(waiter.origin, last_word),
@@ -168,6 +199,8 @@ impl Intake {
             waiters.retain(|waiter| waiter.since >= moment);
             !waiters.is_empty()
         });
+        self.last_repeat.take_if(|since| *since < moment);
+        self.repeated.retain(|_, (request, ..)| self.running.contains_key(request));
     }
 
     /// Drops the clients' inputs that are in no batch, and returns who sent them. Packets stay: their

@@ -35,6 +35,7 @@ mod reads;
 mod release;
 mod retirement;
 mod serve;
+mod steps;
 mod stopwatch;
 mod streams;
 mod succession;
@@ -61,6 +62,7 @@ use self::lead::Lead;
 use self::office::Office;
 pub use self::outbound::Outbound;
 use self::serve::Register;
+use self::steps::Steps;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::message::Obstacle;
@@ -100,6 +102,7 @@ pub struct Replica {
     attendance: Attendance,
     clock: Clock,
     latecomers: Latecomers,
+    steps: Steps,
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
     loading: bool,
@@ -163,6 +166,7 @@ impl Replica {
             halt_mark: Mark::Settled,
             clock: Clock::default(),
             latecomers: Latecomers::default(),
+            steps: Steps::default(),
             executor: Executor::new(),
             loading: false,
             erasing: false,
@@ -232,6 +236,9 @@ impl Replica {
 
     /// Called once a heartbeat.
     pub fn tick(&mut self, cx: &mut Context) {
+        if let Some(time) = self.clock.kept(cx.now) {
+            self.steps.note(time, cx.now.steady);
+        }
         if self.is_retired() || self.is_left_out() {
             return;
         }

@@ -143,6 +143,17 @@ impl Replica {
             return Err(self.unavailable(why));
         }
         let actor = Sender::of_actor(&operation);
+        let intake = &mut self.lead.as_mut().expect("only a leader admits").intake;
+        let mark = match &operation {
+            Operation::Call(request, Until::Finished) => intake.mark(request),
+            _ => None,
+        };
+        let since = cx.now.steady;
+        let waiter = |until| Waiter { origin, until, since, date, sender, actor, mark };
+        if let Some(saved) = intake.join(waiter(Until::Finished)) {
+            self.respond(cx, origin, Response::Reply(saved));
+            return Ok(());
+        }
         let is_full = match writes {
             true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender, actor),
             false => self.has_too_many_reads(cx, sender),
@@ -155,7 +166,6 @@ impl Replica {
 
         let last = self.consensus.last().index;
         let lead = self.lead.as_mut().expect("only a leader admits");
-        let waiter = |until| Waiter { origin, until, since: cx.now.steady, date, sender, actor };
         match operation {
             Operation::Call(request, until) => {
                 lead.intake.push(Input::Request(request), waiter(until))
@@ -166,7 +176,8 @@ impl Replica {
             }
             Operation::Directive(mut directive) => {
                 check_rules(&directive.command)?;
-                directive.given = date.map_or(directive.given, |date| date.given);
+                directive.given =
+                    date.map_or(directive.given, |date| self.steps.correct(date.given));
                 lead.intake.push(Input::Directive(directive), waiter(Until::Saved))
             }
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),

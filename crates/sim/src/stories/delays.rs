@@ -139,6 +139,35 @@ fn resume_is_held_up(clock_ms: i64) {
     }
 }
 
+/// The clocks of all replicas are set by less than the delay, before or after the pause. The door's is not.
+#[test]
+fn a_step_of_the_kernels_time_does_not_let_a_resume_lift_a_later_pause() {
+    let app = tidewater();
+    let vat = app.vat(&call("firm/a", "", json!(null)).actor);
+    let steps = [(-1_000, 0), (0, 1_000)];
+    let head_starts = (0..8).map(|step| Duration::from_micros(200 * step));
+    for (head_start, (before_ms, after_ms)) in head_starts.flat_map(|at| steps.map(|it| (at, it))) {
+        let mut stage = Stage::with_a_door(&app, 900_000);
+        let resume = directive("resume", Command::Resume(vat.clone()));
+        stage.hold_up(resume, head_start, ms(1_200));
+        let set_clocks = |stage: &mut Stage, error_ms| {
+            (1..=3).for_each(|node| stage.world.set_clock(NodeId(node), error_ms));
+        };
+        set_clocks(&mut stage, before_ms);
+        stage.ignore_answers(ms(600));
+        let paused = stage.ask(MEMBER, KERNEL, directive("pause", Command::Pause(vat.clone())));
+        assert!(matches!(paused, Reply::Done(_)), "{paused:?}");
+        set_clocks(&mut stage, before_ms + after_ms);
+        stage.ignore_answers(PATIENCE);
+        let paused = stage.standing(MEMBER).paused.len();
+        assert_eq!(paused, 1, "after {head_start:?}, with steps of {before_ms} and {after_ms}");
+
+        let resumed = stage.ask(DOOR, KERNEL, directive("anew", Command::Resume(vat.clone())));
+        assert!(matches!(resumed, Reply::Done(_)), "{resumed:?}");
+        stage.world.audit();
+    }
+}
+
 #[test]
 fn a_command_does_not_take_effect_after_its_node_has_given_up() {
     let app = tidewater();
@@ -200,4 +229,19 @@ fn refusals_begin_within_two_seconds_of_losing_the_majority() {
         let waited = stage.world.now() - lost;
         assert!(waited <= ms(2_000), "{waited:?} at node {door}, with node {survivor} left");
     }
+}
+
+/// The leader refuses only at the moment when it resigns, and the door's search for another begins after that.
+#[test]
+#[should_panic(expected = "the first refusal came after")]
+fn refusals_begin_within_two_seconds_also_if_no_call_meets_the_leaders_resignation() {
+    let mut stage = Stage::with_a_door(&tidewater(), 900_000);
+    stage.standing(DOOR);
+    [2, 3].into_iter().for_each(|node| stage.world.pause(NodeId(node), false));
+    let lost = stage.world.now();
+    stage.ignore_answers(ms(1_100));
+    let reply = stage.ask(DOOR, KERNEL, open("firm/a"));
+    assert!(matches!(reply, Reply::Refused(_)), "{reply:?}");
+    let waited = stage.world.now() - lost;
+    assert!(waited <= ms(2_000), "the first refusal came after {waited:?}");
 }

@@ -4,6 +4,7 @@
 mod delays;
 mod gaps;
 mod links;
+mod outages;
 mod slow_links;
 mod splits;
 mod vouching;
