@@ -28,17 +28,6 @@ The reproduction needs the new [mark of the guest ABI](old-format-not-refused.md
 
 Some code uses a little more fuel, which is a change of results.
 
-## Still open
+## What it left
 
-The reproduction, which differs from the original by the mark alone, no longer shows it. But an independent check found other ways to make one crank's fuel last (`slow-instructions-outlast-fuel`). These times are from a busy machine.
-
-| A loop of | Seconds |
-|---|---|
-| Nothing | 0.2 |
-| Divisions | 1.3 |
-| Square roots | 7 |
-| Products of denormal floats | 12 |
-| Loads that follow pointers through 1, 8 and 64 MiB | 3.5, 30 and 128 |
-| A chain of 3,000 instructions, which the optimiser repeats in each of 100 and 300 branches that use its result | 43 and 75 |
-
-No fix was built. A price that covers a cache miss would charge ordinary code several times over. The repeats could be prevented by storing the result of each long chain where it is made, which takes following values through locals.
+An independent check found other ways to make fuel last: see [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md).

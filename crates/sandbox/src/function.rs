@@ -85,3 +85,24 @@ pub fn nan_type(operator: &Operator<'_>) -> Option<ValType> {
         _ => None,
     }
 }
+
+pub fn is_load(operator: &Operator<'_>) -> bool {
+    use Operator::*;
+    matches!(
+        operator,
+        I32Load { .. }
+            | I32Load8S { .. }
+            | I32Load8U { .. }
+            | I32Load16S { .. }
+            | I32Load16U { .. }
+            | I64Load { .. }
+            | I64Load8S { .. }
+            | I64Load8U { .. }
+            | I64Load16S { .. }
+            | I64Load16U { .. }
+            | I64Load32S { .. }
+            | I64Load32U { .. }
+            | F32Load { .. }
+            | F64Load { .. }
+    )
+}

@@ -68,11 +68,13 @@ impl Instance {
         if let Some(image) = task {
             self.resume(image)?;
         }
+        let (memory, mut ledger) = self.store.data_mut().memories().both();
+        ledger.price_loads(memory.len());
         let returned = self.call(entry, host);
 
         self.memory_bytes = Memories::measure(&mut self.store);
         let mut ledger = self.store.data_mut().memories().ledger();
-        let fuel_left = ledger.fuel();
+        let fuel_left = ledger.least_fuel();
         let trapped = returned.as_ref().is_err_and(|error| error.is::<Trap>());
         if trapped {
             // Some processors write the first part of a store that runs off the end of memory.

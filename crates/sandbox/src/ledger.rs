@@ -3,7 +3,7 @@
 //! The guest was validated as having one memory, so none of its own instructions can name this one.
 //!
 //! ```text
-//! fuel | depth | verdict | the guest's mutable globals, a word each | a mark for each card
+//! fuel | depth | verdict | a load's price | fuel for loads | the guest's mutable globals, a word each | a mark for each card
 //! ```
 //!
 //! A card is 512 bytes of guest memory. A mark says that bytes *may* have changed, from the start of
@@ -13,7 +13,9 @@
 use std::ops::Range;
 
 use crate::image::{LINE_BYTES, WORD_BYTES};
-use crate::rules::{MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES};
+use crate::rules::{
+    MAX_DEPTH_WEIGHT, MAX_MEMORY_BYTES, MAX_MUTABLE_GLOBALS, PAGE_BYTES, load_fuel,
+};
 
 /// The name under which the rewritten module exports the ledger.
 pub const EXPORT: &str = "ledger";
@@ -26,6 +28,10 @@ pub const FUEL: usize = 0;
 pub const DEPTH: usize = 8;
 /// A [`Verdict`], or zero.
 pub const VERDICT: usize = 16;
+/// The [`load_fuel`] for memory as large as it is now.
+pub const LOAD_PRICE: usize = 24;
+/// What is left for loads: an `i64` like the fuel.
+pub const LOAD_FUEL: usize = 32;
 /// The first of the guest's mutable globals.
 pub const GLOBALS: usize = 64;
 /// The first card's mark.
@@ -57,13 +63,23 @@ impl Ledger<'_> {
     /// Sets the accounts for a new run.
     pub fn open(&mut self, fuel: i64, globals: &[u8]) {
         self.write(FUEL, fuel);
+        self.write(LOAD_FUEL, fuel);
         self.write(DEPTH, MAX_DEPTH_WEIGHT);
         self.write(VERDICT, 0);
         self.globals(globals.len()).copy_from_slice(globals);
     }
 
+    pub fn price_loads(&mut self, memory_bytes: usize) {
+        self.write(LOAD_PRICE, load_fuel((memory_bytes / PAGE_BYTES) as u64).cast_signed());
+    }
+
     pub fn fuel(&self) -> i64 {
         self.read(FUEL)
+    }
+
+    /// What is left in the lower of the two accounts.
+    pub fn least_fuel(&self) -> i64 {
+        self.fuel().min(self.read(LOAD_FUEL))
     }
 
     pub fn spend(&mut self, fuel: u64) {

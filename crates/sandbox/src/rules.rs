@@ -61,6 +61,24 @@ pub const fn call_fuel(locals: u64, frame_weight: u64) -> u64 {
     4 + locals / 4 + frame_weight / 2048
 }
 
+/// The price of arithmetic on floats. It is usually quick, but takes a hundred cycles on a denormal number.
+pub const FLOAT_FUEL: u64 = 16;
+
+/// The price of a load, with so many pages of memory. A load may wait for the one before it, and the more memory
+/// there is, the farther from the processor it may have to go.
+///
+/// Loads have an account of their own, which starts with as much as the fuel, and a run has used the greater of the
+/// two. So ordinary code, which does much else between its loads, pays nothing for this.
+pub const fn load_fuel(pages: u64) -> u64 {
+    let price = pages / PAGES_PER_LOAD_FUEL;
+    if price < MAX_LOAD_FUEL { price } else { MAX_LOAD_FUEL }
+}
+
+/// A load costs two units for each MiB.
+pub const PAGES_PER_LOAD_FUEL: u64 = 8;
+/// A miss of every cache is worth far more, but ordinary code has few, and could not pay that for each load.
+pub const MAX_LOAD_FUEL: u64 = 10;
+
 /// How many bytes one unit of fuel copies, fills or grows, in the guest or across its boundary.
 pub const BYTES_PER_FUEL: usize = 8;
 /// The price of `memory.copy`, `memory.fill` or `memory.grow`, before its bytes.

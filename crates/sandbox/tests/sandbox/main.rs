@@ -7,5 +7,6 @@ mod guest;
 mod isolation;
 mod marks;
 mod refusals;
+mod slow;
 mod tasks;
 mod traps;
