@@ -47,11 +47,7 @@ waits and returns. Both now build. The cases are in `mistakes/awaits.ts` and `st
 A handler that reads a field, waits, and assigns a constant does throw if another has changed the field (run, `reset`). If it has had effects with no
 undo, it is then `stalled` (read). That stays as a cost: the same shape wipes out money in `this.total = 0n`, and a confirmed cancellation in `this.status = "done"`.
 
-## Still open
+## What it left
 
-Each of the first two has a test in `stale.rs` that is expected to fail.
-
-- `ts-stale-copy-handed-on`. The build does not follow a copy into another function, or through an object or array that it is put in later. If the field is also read again, nothing throws.
-- `ts-early-rows-unwatched`. Only the last 256 rows are watched. To watch all would let a long scan outgrow its task, and to refuse every write to a
-  row that is no longer watched would fail ordinary inserts. Neither was built.
-- The digest has 31 bits. Rust has no such check and promises none: there, a value can be held only by copying it out of a closure.
+See [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md) and [ts-early-rows-unwatched](ts-early-rows-unwatched.md). The digest has 31 bits. Rust has no such check and promises none:
+there, a value can be held only by copying it out of a closure.

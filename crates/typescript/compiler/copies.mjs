@@ -1,40 +1,48 @@
 // A write whose value comes from what was in the same place before an await.
 //
-// That throws at run time, unless the handler has read the place again, or has read too many rows for all to be watched.
-// Those cases are refused here, by following the value back through the variables of one function.
+// That throws at run time, unless the handler has read the place again: nothing there can tell whether such a read was
+// used. So those cases are refused here, by following the value back to its origins.
 
 import ts from "typescript";
-import { leadsTo, memberOf, STALE, targetOf, within } from "./syntax.mjs";
+import { asCallerSpells, origins, stacksTo, waitsAfter } from "./origins.mjs";
+import { memberOf, STALE, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
 const COMPARISONS = ["===", "!==", "==", "!=", "<", "<=", ">", ">="];
 
-export function findStaleCopies(state, body, complaints) {
-  const waits = within(body, ts.isAwaitExpression);
-  for (const change of within(body, (node) => writeOf(state, node))) {
-    const { place, value, table, key, isPart } = writeOf(state, change);
-    const isOld = (read) => waits.some((wait) => wait.pos >= read.end && wait.end <= change.end && leadsTo(wait, change));
-    const isPlace = (node) => reads(state, node, place, new Set());
-    const trace = (node, sourceOf, skipsKeys) => origins({ checker: state.checker, body, sourceOf, skipsKeys, seen: new Set() }, node);
-    // The arrays of entries that the row's key comes from.
-    const lists = key ? trace(key, (node) => isCollected(node, table) && node, () => false) : [];
-    const sourceOf = (node) => (isPlace(node) || lists.includes(node) ? node : copyOf(state.checker, node, place));
-    const originsOf = (node) => trace(node, sourceOf, (source) => lists.includes(source));
-    const found = originsOf(value);
-    if (found.length === 0 || !found.every(isOld)) continue;
-
-    const fresh = within(body, (node) => node.end <= change.end && isPlace(node) && !isOld(node));
-    // `if (this.count === old)` makes sure of the copy, and `if (this.status === "busy")` that nobody has stepped in.
-    const isSure = (read) => {
-      const test = ts.findAncestor(read, (node) => COMPARISONS.includes(node.operatorToken?.getText()));
-      return [test?.left, test?.right].some((side) => side && (ts.isStringLiteral(side) || originsOf(side).some(isOld)));
-    };
-    const isWatched = !isPart && fresh.length === 0 && found.every(isPlace);
-    if (isWatched || fresh.some(isSure)) continue;
-    const isCopy = (node) => (ts.isIdentifier(node) || copyOf(state.checker, node, place)) && originsOf(node).length > 0;
-    const [copy] = within(value, isCopy);
-    if (copy) complaints.add(copy, `${STALE}, so \`${copy.getText()}\` is stale here: read \`${place}\` again`);
+export function findStaleCopies(state, file, complaints) {
+  for (const change of within(file, (node) => writeOf(state, node), true)) {
+    const write = writeOf(state, change);
+    const copy = stacksTo(state.calls, change).map((frames) => staleCopy(state, write, frames)).find(Boolean);
+    if (copy) complaints.add(copy, `${STALE}, so \`${copy.getText()}\` is stale here: read \`${write.place}\` again`);
   }
+}
+
+/** The part of a written value that is stale, if the write is reached through these frames. */
+function staleCopy(state, { place: text, value, table, key, isPart }, frames) {
+  const place = (level) => (level === 0 ? text : asCallerSpells(place(level - 1), frames, level - 1));
+  const isPlace = (node, text) => reads(state, node, text, new Set());
+  const trace = (node, level, sourceOf, skipsKeys) => origins({ checker: state.checker, frames, place, sourceOf, skipsKeys, seen: new Map() }, node, level);
+  // The arrays of entries that the row's key comes from.
+  const lists = trace(key, 0, (node) => isCollected(node, table) && node, () => false).map(({ source }) => source);
+  const sourceOf = (node, text) => (isPlace(node, text) || lists.includes(node) ? node : copyOf(state.checker, node, text));
+  const originsOf = (node, level = 0) => trace(node, level, sourceOf, (source) => lists.includes(source));
+  const found = originsOf(value);
+  if (found.length === 0 || !found.every(({ isOld }) => isOld)) return undefined;
+
+  const fresh = frames.flatMap(({ owner, at }, level) => {
+    const isFresh = (node) => node.end <= at.end && isPlace(node, place(level)) && !waitsAfter(frames, level, node);
+    return within(owner.body, isFresh).map((read) => ({ read, level }));
+  });
+  // `if (this.count === old)` makes sure of the copy, and `if (this.status === "busy")` that nobody has stepped in.
+  const isSure = ({ read, level }) => {
+    const test = ts.findAncestor(read, (node) => COMPARISONS.includes(node.operatorToken?.getText()));
+    return [test?.left, test?.right].some((side) => side && (ts.isStringLiteral(side) || originsOf(side, level).some(({ isOld }) => isOld)));
+  };
+  const isWatched = !isPart && fresh.length === 0 && found.every(({ source, isFar }) => !isFar && !lists.includes(source));
+  if (isWatched || fresh.some(isSure)) return undefined;
+  const isCopy = (node) => (ts.isIdentifier(node) || copyOf(state.checker, node, text)) && originsOf(node).length > 0;
+  return within(value, isCopy)[0] ?? value;
 }
 
 /** For a write to the state, its value, and the text that would read what it replaces. To write a part of a field reads the field. */
@@ -83,30 +91,4 @@ function isCollected(node, table) {
   if (ts.isSpreadElement(node)) return isRows(node.expression);
   if (!ts.isCallExpression(node)) return false;
   return node.expression.getText() === "Array.from" ? isRows(node.arguments[0]) : node.expression.name?.text === "toArray" && isRows(node.expression.expression);
-}
-
-/** The sources that a value is made from. What is awaited is a new value, and the key of an entry says nothing of its value. */
-function origins(search, node) {
-  const { checker, body, sourceOf, skipsKeys, seen } = search;
-  if (seen.has(node) || ts.isAwaitExpression(node) || ts.isTypeNode(node)) return [];
-  seen.add(node);
-  const source = sourceOf(node);
-  if (source) return [source];
-  const follow = (parts) => parts.filter(Boolean).flatMap((part) => origins(search, part));
-  if (ts.isBindingElement(node)) {
-    const isKey = ts.isArrayBindingPattern(node.parent) && node.parent.elements[0] === node;
-    return follow([node.parent.parent]).filter((source) => !(isKey && skipsKeys(source)));
-  }
-  if (ts.isVariableDeclaration(node)) return follow([node.initializer, ts.isForOfStatement(node.parent.parent) && node.parent.parent.expression]);
-  if (!ts.isIdentifier(node)) {
-    const parts = [];
-    ts.forEachChild(node, (part) => void parts.push(part));
-    return follow(parts);
-  }
-  const symbol = ts.isShorthandPropertyAssignment(node.parent) ? checker.getShorthandAssignmentValueSymbol(node.parent) : checker.getSymbolAtLocation(node);
-  const declaration = symbol?.valueDeclaration;
-  if (!declaration || !(ts.isVariableDeclaration(declaration) || ts.isBindingElement(declaration))) return [];
-  if (!ts.findAncestor(declaration, (outer) => outer === body)) return [];
-  const isAssigned = (it) => it.end <= node.pos && it.right && targetOf(it) && checker.getSymbolAtLocation(it.left) === symbol;
-  return follow([declaration, ...within(body, isAssigned).map((it) => it.right)]);
 }

@@ -1,11 +1,12 @@
 // What type-checks, but would lose a write or a message.
 //
-// These look at the text of one function, so they can be evaded. A stale write that gets past them still
+// These look only at the text, so they can be evaded. A stale write that gets past them still
 // meets `sdk/runtime/state.ts`, which has it throw.
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
 import { findStaleCopies } from "./copies.mjs";
+import { findCalls } from "./origins.mjs";
 import { leadsTo, memberOf, STALE, targetOf, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
@@ -29,16 +30,17 @@ export function findMistakes(checker, files, actors, complaints) {
     findUnsentByName(checker, call, complaints);
   }
   const waiting = files.flatMap((file) => within(file, (it) => it.body && within(it.body, ts.isAwaitExpression).length > 0, true));
+  const calls = findCalls(checker, files);
   for (const { node, fields, methods, description } of actors) {
     const tables = new Set(description.tables.map((table) => table.name));
     // A function that is given the actor reaches the same state as `this` does.
     const isActor = (it) => checker.getApparentType(checker.getTypeAtLocation(it).getNonNullableType()).symbol?.valueDeclaration === node;
-    const state = { checker, fields, tables, isActor };
+    const state = { checker, calls, fields, tables, isActor };
     for (const { body } of waiting) {
       findStaleWrites(state, body, complaints);
       findStaleAliases(state, body, complaints);
-      findStaleCopies(state, body, complaints);
     }
+    for (const file of files) findStaleCopies(state, file, complaints);
     const isEscrow = (it) => ts.isPropertyAccessExpression(it) && isOurs(checker.getSymbolAtLocation(it), "escrow");
     for (const use of description.splitAbove === undefined ? within(node, isEscrow, true) : []) {
       complaints.add(use, "this type has no escrow: mark its class `@actor({ split: true })`");

@@ -1,8 +1,9 @@
 // Ordered maps that live on the host, so that a crank costs only the rows that it touches.
 
 import { type Codec, readStored, writeValue } from "./runtime/codec.ts";
+import { digest } from "./runtime/engine.ts";
 import { after, type KeyCodec, keyBytes, writeKey } from "./runtime/key.ts";
-import { digestOf } from "./runtime/readings.ts";
+import { ABSENT } from "./runtime/readings.ts";
 import { changes, isWatched, noteChange, rowsRead } from "./runtime/state.ts";
 import * as wire from "./runtime/wire.ts";
 
@@ -27,6 +28,11 @@ export interface Range<K> {
 const FIRST_PAGE_ROWS = 4;
 const LARGEST_PAGE_ROWS = 256;
 
+/** The digest of the stored value that has just been passed over. A view has no use for it. */
+function digestSince(start: number): number {
+  return isWatched() ? digest(start, wire.at - start) : 0;
+}
+
 /**
  * An ordered map, as a field of an actor: `items = new Table<string, u64>()`.
  *
@@ -40,8 +46,12 @@ export class Table<K extends Key, V> {
 
   /** A copy of the value under a key. To change the row, `set` it again. */
   get(key: K): V | undefined {
-    const value = this.read(key);
-    this.watch(key);
+    const start = this.begin(wire.Ask.Get, key);
+    wire.ask(start);
+    const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
+    const read = wire.at === start + 1 ? ABSENT : digestSince(start + 1);
+    wire.seek(start);
+    this.watch(key, read);
     return value;
   }
 
@@ -52,13 +62,13 @@ export class Table<K extends Key, V> {
     const isThere = wire.readByte() === 1;
     wire.seek(start);
     // That there is no row is all there is to see of it.
-    if (!isThere) this.watch(key);
+    if (!isThere) this.watch(key, ABSENT);
     return isThere;
   }
 
   /** Writes a row, over any that has the same key. */
   set(key: K, value: V): void {
-    rowsRead.checkWrite(this.nameOf(key), false);
+    this.checkWrite(key, false);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(1);
     writeValue(this.valueCodec, value, "row");
@@ -68,7 +78,7 @@ export class Table<K extends Key, V> {
 
   /** Removes a row, if it is there. */
   delete(key: K): void {
-    rowsRead.checkWrite(this.nameOf(key), true);
+    this.checkWrite(key, true);
     const start = this.begin(wire.Ask.Put, key);
     wire.writeByte(0);
     wire.tell(start);
@@ -101,19 +111,25 @@ export class Table<K extends Key, V> {
     return this.entries();
   }
 
-  private read(key: K): V | undefined {
+  /** The digest of a row as it is now. */
+  private look(key: K): number {
     const start = this.begin(wire.Ask.Get, key);
     wire.ask(start);
-    const value = wire.readByte() === 1 ? readStored(this.valueCodec, this.name) : undefined;
+    const isThere = wire.readByte() === 1;
+    if (isThere) wire.skip(wire.readVarint());
+    const now = isThere ? digestSince(start + 1) : ABSENT;
     wire.seek(start);
-    return value;
+    return now;
   }
 
   /** Notes that the handler has seen a row's value. */
-  private watch(key: K): void {
-    if (!isWatched()) return;
+  private watch(key: K, read: number): void {
+    if (isWatched()) rowsRead.note(this.nameOf(key), read);
+  }
+
+  private checkWrite(key: K, isRemoval: boolean): void {
     const kept = (Array.isArray(key) ? [...key] : key) as K;
-    rowsRead.note(this.nameOf(key), () => digestOf(this.valueCodec, this.read(kept)));
+    rowsRead.checkWrite(this.nameOf(key), isRemoval, () => this.look(kept));
   }
 
   private nameOf(key: K): string {
@@ -130,15 +146,15 @@ export class Table<K extends Key, V> {
     }
     const reverse = range.reverse ?? false;
     for (let limit = FIRST_PAGE_ROWS, more = true; more; ) {
-      const rows: [K, V][] = [];
+      const rows: [K, V, number][] = [];
       more = this.readPage(from, until, reverse, limit, rows);
       limit = Math.min(limit * 2, LARGEST_PAGE_ROWS);
       const readAt = changes;
       let last: number[] = [];
-      for (const row of rows) {
-        last = keyBytes(codec, row[0]);
-        if (givesValues) this.watch(row[0]);
-        yield row;
+      for (const [key, value, read] of rows) {
+        last = keyBytes(codec, key);
+        if (givesValues) this.watch(key, read);
+        yield [key, value];
         if (changes !== readAt) {
           [more, limit] = [true, 1];
           break;
@@ -150,7 +166,7 @@ export class Table<K extends Key, V> {
   }
 
   /** Says whether the range holds further rows. */
-  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V][]) {
+  private readPage(from: number[], until: number[] | undefined, reverse: boolean, limit: number, rows: [K, V, number][]) {
     const start = wire.begin(wire.Ask.Range);
     wire.writeString(this.name);
     wire.writeBytes(from);
@@ -161,7 +177,8 @@ export class Table<K extends Key, V> {
     wire.ask(start);
     for (let count = wire.readVarint(); count > 0; count--) {
       wire.readVarint();
-      rows.push([this.keyCodec.read(), readStored(this.valueCodec, this.name)]);
+      const key = this.keyCodec.read(), valueAt = wire.at;
+      rows.push([key, readStored(this.valueCodec, this.name), digestSince(valueAt)]);
     }
     const more = wire.readByte() === 1;
     wire.seek(start);

@@ -19,41 +19,102 @@ export function digestOf(codec: Codec, value: unknown): number {
   return result;
 }
 
-export class Readings<Place> {
-  /** By name, oldest first. One that was read or written in this crank has no digest yet. */
-  private all: Map<string, { place: Place; digest?: number }> | undefined;
+function stale(name: string): TypeError {
+  return new TypeError(`\`${name}\` was read before an \`await\`, and another delivery has changed it since: read it again before you write it`);
+}
 
-  /** `look` gives the digest of what is in a place now. */
-  constructor(
-    private readonly look: (place: Place) => number,
-    private readonly countMax = Infinity,
-  ) {}
+export class FieldReadings {
+  /** One that was read or written in this crank has no digest yet. */
+  private all: Map<string, number | undefined> | undefined = undefined;
 
-  note(name: string, place: Place): void {
-    const all = (this.all ??= new Map());
-    if (!all.delete(name) && all.size >= this.countMax) all.delete(all.keys().next().value);
-    all.set(name, { place });
+  /** `look` gives the digest of what is in a field now. */
+  constructor(private readonly look: (name: string) => number) {}
+
+  note(name: string): void {
+    (this.all ??= new Map()).set(name, undefined);
   }
 
   /** Throws if the handler last read this before it waited, and another has changed it since. Nothing is lost if both remove it. */
   checkWrite(name: string, isRemoval: boolean): void {
-    const reading = this.all?.get(name);
-    if (reading?.digest === undefined) return;
-    const now = this.look(reading.place);
-    if (now !== reading.digest && !(isRemoval && now === ABSENT)) {
-      throw new TypeError(
-        `\`${name}\` was read before an \`await\`, and another delivery has changed it since: read it again before you write it`,
-      );
-    }
-    reading.digest = undefined;
+    const read = this.all?.get(name);
+    if (read === undefined) return;
+    const now = this.look(name);
+    if (now !== read && !(isRemoval && now === ABSENT)) throw stale(name);
+    this.note(name);
   }
 
   /** Takes the digests, as the handler starts to wait. */
   seal(): void {
-    this.all?.forEach((reading) => (reading.digest ??= this.look(reading.place)));
+    this.all?.forEach((read, name, all) => all.set(name, read ?? this.look(name)));
   }
 
   forget(): void {
     this.all = undefined;
   }
+}
+
+/** What the readings of rows may add to a task, which may live for ever, and what each weighs besides its name. */
+const ROWS_BYTES_MAX = 512 << 10;
+const ROW_BYTES = 96;
+
+/** Gives the digest of what is in a row now. */
+type Look = () => number;
+
+/** The same for rows. Their names begin with that of their table and a bracket. */
+export class RowReadings {
+  /** Those from earlier cranks, oldest first. */
+  private earlier: Map<string, number> | undefined = undefined;
+  /** Those from this crank. A row that was then written has yet to be looked at. */
+  private fresh: Map<string, number | Look> | undefined = undefined;
+  private bytes = 0;
+  /** The tables with rows that found no room, and whether any of those rows existed. The second are from this crank. */
+  private forgotten: Map<string, boolean> | undefined = undefined;
+  private justForgotten: Map<string, boolean> | undefined = undefined;
+
+  note(name: string, read: number | Look): void {
+    const fresh = (this.fresh ??= new Map());
+    if (!fresh.has(name) && !this.earlier?.delete(name)) this.bytes += ROW_BYTES + name.length;
+    fresh.set(name, read);
+    while (this.bytes > ROWS_BYTES_MAX) {
+      if (this.earlier?.size) this.dropOldest(this.earlier, (this.forgotten ??= new Map()));
+      else this.dropOldest(fresh, (this.justForgotten ??= new Map()));
+    }
+  }
+
+  /** Also throws if the row may be one that was forgotten, unless it is certainly as it was then. */
+  checkWrite(name: string, isRemoval: boolean, look: Look): void {
+    if (!this.fresh?.has(name)) {
+      const read = this.earlier?.get(name), hadRows = this.forgotten?.get(tableOf(name));
+      if (read === undefined && hadRows === undefined) return;
+      const now = look();
+      if (read === undefined) {
+        if (now === ABSENT && (isRemoval || !hadRows)) return;
+        throw new TypeError(`too many rows were read before an \`await\` to tell whether \`${name}\` was one: \`get\` it just before you write it`);
+      }
+      if (now !== read && !(isRemoval && now === ABSENT)) throw stale(name);
+    }
+    this.note(name, look);
+  }
+
+  seal(): void {
+    this.fresh?.forEach((read, name) => (this.earlier ??= new Map()).set(name, typeof read === "number" ? read : read()));
+    this.justForgotten?.forEach((hadRows, table) => (this.forgotten ??= new Map()).set(table, hadRows || this.forgotten.get(table)));
+    this.fresh = this.justForgotten = undefined;
+  }
+
+  forget(): void {
+    this.earlier = this.fresh = this.forgotten = this.justForgotten = undefined;
+    this.bytes = 0;
+  }
+
+  private dropOldest(readings: Map<string, number | Look>, tables: Map<string, boolean>): void {
+    const [name, read] = readings.entries().next().value!, table = tableOf(name);
+    readings.delete(name);
+    this.bytes -= ROW_BYTES + name.length;
+    tables.set(table, tables.get(table) || (typeof read === "number" ? read : read()) !== ABSENT);
+  }
+}
+
+function tableOf(name: string): string {
+  return name.slice(0, name.indexOf("["));
 }

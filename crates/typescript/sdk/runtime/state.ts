@@ -8,7 +8,7 @@ import { Failure } from "../failure.ts";
 import { branchOf } from "./branch.ts";
 import { readStored, writeValue } from "./codec.ts";
 import { same } from "./engine.ts";
-import { digestOf, Readings } from "./readings.ts";
+import { digestOf, FieldReadings, RowReadings } from "./readings.ts";
 import { scene } from "./scene.ts";
 import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell } from "./wire.ts";
 
@@ -20,9 +20,6 @@ const enum Standing {
   /** It is a branch, or was destroyed before the handler resumed. */
   Absent,
 }
-
-/** How many of the rows that a handler read last are watched. A task may live for ever, and must not grow. */
-const WATCHED_ROWS_MAX = 256;
 
 /** Where the stored value's length is in the wire, or zero if there is none. */
 let stored = 0;
@@ -37,9 +34,8 @@ let fields: any;
 let self: object | undefined;
 let standing = Standing.Absent;
 
-const fieldsRead = new Readings((name: string) => digestOf(scene.type.fields.get(name)!, fields[name]));
-/** Each row comes with a function that gives its digest. */
-export const rowsRead = new Readings((look: () => number) => look(), WATCHED_ROWS_MAX);
+const fieldsRead = new FieldReadings((name: string) => digestOf(scene.type.fields.get(name)!, fields[name]));
+export const rowsRead = new RowReadings();
 
 /** Goes up whenever a table may have changed. */
 export let changes = 0;
@@ -152,7 +148,7 @@ export function destroy(): void {
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
   get(target, name: string, receiver) {
-    if (isField(name)) fieldsRead.note(name, name);
+    if (isField(name)) fieldsRead.note(name);
     return Reflect.get(target, name, receiver);
   },
   set(target, name: string, value, receiver) {
