@@ -37,7 +37,6 @@ before. An enum that derives serde's traits by itself is not checked so. For arg
 The build now refuses a 128-bit integer that is written out inside `tag` or `untagged` (`mistakes/never_readable.rs`). Behind an alias, in another
 type or under `flatten` a macro cannot see it, and the crank fails instead. For the samples, see [replaced-tests.md](../replaced-tests.md#the-samples-of-the-hottest-vats).
 
-## Still open
+## What it left
 
-`hidden-i128-builds`, whose test `a_type_that_builds_can_be_stored` is expected to fail. Nothing is lost in silence: the crank that would store
-such a value fails whole (run). As an argument or a result it cannot be decoded, which fails the call or the caller (read).
+See [hidden-i128-builds](hidden-i128-builds.md).

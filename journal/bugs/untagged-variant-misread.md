@@ -23,7 +23,6 @@ and a result for an actor are read back if they hold an untagged variant, and th
 
 A message that holds an untagged variant is decoded once and encoded twice more. An enum that is only ever written must also put its larger variants first.
 
-## Still open
+## What it left
 
-`hidden-variant-misread`, whose test is expected to fail. What a client or the untyped `ctx.call` sends has no decoder at hand to read it back with, so
-only the build's check covers it. An enum that derives serde's traits by itself meets neither check.
+See [hidden-variant-misread](hidden-variant-misread.md).

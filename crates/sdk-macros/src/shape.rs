@@ -11,7 +11,7 @@ use syn::{Attribute, Data, DeriveInput, Error, Field, Fields, Meta, Variant, par
 const PLAIN: [&str; 9] =
     ["Option", "Box", "Vec", "BTreeMap", "BTreeSet", "String", "u64", "i128", "u128"];
 
-/// Refuses each 128-bit integer that is in plain sight where serde cannot read one. The SDK finds the others as they are stored.
+/// Refuses each 128-bit integer that is in plain sight where serde cannot read one. The SDK finds the others in the schema.
 pub fn refuse_unreadable(item: &DeriveInput) -> TokenStream {
     let Data::Enum(data) = &item.data else { return quote!() };
     let has = |word| says(&item.attrs, word);
@@ -32,7 +32,7 @@ pub fn refuse_unreadable(item: &DeriveInput) -> TokenStream {
     wide.map(|field| Error::new_spanned(&field.ty, advice).into_compile_error()).collect()
 }
 
-/// Refuses each untagged variant that an earlier one plainly takes the place of. What a client sends meets no other check.
+/// Refuses each untagged variant that an earlier one plainly takes the place of. The SDK finds the others in the schema.
 pub fn refuse_shadowed(item: &DeriveInput) -> TokenStream {
     let Data::Enum(data) = &item.data else { return quote!() };
     // Any other attribute may change what a variant takes, or whether it is there.
@@ -92,9 +92,13 @@ pub fn note_variants(item: &mut DeriveInput) -> TokenStream {
     reading.params.insert(0, parse_quote!('de));
     let (writing, reading) = (writing.split_for_impl().0, reading.split_for_impl().0);
     let (_, arguments, conditions) = item.generics.split_for_impl();
+    // The parameters of a generic enum need have no decoder where it is written.
+    let note_part =
+        item.generics.params.is_empty().then(|| quote!(::crankworks::__private::note_part(self);));
     let traits = quote! {
         impl #writing #serde::Serialize for #name #arguments #conditions {
             fn serialize<__S: #serde::Serializer>(&self, to: __S) -> ::core::result::Result<__S::Ok, __S::Error> {
+                #note_part
                 ::crankworks::__private::note_variant(match *self { #(#arms),* });
                 Self::serialize(self, to)
             }

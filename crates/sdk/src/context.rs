@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::actor::Handle;
 use crate::call::milliseconds;
-use crate::encoding::encode;
+use crate::encoding::{check_parts, encode, with_untagged};
 use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::{Actor, Call, Data, Escrow, Fetch, Result, Splits, crank, escrow, host, root};
@@ -129,7 +129,12 @@ impl<A: Actor> Context<A> {
         method: &'static str,
         argument: &impl Serialize,
     ) -> Call<T> {
-        Handle::new(actor_type, id).call(method, argument)
+        let (call, has_untagged) =
+            with_untagged(|| Handle::new(actor_type, id).call(method, argument));
+        if has_untagged {
+            check_parts(argument);
+        }
+        call
     }
 
     /// Registers a call to be made should this handler fail.

@@ -4,6 +4,13 @@
 //! The type's decoder knows better. So it is given a value with a fraction in the place of each key and each
 //! string, and its complaint says what it expects there. That sees through aliases and wrappers alike.
 //! An untagged enum drops the complaints of its variants, so those are overheard as they are made.
+//!
+//! A type that would not come back as it went is refused here, so its module can be neither deployed nor tested.
+
+#[cfg(test)]
+mod refusals;
+mod shadowed;
+mod unreadable;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -36,7 +43,14 @@ pub fn overhear(expected: &dyn Expected) {
     OVERHEARD.set(overheard);
 }
 
-/// A type's JSON Schema, as text.
+/// Likewise notes the complaint that an integer is too wide.
+pub fn overhear_complaint(complaint: &str) {
+    if complaint.ends_with(unreadable::UNSUPPORTED) {
+        overhear(&unreadable::UNSUPPORTED);
+    }
+}
+
+/// A type's JSON Schema, as text. Panics if the type is refused.
 pub fn schema<T: Data>() -> String {
     let complain = |bytes: &[u8]| decode::<T>(bytes).err().map(|error| error.to_string());
     refine(schemars::schema_for!(T).to_value(), complain)
@@ -53,7 +67,12 @@ fn refine(mut root: Value, complain: fn(&[u8]) -> Option<String>) -> String {
     for (pointer, keyword, note) in probe.notes {
         root.pointer_mut(&pointer).expect("it was just visited")[keyword] = note;
     }
-    root.to_string()
+    let text = root.to_string();
+    let too_wide = || text.contains("int128").then(|| unreadable::find(&root, complain))?;
+    if let Some(refusal) = shadowed::find(&root).or_else(too_wide) {
+        panic!("{refusal}");
+    }
+    text
 }
 
 struct Probe<'a> {

@@ -67,7 +67,9 @@ impl Error {
     #[cold]
     #[inline(never)]
     fn new(message: impl fmt::Display) -> Self {
-        Self(Box::new(Complaint { path: Vec::new(), message: message.to_string() }))
+        let message = message.to_string();
+        crate::schema::overhear_complaint(&message);
+        Self(Box::new(Complaint { path: Vec::new(), message }))
     }
 
     #[cold]

@@ -65,30 +65,52 @@ impl Account {
     }
 }
 
-type Notional = i128;
-
-/// Serde writes this, and cannot read it. The alias hides that from the build.
+/// Serde writes this, and cannot read it. A false schema hides that from the deploy.
 #[crankworks::data]
 #[serde(tag = "kind")]
 enum Position {
-    Open { notional: Notional },
+    Open {
+        #[schemars(with = "i64")]
+        notional: Notional,
+    },
 }
 
-type Same<T> = T;
+type Notional = i128;
 
-/// Serde reads a sale as a purchase. The alias hides that from the build.
+/// No schema says which numbers this takes.
+#[crankworks::data]
+#[serde(try_from = "u64")]
+pub struct Lot(u64);
+
+impl TryFrom<u64> for Lot {
+    type Error = Short;
+
+    fn try_from(qty: u64) -> Paid<Self> {
+        if qty < 10 { Ok(Self(qty)) } else { Err(Short) }
+    }
+}
+
+/// Serde reads a small sale as a purchase.
 #[crankworks::data]
 #[serde(untagged)]
 #[allow(missing_docs, reason = "the names say it all")]
 pub enum Order<T> {
-    Buy { qty: T },
-    Sell { qty: Same<T> },
+    Buy { qty: Lot },
+    Sell { qty: T },
     Cancel(String),
+}
+
+/// The same, with no parameter.
+#[crankworks::data]
+#[serde(untagged)]
+enum PlainOrder {
+    Buy { qty: Lot },
+    Sell { qty: u64 },
 }
 
 fn order(side: String) -> Order<u64> {
     match side.as_str() {
-        "buy" => Order::Buy { qty: 5 },
+        "buy" => Order::Buy { qty: Lot(5) },
         "sell" => Order::Sell { qty: 5 },
         _ => Order::Cancel(side),
     }
@@ -165,6 +187,11 @@ impl Store {
     #[public]
     async fn pass_untyped(ctx: Context<Self>, side: String) -> crankworks::Result<bool> {
         ctx.call("store", "other", "is_purchase", &order(side)).await
+    }
+
+    #[public]
+    async fn sell_untyped(ctx: Context<Self>, qty: u64) -> crankworks::Result<bool> {
+        ctx.call("store", "other", "is_purchase", &&PlainOrder::Sell { qty }).await
     }
 
     #[view]

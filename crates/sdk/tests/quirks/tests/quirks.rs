@@ -57,19 +57,18 @@ fn an_untagged_variant_is_not_sent_to_an_actor_that_would_read_it_as_another() {
 }
 
 #[test]
-#[should_panic(expected = "hidden-variant-misread")]
 fn an_untyped_call_does_not_turn_a_sale_into_a_purchase() {
     Simulation::new().seeds(1).run(|cluster| {
-        let arrived = cluster.call("store/s/pass_untyped", "sell").ok();
-        assert_ne!(arrived, Some(true.into()), "hidden-variant-misread");
+        let arrived = [5, 50].map(|qty| cluster.call("store/s/sell_untyped", qty).ok());
+        assert_eq!(arrived, [None, Some(false.into())]);
     });
 }
 
-/// Once the build refuses `Position`, this becomes a case in `tests/mistakes`.
 #[test]
-#[should_panic(expected = "hidden-i128-builds")]
-fn a_type_that_builds_can_be_stored() {
+#[should_panic(expected = "generic-variant-misread")]
+fn nor_does_it_if_the_enum_is_generic() {
     Simulation::new().seeds(1).run(|cluster| {
-        assert!(cluster.call("store/s/buy", false).is_ok(), "hidden-i128-builds");
+        let arrived = cluster.call("store/s/pass_untyped", "sell").ok();
+        assert_ne!(arrived, Some(true.into()), "generic-variant-misread");
     });
 }

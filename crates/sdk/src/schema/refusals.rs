@@ -1,0 +1,85 @@
+//! Types that would not do what they say are refused as a module describes itself, and ordinary ones are not.
+
+#![allow(dead_code, reason = "only the schemas matter")]
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::schema;
+use crate::Data;
+
+macro_rules! data {
+    ($($item:item)*) => { $(#[derive(Serialize, Deserialize, JsonSchema)] $item)* };
+}
+
+data! {
+    #[serde(untagged)]
+    enum Either<A, B> { First(A), Second(B) }
+    #[serde(tag = "kind")]
+    enum Tagged<T> { Empty, Open { name: String, inside: T } }
+    #[serde(tag = "kind", content = "content")]
+    enum Adjacent<T> { Empty, Open(T) }
+    enum Mixed<T> { Unit, Named { qty: u64 }, #[serde(untagged)] Other(T) }
+    enum Side { Buy, Sell }
+    struct Flat<T> { address: IpAddr, #[serde(flatten)] rest: T }
+    struct Qty<T> { qty: T }
+    struct Limit<T> { qty: u64, price: T }
+    struct Renamed { #[serde(rename = "qty")] count: u64 }
+    #[serde(deny_unknown_fields)]
+    struct Strict { qty: u64 }
+    struct Tree { sum: i128, below: Vec<Tree> }
+    struct Chain { sum: i128, next: Option<Box<Tagged<Chain>>> }
+}
+
+fn is_refused<T: Data>(words: &str) -> bool {
+    let Err(panic) = std::panic::catch_unwind(schema::<T>) else { return false };
+    assert!(panic.downcast_ref::<String>().unwrap().contains(words));
+    true
+}
+
+macro_rules! check {
+    ($is_refused:literal, $words:literal, $($of:ty),* $(,)?) => {
+        $(assert_eq!(is_refused::<$of>($words), $is_refused, stringify!($of));)*
+    };
+}
+
+#[test]
+fn a_wide_integer_that_cannot_be_read_is_refused_wherever_it_hides() {
+    check!(true, "128-bit",
+        Tagged<i128>, Tagged<Qty<Option<u128>>>, Either<String, Vec<i128>>, Flat<Qty<i128>>,
+        Flat<Adjacent<i128>>, Flat<BTreeMap<String, i128>>, (Qty<i128>, [Tagged<Qty<i128>>; 2]),
+        BTreeMap<u64, Mixed<Tagged<i128>>>, Tagged<Adjacent<i128>>, Chain,
+    );
+    check!(
+        false,
+        "",
+        i128,
+        Tree,
+        Adjacent<i128>,
+        Adjacent<Qty<Adjacent<u128>>>,
+        (i128, Tagged<u64>)
+    );
+}
+
+#[test]
+fn a_variant_that_an_earlier_one_takes_is_refused_wherever_it_hides() {
+    check!(true, "give the enum a `tag`",
+        Either<Qty<u64>, Qty<u64>>, Either<Qty<u64>, Renamed>, Either<Qty<u32>, Qty<i64>>,
+        Either<Qty<u64>, Limit<u64>>, Either<Limit<Option<u64>>, Qty<u64>>, Either<f64, u8>,
+        Either<i64, u32>, Either<String, Side>, Either<Vec<u64>, (u64, u64)>,
+        Either<BTreeMap<String, u64>, Qty<u64>>, Either<Qty<Side>, Qty<Side>>,
+        Either<Flat<Qty<u64>>, Flat<Renamed>>, Vec<Qty<Either<bool, Either<String, String>>>>,
+    );
+    check!(false, "",
+        Either<Limit<u64>, Qty<u64>>, Either<Strict, Limit<u64>>, Either<u64, i64>, Either<u8, u64>,
+        Either<i64, f64>, Either<Side, String>, Either<IpAddr, String>, Either<Qty<u64>, Qty<String>>,
+        Either<Qty<Ipv4Addr>, Qty<Ipv6Addr>>, Either<Vec<u64>, Vec<String>>, Either<(u8, u8), Vec<u8>>,
+        Either<Qty<u64>, BTreeMap<String, u64>>, Either<BTreeMap<u64, u8>, BTreeMap<String, u8>>,
+        Either<Tagged<u8>, Qty<u8>>, Either<u64, serde_json::Value>, Either<String, Vec<String>>,
+        Mixed<String>, Option<Option<Qty<u8>>>, Option<Either<(), u8>>, Flat<Option<Tagged<u8>>>,
+        Either<u64, Either<String, i64>>, Either<Qty<Option<u64>>, Qty<Option<String>>>,
+    );
+}

@@ -1,0 +1,164 @@
+//! Finds an untagged variant that serde would read as an earlier one.
+//!
+//! A schema shows what an alias, an attribute or another type hides from a macro. It lists such variants under `anyOf`.
+
+use serde_json::Value;
+
+use super::{DEPTH_MAX, kinds, list, reference};
+
+/// With these, a string or a number takes less than its type says.
+const CHECKS: [&str; 5] = ["x-checked", "pattern", "minLength", "maxLength", "multipleOf"];
+/// A search that takes longer finds nothing more.
+const STEPS_MAX: u32 = 2_000;
+
+/// Says what to change, if there is such a variant.
+pub fn find(root: &Value) -> Option<String> {
+    let definitions = root["$defs"].as_object().into_iter().flatten();
+    let whole = (root["title"].as_str().unwrap_or_default(), root);
+    let mut search = Search { root, steps: 0 };
+    definitions.map(|(name, it)| (name.as_str(), it)).chain([whole]).find_map(|(name, schema)| {
+        let (earlier, later) = search.within(schema)?;
+        Some(format!(
+            "serde would read variant {later} of the untagged enum in `{name}` as its variant {earlier}: \
+             give the enum a `tag`, or put the variant that takes less first"
+        ))
+    })
+}
+
+struct Search<'a> {
+    root: &'a Value,
+    steps: u32,
+}
+
+impl<'a> Search<'a> {
+    /// The two variants, counted from 1.
+    fn within(&mut self, schema: &'a Value) -> Option<(usize, usize)> {
+        let variants = list(&schema["anyOf"]);
+        // That is an `Option`, which has an encoding of its own.
+        if !matches!(variants, [_, none] if none["type"] == "null") {
+            for (place, later) in variants.iter().enumerate() {
+                let takes = |earlier| self.takes(earlier, later, false, 0);
+                if let Some(earlier) = variants[..place].iter().position(takes) {
+                    return Some((earlier + 1, place + 1));
+                }
+            }
+        }
+        let members = schema["properties"].as_object().into_iter().flat_map(|it| it.values());
+        let lists = ["anyOf", "oneOf", "allOf", "prefixItems"].map(|word| list(&schema[word]));
+        let rest = ["items", "additionalProperties"].map(|word| schema.get(word));
+        let mut parts =
+            members.chain(lists.into_iter().flatten()).chain(rest.into_iter().flatten());
+        parts.find_map(|part| self.within(part))
+    }
+
+    /// Whether one schema takes the ordinary values of another. A narrow number may come before a wide one, unless it is
+    /// in a field: two records that differ by that alone are too alike.
+    fn takes(&mut self, earlier: &'a Value, later: &'a Value, is_field: bool, depth: u32) -> bool {
+        let (earlier, later) = (self.resolve(earlier), self.resolve(later));
+        if std::ptr::eq(earlier, later) {
+            return true;
+        }
+        let variants = |it: &'a Value| list(it.get("anyOf").unwrap_or(&it["oneOf"]));
+        if depth == DEPTH_MAX || self.steps >= STEPS_MAX {
+            return false;
+        }
+        // Variants that differ at a glance cost no step, so that an enum may have many.
+        self.steps += u32::from(depth > 1);
+        let mut takes = |earlier, later| self.takes(earlier, later, is_field, depth + 1);
+        if !variants(later).is_empty() && later.get("properties").is_none() {
+            let mut all = variants(later).iter().filter(|it| it["type"] != "null");
+            return all.any(|it| takes(earlier, it));
+        }
+        if !variants(earlier).is_empty() && !variants(earlier).iter().any(|it| takes(it, later)) {
+            return false;
+        }
+        let is_checked = |word: &&str| earlier.get(word).is_some_and(|it| *it != later[word]);
+        if *earlier == false || CHECKS.iter().any(is_checked) || earlier.get("allOf").is_some() {
+            return false;
+        }
+        if let Some(own) = constants(earlier) {
+            return constants(later).is_some_and(|all| all.iter().any(|it| own.contains(it)));
+        }
+        let has = |kind: &str| kinds(earlier).iter().any(|it| it == kind);
+        if earlier.get("type").is_none() {
+            return true;
+        }
+        match kinds(later).first().and_then(Value::as_str) {
+            Some("object") => has("object") && self.takes_members(earlier, later, depth),
+            Some("array") => has("array") && self.takes_items(earlier, later, is_field, depth),
+            Some("integer") => {
+                has("number") || has("integer") && (is_field || spans(earlier, later))
+            }
+            Some("string") => {
+                has("string") && earlier.get("format").is_none_or(|it| *it == later["format"])
+            }
+            Some(kind) => has(kind),
+            None => false,
+        }
+    }
+
+    fn takes_members(&mut self, earlier: &'a Value, later: &'a Value, depth: u32) -> bool {
+        let given = later["properties"].as_object();
+        let is_given =
+            |name: &Value| name.as_str().is_some_and(|it| later["properties"].get(it).is_some());
+        if !list(&earlier["required"]).iter().all(is_given)
+            || earlier.get("patternProperties") != later.get("patternProperties")
+                && earlier.get("patternProperties").is_some()
+            || earlier.get("x-keys").is_some_and(|keys| *keys != later["x-keys"])
+        {
+            return false;
+        }
+        let rest = earlier.get("additionalProperties");
+        let mut takes = |own: Option<&'a Value>, given, is_field| {
+            own.is_none_or(|own| self.takes(own, given, is_field, depth + 1))
+        };
+        given
+            .into_iter()
+            .flatten()
+            .all(|(name, it)| takes(earlier["properties"].get(name).or(rest), it, true))
+            && later
+                .get("additionalProperties")
+                .is_none_or(|it| *it == false || takes(rest, it, false))
+    }
+
+    fn takes_items(
+        &mut self,
+        earlier: &'a Value,
+        later: &'a Value,
+        is_field: bool,
+        depth: u32,
+    ) -> bool {
+        let item =
+            |it: &'a Value, place: usize| it["prefixItems"].get(place).unwrap_or(&it["items"]);
+        let count = list(&earlier["prefixItems"]).len().max(list(&later["prefixItems"]).len());
+        earlier.get("maxItems").is_none_or(|most| *most == later["maxItems"])
+            && (0..count.max(1))
+                .all(|at| self.takes(item(earlier, at), item(later, at), is_field, depth + 1))
+    }
+
+    fn resolve(&self, mut schema: &'a Value) -> &'a Value {
+        for _ in 0..DEPTH_MAX {
+            // A reference with a check of its own beside it is no longer what it refers to.
+            match reference(schema).filter(|_| schema.get("x-checked").is_none()) {
+                Some(target) => schema = self.root.pointer(target).unwrap_or(schema),
+                None => break,
+            }
+        }
+        schema
+    }
+}
+
+fn constants(schema: &Value) -> Option<&[Value]> {
+    schema.get("const").map(std::slice::from_ref).or(schema.get("enum").map(list))
+}
+
+/// Whether one integer has the whole range of another.
+fn spans(earlier: &Value, later: &Value) -> bool {
+    let range = |it: &Value| {
+        let bits = it["format"].as_str().and_then(|format| format.rsplit('t').next()?.parse().ok());
+        let (minimum, bits) = (it["minimum"].as_i64(), bits.unwrap_or(32_u32));
+        (minimum.unwrap_or(i64::MIN), bits - u32::from(minimum.is_none_or(|least| least < 0)))
+    };
+    let (earlier, later) = (range(earlier), range(later));
+    earlier.0 <= later.0 && earlier.1 >= later.1
+}
