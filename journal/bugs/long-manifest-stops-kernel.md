@@ -22,10 +22,9 @@ Each of those lists may have 512 entries at most. Two schemas that are the same 
 
 A module with a longer list is refused, which is a change of results.
 
-## Still open
+## What it left
 
-Each deploy compares every kept version with every other, and nothing bounds how many are kept. With eight of a megabyte each, a deploy took 10 s on a busy machine
-(`kept-versions-slow-deploys`). To remember each pair's result would make that linear, but still not bounded. No fix was built.
+See [kept-versions-slow-deploys](kept-versions-slow-deploys.md).
 
 ## Independent check
 

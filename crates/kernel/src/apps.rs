@@ -29,6 +29,7 @@ pub(crate) use self::program::Program;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 pub(crate) use self::route::ModuleTag;
+use self::route::StandIns;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::obey::{Objection, require};
 use crate::rules::OFFER_MS;
@@ -95,6 +96,7 @@ struct Kept {
     role: Role,
     /// A later release that can run every message that was written for this one.
     heir: Option<ModuleTag>,
+    stand_ins: StandIns,
 }
 
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
@@ -145,6 +147,7 @@ impl Apps {
             let program = Program::load(&self.sandbox, wasm)?;
             let program = program.map_err(|why| Problem::new(Code::BadModule, why))?;
             self.check_fit(&program)?;
+            self.check_room(&program)?;
             self.modules.insert(hash, Stored::new(wasm));
             self.kept.push(Kept::new(program));
         }
@@ -335,6 +338,7 @@ impl Kept {
             career: Career::default(),
             role: Role::Installed,
             heir: None,
+            stand_ins: StandIns::default(),
         }
     }
 
@@ -363,7 +367,7 @@ impl Part for Apps {
         careers.list(listing);
         pending.list(listing);
         heirs.list(listing);
-        for Kept { program, career, role, heir } in kept {
+        for Kept { program, career, role, heir, stand_ins: _ } in kept {
             listing.unsaved("one of Apps::kept", || (program.hash, career, role, heir));
         }
         types.iter().for_each(|(name, entry)| listing.unsaved(name, || entry.describe()));

@@ -141,3 +141,6 @@ pub const REMEDY_BYTES_MAX: usize = 16 << 10;
 
 /// The longest list of types, methods, maps or other names in a manifest.
 pub(crate) const MANIFEST_LIST_MAX: usize = 512;
+/// How many old versions an app may have that no later one can stand in for, and how large their manifests may be.
+pub(crate) const HEIRLESS_MAX: usize = 128;
+pub(crate) const HEIRLESS_BYTES_MAX: usize = 8 << 20;

@@ -15,6 +15,7 @@ pub(crate) struct Program {
     pub hash: Hash,
     pub module: Module,
     pub manifest: Manifest,
+    pub manifest_bytes: usize,
     has_migrations: bool,
 }
 
@@ -26,13 +27,15 @@ impl Program {
             Err(LoadError::Refused(why)) => return Ok(Err(why)),
             Err(LoadError::Fault(fault)) => return Err(fault.into()),
         };
-        let manifest = describe(&module)?
+        let description = describe(&module)?;
+        let manifest_bytes = description.as_ref().map_or(0, Vec::len);
+        let manifest = description
             .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
             .and_then(|description| read_manifest(&description))
             .and_then(check_names);
         Ok(manifest.map(|manifest| {
             let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
-            Self { hash: Hash::of(wasm), module, manifest, has_migrations }
+            Self { hash: Hash::of(wasm), module, manifest, manifest_bytes, has_migrations }
         }))
     }
 

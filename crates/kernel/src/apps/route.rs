@@ -11,7 +11,7 @@
 //! No kernel knows what the others still have in flight. So a module is dropped only once a later release can
 //! stand in for all its methods. That release is its *heir*, and takes over the messages that name it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -19,8 +19,9 @@ use crank_abi::{Address, Manifest, Method};
 use serde::{Deserialize, Serialize};
 
 use super::fit::stands_in;
-use super::{Apps, Career, Kept, Program};
-use crate::Hash;
+use super::{Apps, Career, Kept, Program, Role};
+use crate::rules::{HEIRLESS_BYTES_MAX, HEIRLESS_MAX};
+use crate::{Code, Hash, Problem};
 
 /// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,20 +103,21 @@ impl Apps {
 
     /// Works out each module's heir, and the detours of its messages.
     pub(super) fn derive_routes(&mut self) {
+        let kept_now: BTreeSet<_> = self.kept.iter().map(|kept| kept.program.hash).collect();
         for place in 0..self.kept.len() {
             let (later, rest) = self.kept.split_at_mut(place);
-            let kept = &mut rest[0];
-            let is_released = kept.career.release > 0;
-            let (own, tag) = (&kept.program, ModuleTag::of(kept.program.hash));
+            let Kept { program: own, career, heir, stand_ins, .. } = &mut rest[0];
+            stand_ins.0.retain(|other, _| kept_now.contains(other));
+            let (is_released, tag) = (career.release > 0, ModuleTag::of(own.hash));
             let later = || {
                 let of_app = later.iter().filter(|it| is_released && it.app() == own.manifest.name);
                 of_app.map(|it| &it.program)
             };
-            for (actor_type, method) in methods(&own.manifest) {
+            for (number, (actor_type, method)) in methods(&own.manifest).enumerate() {
+                let mut can_run = |it: &Program| stand_ins.can_run(it, number, actor_type, method);
                 let mut runners = later().filter(|it| find(it, actor_type, method).is_some());
-                if !runners.next().map_or(is_released, |latest| can_run(latest, actor_type, method))
-                {
-                    let runner = runners.find(|it| can_run(it, actor_type, method)).unwrap_or(own);
+                if !runners.next().map_or(is_released, |latest| can_run(latest)) {
+                    let runner = runners.find(|it| can_run(it)).unwrap_or(own);
                     let entry = self.types.get_mut(actor_type).expect("each type has its entry");
                     entry
                         .detours
@@ -125,10 +127,49 @@ impl Apps {
                 }
             }
             // The earliest asks least of the modules after it.
-            let heir = later()
-                .rfind(|it| methods(&own.manifest).all(|(of, method)| can_run(it, of, method)));
-            kept.heir = heir.map(|it| ModuleTag::of(it.hash));
+            let runs_all = |it: &&Arc<Program>| {
+                let mut all = methods(&own.manifest).enumerate();
+                all.all(|(number, (of, method))| stand_ins.can_run(it, number, of, method))
+            };
+            *heir = later().rfind(runs_all).map(|it| ModuleTag::of(it.hash));
         }
+    }
+
+    /// Each release is compared with every earlier one that has no heir, so those are bounded. A module that would be
+    /// the heir of one is always welcome.
+    pub(super) fn check_room(&self, program: &Program) -> Result<(), Problem> {
+        let app = &program.manifest.name;
+        let heirless =
+            self.of_app(app).filter(|it| it.role == Role::Converter && it.heir.is_none());
+        let heirless: Vec<_> = heirless.map(|it| &it.program).collect();
+        let bytes: usize = heirless.iter().map(|it| it.manifest_bytes).sum();
+        let inherits = |old: &&Arc<Program>| {
+            methods(&old.manifest).all(|(of, method)| can_run(program, of, method))
+        };
+        if heirless.len() < HEIRLESS_MAX && bytes < HEIRLESS_BYTES_MAX
+            || heirless.iter().any(inherits)
+        {
+            return Ok(());
+        }
+        let detail = format!(
+            "`{app}` has {} old versions, with {bytes} bytes of manifests, that no later one can stand in \
+             for; first deploy a version that has every method of one of them, with the same callers \
+             (`crank apps` lists them as converters)",
+            heirless.len()
+        );
+        Err(Problem::new(Code::BadModule, detail))
+    }
+}
+
+/// For each later module, what has been found of whether it can run each of a module's methods. That never changes.
+#[derive(Default)]
+pub(super) struct StandIns(BTreeMap<Hash, Vec<Option<bool>>>);
+
+impl StandIns {
+    fn can_run(&mut self, program: &Program, number: usize, of: &str, wanted: &Method) -> bool {
+        let found = self.0.entry(program.hash).or_default();
+        found.resize(found.len().max(number + 1), None);
+        *found[number].get_or_insert_with(|| can_run(program, of, wanted))
     }
 }
 

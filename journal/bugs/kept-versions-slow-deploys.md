@@ -1,0 +1,24 @@
+# With many large versions that had to be kept, each deploy stopped a kernel for seconds
+
+Reproduction: `kept-versions-slow-deploys`. It was left by [long-manifest-stops-kernel](long-manifest-stops-kernel.md).
+
+## How it showed
+
+With eight versions of a megabyte each, of which none could stand in for another, a deploy took 10 s.
+
+## Cause
+
+Each step of a deploy compared every kept version with every other again, and nothing bounded how many were kept.
+
+## Fix
+
+A module remembers which of its methods each later one can run, so a deploy compares only the new module. An app may keep 128 old versions that no later one can stand in for, with 8 MiB of manifests.
+Beyond that a new module is refused, unless it can stand in for one of them, which is then dropped.
+
+## Test
+
+`manifests::versions_that_must_all_be_kept_are_bounded_and_one_that_replaces_them_is_taken`, for both bounds. That results are remembered changes only the time, and has no test but the reproduction.
+
+## Cost
+
+Such a deploy is refused, which is a change of results. A restart still compares every pair once.
