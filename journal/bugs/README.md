@@ -54,6 +54,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
+- [hidden-i128-builds](hidden-i128-builds.md): In Rust, a 128-bit integer that serde cannot read was deployed.
+- [hidden-variant-misread](hidden-variant-misread.md): In Rust, an untagged variant that an alias hid arrived as another.
 - [hold-granted-after-vouch](hold-granted-after-vouch.md): A home granted a hold to a task that had been written off.
 - [hold-open-for-ever](hold-open-for-ever.md): The hold of a task that was written off could never be spent again.
 - [hot-actor-starves-neighbours](hot-actor-starves-neighbours.md): A flood of costly messages made the neighbours wait for seconds.
@@ -80,6 +82,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
+- [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
 - [one-full-disk-stops-healing](one-full-disk-stops-healing.md): One node with a full disk stopped all healing.
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
@@ -156,8 +159,10 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
+- [ts-early-rows-unwatched](ts-early-rows-unwatched.md): In TypeScript, a stale row could be written back if many were read after it.
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
+- [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
@@ -195,4 +200,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
+- [kept-versions-slow-deploys](kept-versions-slow-deploys.md): With many large versions that had to be kept, each deploy stopped a kernel for seconds.
+- [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

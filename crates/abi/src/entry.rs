@@ -50,6 +50,13 @@ pub enum Direction<'a> {
     },
     /// Into the old shape, for a task that began before the upgrade, or after a rollback.
     Down,
+    /// Neither way. Such a task has added the value as a row: is that a row which it took out, under a new key?
+    /// The result is an `Option<bool>` in postcard, with nothing if the migration cannot tell.
+    Moved {
+        /// That row, in the old shape.
+        #[serde(with = "serde_bytes")]
+        taken: &'a [u8],
+    },
 }
 
 /// What every crank is told, whatever it delivers.

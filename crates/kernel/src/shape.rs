@@ -8,25 +8,23 @@
 //!
 //! What an old task writes lacks whatever the new shape added. Where it replaces a value of the new shape,
 //! it is therefore migrated at once, and the migration is shown the value that it replaces. A row that the task has
-//! [taken out](Taken) and puts back replaces what was taken.
+//! [taken out](crate::taken), and puts back or moves, replaces what was taken.
 //!
 //! Shape 0 is stored bare, so an app that has never migrated pays one comparison for each value.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use crank_abi::{Address, Conversion, Direction, Entry, Failure, FailureKind};
-use serde::{Deserialize, Serialize};
 
-use crate::actors::{ActorName, RowName};
+use crate::Fault;
+use crate::actors::ActorName;
 use crate::apps::Program;
-use crate::encoding::encode;
+use crate::encoding::{decode, encode};
 use crate::reader::{Halt, Reader};
-use crate::rules::{BYTE_FUEL, CONVERSION_FUEL, ROW_KEY_BYTES_MAX, TAKEN_BYTES_MAX};
+use crate::rules::{BYTE_FUEL, CONVERSION_FUEL};
 use crate::state::State;
 use crate::stored::Stored;
-use crate::{Fault, NAME_BYTES_MAX};
 
 /// Leads a value that names its shape. No CBOR begins with it.
 const MARK: u8 = 0xff;
@@ -57,47 +55,6 @@ fn mark(shape: Shape, value: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
     [&[MARK, shape.0], &*value].concat().into()
 }
 
-/// The rows that a task has removed, and that had a later shape than its code knows.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Taken {
-    rows: BTreeMap<RowName, Stored>,
-    /// What they count against [`TAKEN_BYTES_MAX`].
-    bytes: usize,
-}
-
-impl Taken {
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub fn get(&self, row: &RowName) -> Option<&Stored> {
-        self.rows.get(row)
-    }
-
-    pub fn insert(&mut self, row: RowName, value: Stored) {
-        self.bytes += weight(&value);
-        self.bytes -= self.rows.insert(row, value).as_ref().map_or(0, weight);
-    }
-
-    /// Keeps a crank's rows for the task's later cranks. Beyond its limit, a task is taken to delete them for good.
-    pub fn keep(&mut self, crank: Self) {
-        for (row, value) in crank.rows {
-            if self.bytes < TAKEN_BYTES_MAX || self.rows.contains_key(&row) {
-                self.insert(row, value);
-            }
-        }
-    }
-
-    pub fn check(&self) -> Result<(), Fault> {
-        self.rows.values().try_for_each(Stored::check)
-    }
-}
-
-/// A row's name is counted as the longest.
-fn weight(value: &Stored) -> usize {
-    value.len() + NAME_BYTES_MAX + ROW_KEY_BYTES_MAX
-}
-
 /// One actor's state, as one module's code sees it. A `map` of nothing is the root value.
 #[derive(Clone, Copy)]
 pub(crate) struct Lens<'a> {
@@ -123,33 +80,74 @@ impl Lens<'_> {
         self.convert(map, value, (shape, wanted), fuel).map(Cow::Owned)
     }
 
-    /// What to store, for a value that the code writes to a row or to the root. `taken` has the rows that the
-    /// crank has removed, and then those that its task had.
+    /// Whether the active module knows a later shape of a place than the code does.
+    #[inline]
+    pub fn is_behind(&self, map: Option<&str>) -> bool {
+        let apps = &self.state.apps;
+        let is_newer =
+            |active: &Program| self.shape_of(active, map) > self.shape_of(self.program, map);
+        apps.has_migrations() && apps.active_for(self.actor.actor_type).is_some_and(is_newer)
+    }
+
+    /// What to store, for a value that the code writes in place of a stored one.
     #[inline]
     pub fn keep<'v>(
         &self,
-        row: Option<(&str, &[u8])>,
+        map: Option<&str>,
         value: &'v [u8],
-        taken: [&Taken; 2],
+        replaced: Option<&[u8]>,
         fuel: &mut u64,
     ) -> Result<Cow<'v, [u8]>, Halt> {
-        let (map, apps) = (row.map(|(map, _)| map), &self.state.apps);
         let own = self.shape_of(self.program, map);
-        let is_newer = |active: &Program| self.shape_of(active, map) > own;
-        if apps.has_migrations() && apps.active_for(self.actor.actor_type).is_some_and(is_newer) {
-            let replaced = match row {
-                Some((map, key)) => {
-                    let taken = taken.into_iter().find_map(|it| it.get(&RowName::new(map, key)));
-                    let taken = taken.map(Stored::read).transpose()?.map(|it| &it[..]);
-                    self.state.actors.row(self.name, map, key)?.or(taken)
-                }
-                None => self.state.actors.root(self.name)?,
-            };
-            if let Some(replaced) = replaced.map(unmark).filter(|(shape, _)| *shape > own) {
-                return Ok(mark(replaced.0, self.merge(map, (own, value), replaced, fuel)?.into()));
-            }
+        if let Some(replaced) = replaced.map(unmark).filter(|(shape, _)| *shape > own) {
+            return Ok(mark(replaced.0, self.merge(map, (own, value), replaced, fuel)?.into()));
         }
         Ok(mark(own, value.into()))
+    }
+
+    /// A row's value, if it is stored in the code's own shape.
+    pub fn own_row(&self, map: &str, key: &[u8]) -> Result<Option<&[u8]>, Fault> {
+        let row = self.state.actors.row(self.name, map, key)?.map(unmark);
+        Ok(row.filter(|row| row.0 == self.shape_of(self.program, Some(map))).map(|row| row.1))
+    }
+
+    /// What the code sees of a row of a later shape, unless the whole row can be made from that again.
+    pub fn show_if_partial(
+        &self,
+        map: &str,
+        stored: &[u8],
+        fuel: &mut u64,
+    ) -> Result<Option<Vec<u8>>, Halt> {
+        let ((shape, whole), map) = (unmark(stored), Some(map));
+        let seen = self.show(map, stored, fuel)?;
+        let again = self.convert(map, &seen, (self.shape_of(self.program, map), shape), fuel)?;
+        Ok((again != whole).then(|| seen.into_owned()))
+    }
+
+    /// Asks the migration from the code's shape whether a value is a row that the code has taken out.
+    pub fn is_move(
+        &self,
+        map: &str,
+        taken: &[u8],
+        value: &[u8],
+        fuel: &mut u64,
+    ) -> Result<Option<bool>, Halt> {
+        let own = self.shape_of(self.program, Some(map));
+        Ok(decode(&self.migrate(Some(map), own, value, Direction::Moved { taken }, fuel)?)
+            .flatten())
+    }
+
+    /// Holds back a run that may have moved a row.
+    pub fn doubt_move(&self, map: &str) -> Halt {
+        let Address { actor_type, id } = self.actor;
+        let number = u32::from(self.shape_of(self.program, Some(map)).0) + 1;
+        let message = format!(
+            "code from before an upgrade has taken a row out of the map `{map}` of {actor_type}/{id} \
+             and adds another, which may need fields of the first; roll back, or deploy a version in \
+             which that map's migration {number} tells a moved row from a new one with `is_move` \
+             (`isMove` in TypeScript)"
+        );
+        Halt::Failure(Failure::new(FailureKind::Migration, message))
     }
 
     /// A copy of a row, if it says more than the code's own shape can.

@@ -28,6 +28,14 @@ pub trait Migration {
 
     /// Shows a new value to old code: such a task, or the version before after a rollback.
     fn down(after: Self::After) -> Result<Self::Before>;
+
+    /// Whether a row that such a task adds to the map is one that it has taken out, under a new key.
+    /// If so, `up` is shown the taken row as `replaced`.
+    ///
+    /// With no answer, a value that is unchanged has moved, and any other holds its task back.
+    fn is_move(_taken: Self::Before, _added: Self::Before) -> Option<bool> {
+        None
+    }
 }
 
 /// A migration, with its Rust types erased.
@@ -65,6 +73,10 @@ fn convert<M: Migration>(value: &[u8], direction: Direction<'_>) {
         }
         Direction::Down => {
             M::down(decode_stored(value, what)).map(|before| storable(&before, what))
+        }
+        Direction::Moved { taken } => {
+            let is_move = M::is_move(decode_stored(taken, what), decode_stored(value, what));
+            Ok(is_move.map_or(vec![0], |is_move| vec![1, is_move.into()]))
         }
     };
     match converted {

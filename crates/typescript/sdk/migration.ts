@@ -13,6 +13,11 @@ export interface Migration<Before, After> {
   up(before: Before, replaced: After | undefined): After;
   /** Shows a new value to old code: such a task, or the version before after a rollback. */
   down(after: After): Before;
+  /**
+   * Whether a row that such a task adds to the table is one that it has taken out, under a new key. If so, `up` is shown
+   * the taken row as `replaced`. With no answer, a value that is unchanged has moved, and any other holds its task back.
+   */
+  isMove?(taken: Before, added: Before): boolean | undefined;
 }
 
 type Steps = Migration<any, any>[];

@@ -1,6 +1,6 @@
 //! No deploy or rollback changes the meaning of what is in flight. The versions are in `purses/src/fees.rs`.
 
-use crank_kernel::{Code, Command, Hash, KernelId, Remedy};
+use crank_kernel::{Answer, Code, Command, Hash, KernelId, Query, Remedy};
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
@@ -104,6 +104,23 @@ fn what_the_new_version_has_sent_keeps_its_meaning_after_a_rollback() {
 }
 
 #[test]
+fn a_timer_that_sets_itself_again_keeps_its_code_until_a_release_can_stand_in() {
+    let mut stage = Stage::new(&[PLAIN, WITH_FEE]);
+    stage.pay("ticks");
+    stage.roll_back(0, PLAIN);
+    let module = Hash::of(&build(WITH_FEE, 0));
+    for (ticks, version, is_kept) in [(1, PLAIN, true), (2, PLAIN, true), (3, WITH_FEE, false)] {
+        (1..=3).for_each(|it| stage.cluster.deploy(&build(version, 3 * ticks + it)).unwrap());
+        stage.cluster.pass_time(100_000);
+        stage.cluster.drain();
+        let coins = stage.cluster.view::<i64>(&stage.payer, "coins", &());
+        assert_eq!(coins, 17 * (i64::from(ticks) - 1), "the fee is dropped");
+        let Answer::Versions(versions) = stage.cluster.query(0, &Query::Versions) else { panic!() };
+        assert_eq!(versions.iter().any(|it| it.release.module == module), is_kept);
+    }
+}
+
+#[test]
 fn what_the_old_version_has_sent_keeps_its_meaning_after_any_number_of_upgrades() {
     for newer in [POLITE, RETIRING, CLOSED] {
         Stage::new(&[PLAIN]).pay_across(|stage| stage.deploy_thrice(newer));
@@ -148,6 +165,14 @@ fn a_module_that_would_misread_what_was_written_before_it_is_refused() {
             refusal.code == Code::Incompatible && refusal.detail.contains(difference),
             "{refusal}"
         );
+    }
+}
+
+#[test]
+fn a_module_with_a_type_that_would_not_come_back_as_it_went_is_refused() {
+    for (version, advice) in [(b'l', "both `tag` and `content`"), (b'm', "give the enum a `tag`")] {
+        let refusal = Stage::new(&[]).cluster.deploy(&build(version, 0)).unwrap_err();
+        assert!(refusal.code == Code::BadModule && refusal.detail.contains(advice), "{refusal}");
     }
 }
 
@@ -201,19 +226,45 @@ fn a_module_that_was_never_released_does_not_bind_the_next() {
     stage.pay_across(|_| {});
 }
 
-/// This is the known issue `old-task-moves-a-row`, so the test is expected to fail.
-#[test]
-#[should_panic(expected = "the count of deposits is lost")]
-fn an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written() {
+/// Has a task of the first version move a pocket into which the second has put five coins.
+fn move_pocket(way: &str, more: i64) -> (Cluster, String, Ticket) {
     let Stage { mut cluster, payer, .. } = Stage::new(b"1");
-    let task = cluster.start(&payer, "repack", &(100_000, false, 1));
+    let task = cluster.start(&payer, "repack", &(100_000, way, 1, more));
     cluster.drain();
     cluster.deploy(&build(b'2', 0)).unwrap();
     cluster.call(&payer, "add", &5).bytes();
     cluster.pass_time(100_000);
+    cluster.drain();
+    (cluster, payer, task)
+}
+
+#[test]
+fn an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written() {
+    // The third version's migration says that a pocket with two more coins is a new one.
+    for (more, deposits) in [(0, 1), (1, 1), (2, 0)] {
+        for way in ["take", "take and wait", "add"] {
+            let (mut cluster, payer, task) = move_pocket(way, more);
+            assert_eq!(cluster.fate(task).is_open(), more > 0, "{way}, with {more} more");
+            if more > 0 {
+                assert!(cluster.standing(0).paused[0].0.note.contains("`is_move`"));
+                cluster.deploy(&build(b'3', 0)).unwrap();
+            }
+            cluster.wait(task).bytes();
+            let summary: [i64; 4] = cluster.view(&payer, "summary", &());
+            assert_eq!(summary, [5, 5 + more, 1, deposits], "{way}, with {more} more");
+            cluster.assert_replays(1);
+        }
+    }
+}
+
+/// This is the known issue `old-task-carries-a-value`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the count of deposits is lost")]
+fn an_old_task_that_copies_a_row_and_removes_it_later_drops_nothing() {
+    let (mut cluster, payer, task) = move_pocket("add and wait", 0);
     cluster.wait(task).bytes();
     let summary: [i64; 4] = cluster.view(&payer, "summary", &());
-    assert_eq!(summary, [5, 6, 1, 1], "the count of deposits is lost");
+    assert_eq!(summary, [5, 5, 1, 1], "the count of deposits is lost");
 }
 
 /// The payee's kernel misses a release that is rolled back, and then gets its module by an install alone.

@@ -9,11 +9,17 @@ import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
 import { deliver, hasWorkLeft, isWaiting } from "./task.ts";
-import { Ask, begin, cut, ENTRY, paste, readByte, readString, readVarint, seek, tell, view, wipe } from "./wire.ts";
+import { Ask, begin, cut, ENTRY, paste, readByte, readString, readVarint, seek, tell, view, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
   Deliver = 1,
   Migrate = 2,
+}
+
+const enum Direction {
+  Up,
+  Down,
+  Moved,
 }
 
 const enum Status {
@@ -150,14 +156,21 @@ function migrate(end: number): Status {
   const { migration, before, after } = typeNamed(readString()).migrations[readVarint()];
   const valueAt = begin();
   seek(readVarint() + begin());
-  const isUp = readByte() === 0;
-  const replaced = isUp && readByte() === 1 ? readStored(after, "value") : undefined;
+  const direction: Direction = readByte(), isDown = direction === Direction.Down;
+  const replaced = direction === Direction.Up && readByte() === 1 ? readStored(after, "value") : undefined;
+  const taken = direction === Direction.Moved ? readStored(before, "value") : undefined;
   seek(valueAt);
-  const value = readStored(isUp ? before : after, "value");
+  const value = readStored(isDown ? after : before, "value");
   seek(end);
-  const converted = isUp ? migration.up(value, replaced) : migration.down(value);
+  if (direction === Direction.Moved) {
+    const isMove = migration.isMove?.(taken, value), start = begin(Ask.Return);
+    writeBytes(isMove === undefined ? [0] : [1, isMove ? 1 : 0]);
+    tell(start);
+    return Status.Done;
+  }
+  const converted = isDown ? migration.down(value) : migration.up(value, replaced);
   const start = begin(Ask.Return);
-  writeValue(isUp ? after : before, converted, "migrated value");
+  writeValue(isDown ? before : after, converted, "migrated value");
   tell(start);
   return Status.Done;
 }

@@ -29,6 +29,11 @@ pub struct Outcome {
 }
 
 impl Delivery {
+    #[allow(dead_code, reason = "the benchmark has no use for it")]
+    pub fn of(entry: &Entry<'_>) -> Self {
+        Self { entry: postcard::to_allocvec(entry).unwrap(), task: None }
+    }
+
     /// `target` is `type.method`, and `root` is null for an actor with no state.
     pub fn start(target: &str, root: &Value, argument: &Value) -> Self {
         Self::start_encoded(target, root, &encode(argument))

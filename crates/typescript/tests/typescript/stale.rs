@@ -1,10 +1,11 @@
 //! A handler cannot write over what another has changed since it read it.
 
+use crank_abi::{Ask, Conversion, Direction, Entry};
 use crank_sandbox::{Optimize, Sandbox};
 use serde_json::Value;
 
 use crate::actor::Actor;
-use crate::rig::probe;
+use crate::rig::{Delivery, probe};
 
 #[test]
 fn a_write_fails_if_it_would_undo_a_change_that_its_handler_has_not_seen() {
@@ -15,7 +16,7 @@ fn a_write_fails_if_it_would_undo_a_change_that_its_handler_has_not_seen() {
         tally.call(if has_row { "change" } else { "idle" }, &Value::Null).result().unwrap();
         (tally.interrupt(method, meanwhile).result(), tally.root()["count"].clone())
     };
-    let stale = ["number", "copy", "leftBehind", "row", "paidOut", "ifAbsent", "reset"]
+    let stale = ["number", "copy", "leftBehind", "row", "paidOut", "ifAbsent", "reset", "manyRows"]
         .map(|method| (method, "change"));
     for (method, meanwhile) in stale.into_iter().chain([("scanned", "clear"), ("row", "clear")]) {
         let (result, count) = run(method, meanwhile);
@@ -33,19 +34,34 @@ fn a_write_fails_if_it_would_undo_a_change_that_its_handler_has_not_seen() {
     }
 }
 
-fn is_stopped(method: &str) -> bool {
+#[test]
+fn a_row_that_is_no_longer_watched_must_be_read_again() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
-    Actor::new(&module, "tally").interrupt(method, "change").result().is_err()
+    for (before, meanwhile) in [("idle", "change"), ("change", "clear")] {
+        let mut tally = Actor::new(&module, "tally");
+        tally.call(before, &Value::Null).result().unwrap();
+        let result = tally.interrupt("tooManyRows", meanwhile).result();
+        assert!(format!("{result:?}").contains("`get` it just before"), "{result:?}");
+    }
+    Actor::new(&module, "tally").interrupt("afterTooManyRows", "change").result().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "ts-stale-copy-handed-on")]
-fn a_copy_that_another_function_is_given_cannot_undo_a_change() {
-    assert!(is_stopped("handedOn"), "ts-stale-copy-handed-on");
+#[should_panic(expected = "ts-stale-copy-smuggled")]
+fn a_copy_that_the_build_cannot_follow_cannot_undo_a_change() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    let result = Actor::new(&module, "tally").interrupt("smuggled", "change").result();
+    assert!(result.is_err(), "ts-stale-copy-smuggled");
 }
 
 #[test]
-#[should_panic(expected = "ts-early-rows-unwatched")]
-fn a_row_is_watched_however_many_are_read_after_it() {
-    assert!(is_stopped("manyRows"), "ts-early-rows-unwatched");
+fn a_migration_says_whether_a_row_has_moved() {
+    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
+    for (taken, added, is_move) in [(1, 2, Some(true)), (2, 1, Some(false)), (0, 1, None)] {
+        let direction = Direction::Moved { taken: &[taken] };
+        let asked = Conversion { actor_type: "noted", migration: 0, value: &[added], direction };
+        let outcome = Delivery::of(&Entry::Migrate(asked)).run(&module);
+        let answer = postcard::to_allocvec(&is_move).unwrap();
+        assert_eq!(outcome.asks, [postcard::to_allocvec(&Ask::Return(&answer)).unwrap()]);
+    }
 }

@@ -63,6 +63,7 @@ macro_rules! version {
                         "forward" => _ = to.pass_on($transfer).await?,
                         "send" => to.$take($transfer).send(),
                         "timer" => _ = ctx.after(later, |me| me.$take($transfer)),
+                        "ticks" => _ = ctx.after(later, |me| me.tick($transfer)),
                         _ => {
                             ctx.undo(ctx.me().$take($transfer));
                             ctx.sleep(later).await;
@@ -70,6 +71,12 @@ macro_rules! version {
                         }
                     }
                     Ok(())
+                }
+
+                #[internal]
+                fn tick(&mut self, ctx: Context<Self>, it: $argument) {
+                    self.coins += Self::worth(it.clone());
+                    ctx.after(Duration::from_secs(100), |me| me.tick(it));
                 }
 
                 #[internal]
@@ -135,7 +142,7 @@ pub mod closed {
         is_shut: bool,
     }
 
-    #[crankworks::actor(retired(pay, pass_on))]
+    #[crankworks::actor(retired(pay, pass_on, tick))]
     impl Purse {
         #[internal(Auditor)]
         fn take(&mut self, transfer: Plain) -> String {

@@ -31,15 +31,22 @@ crate::purse! {
         (1..=order.0).for_each(|pocket| self.pockets.insert(&pocket, &order.1));
     }
 
-    /// Waits, takes out the first pocket, perhaps waits again, and puts it in some place with one more coin.
+    /// Waits, takes out the first pocket, and puts it in some place with more coins, in one of four ways.
     #[public]
-    async fn repack(ctx: Context<Self>, (ms, waits, to): (u64, bool, u64)) -> Result<()> {
+    async fn repack(ctx: Context<Self>, (ms, way, to, more): (u64, String, u64, i64)) -> Result<()> {
         ctx.sleep(Duration::from_millis(ms)).await;
-        let coins = ctx.with(|purse| purse.pockets.take(&0))?.unwrap_or(0);
-        if waits {
-            ctx.yield_now().await;
+        let coins = ctx.with(|purse| purse.pockets.get(&0))?.unwrap_or(0) + more;
+        let steps = if way.starts_with("add") { [true, false] } else { [false, true] };
+        for (adds, is_last) in steps.into_iter().zip([false, true]) {
+            if is_last && way.ends_with("wait") {
+                ctx.yield_now().await;
+            }
+            ctx.with(|purse| match adds {
+                true => purse.pockets.insert(&to, &coins),
+                false => purse.pockets.remove(&0),
+            })?;
         }
-        ctx.with(|purse| purse.pockets.insert(&to, &(coins + 1)))
+        Ok(())
     }
 
     /// Has a timer fill one pocket.

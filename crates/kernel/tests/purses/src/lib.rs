@@ -5,6 +5,7 @@
 mod booking;
 mod fees;
 mod first;
+mod hidden;
 mod others;
 mod pages;
 mod second;
@@ -52,6 +53,8 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         b'i' => ("text", Registered::of::<fees::text::Purse>()),
         b'j' => ("host", Registered::of::<fees::host::Purse>()),
         b'k' => ("socket", Registered::of::<fees::socket::Purse>()),
+        b'l' => ("wide", Registered::of::<hidden::Wide>()),
+        b'm' => ("shadowed", Registered::of::<hidden::Shadowed>()),
         b'p' => ("booking", Registered::of::<booking::open::Purse>()),
         b'q' => ("closed_booking", Registered::of::<booking::closed::Purse>()),
         b'v' => ("word", Registered::of::<fees::word::Purse>()),

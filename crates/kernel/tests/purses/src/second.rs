@@ -53,6 +53,11 @@ impl<const UNLUCKY: i64> Migration for PocketCents<UNLUCKY> {
     fn down(sum: Sum) -> Result<i64> {
         Ok(sum.cents / 100)
     }
+
+    /// Only the mended migration knows.
+    fn is_move(taken: i64, added: i64) -> Option<bool> {
+        (UNLUCKY == i64::MIN).then_some(added <= taken + 1)
+    }
 }
 
 pub struct Cents<const UNLUCKY: i64>;

@@ -1,6 +1,6 @@
 // Handlers that write after they have waited, in ways that the compiler cannot judge.
 
-import { actor, ctx, method, Table } from "crankworks";
+import { actor, ctx, method, type Migration, migrations, Table } from "crankworks";
 
 const pause = () => ctx.sleep(1);
 
@@ -64,20 +64,43 @@ export class Tally {
     this.count = 0;
   }
 
-  @method async handedOn(): Promise<void> {
-    const finish = async (count: number) => {
-      await pause();
-      console.log(this.count);
-      this.count = count + 1;
-    };
-    await finish(this.count);
-  }
-
   @method async manyRows(): Promise<void> {
     const row = this.rows.get(["a", "b"]) ?? 0;
-    for (let other = 0; other < 256; other++) this.rows.get(["other", String(other)]);
+    await this.readOthers(256);
     await pause();
     this.rows.set(["a", "b"], row + 1);
+  }
+
+  @method async tooManyRows(): Promise<void> {
+    const row = this.rows.get(["a", "b"]) ?? 0;
+    await this.readOthers(5_000);
+    await pause();
+    this.rows.set(["a", "b"], row + 1);
+  }
+
+  @method async afterTooManyRows(): Promise<void> {
+    await this.readOthers(5_000);
+    await pause();
+    this.rows.set(["new", "row"], 1);
+    this.rows.set(["a", "b"], (this.rows.get(["a", "b"]) ?? 0) + 1);
+  }
+
+  private async readOthers(count: number): Promise<void> {
+    for (let other = 1; other <= count; other++) {
+      this.rows.get(["other", String(other)]);
+      if (other % 1_000 === 0) await pause();
+    }
+  }
+
+  @method async smuggled(): Promise<void> {
+    class Later {
+      constructor(readonly count: number) {}
+    }
+    const all = new Map<string, Later>(), keep = all.set.bind(all, "kept");
+    keep(new Later(this.count));
+    await pause();
+    console.log(this.count);
+    this.count = all.get("kept")!.count + 1;
   }
 
   @method async paidOut(): Promise<void> {
@@ -115,4 +138,15 @@ export class Tally {
       await pause();
     }
   }
+}
+
+const withNote: Migration<number, { count: number; note: string }> = {
+  up: (count, replaced) => ({ count, note: replaced?.note ?? "" }),
+  down: ({ count }) => count,
+  isMove: (taken, added) => (taken === 0 ? undefined : added === taken + 1),
+};
+
+@actor
+export class Noted {
+  @migrations(withNote) rows = new Table<string, { count: number; note: string }>();
 }
