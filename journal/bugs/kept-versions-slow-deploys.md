@@ -12,12 +12,12 @@ Each step of a deploy compared every kept version with every other again, and no
 
 ## Fix
 
-A module remembers which of its methods each later one can run, so a deploy compares only the new module. An app may keep 128 old versions that no later one can stand in for, with 8 MiB of manifests.
+A module remembers which of its methods each later one can run, so a deploy compares only the new module. The old versions that no later one can stand in for may have 8 MiB of manifests, and each counts as 64 KiB at least.
 Beyond that a new module is refused, unless it can stand in for one of them, which is then dropped.
 
 ## Test
 
-`manifests::versions_that_must_all_be_kept_are_bounded_and_one_that_replaces_them_is_taken`, for both bounds. That results are remembered changes only the time, and has no test but the reproduction.
+`manifests::versions_that_must_all_be_kept_are_bounded_and_one_that_replaces_them_is_taken`. That results are remembered changes only the time, and has no test but the reproduction.
 
 ## Cost
 

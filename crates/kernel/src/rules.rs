@@ -141,6 +141,6 @@ pub const REMEDY_BYTES_MAX: usize = 16 << 10;
 
 /// The longest list of types, methods, maps or other names in a manifest.
 pub(crate) const MANIFEST_LIST_MAX: usize = 512;
-/// How many old versions an app may have that no later one can stand in for, and how large their manifests may be.
-pub(crate) const HEIRLESS_MAX: usize = 128;
+/// How large the manifests of an app's old versions may be that no later one can stand in for, and what each counts as at least.
 pub(crate) const HEIRLESS_BYTES_MAX: usize = 8 << 20;
+pub(crate) const MANIFEST_BYTES_LEAST: usize = 64 << 10;

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fit::stands_in;
 use super::{Apps, Career, Kept, Program, Role};
-use crate::rules::{HEIRLESS_BYTES_MAX, HEIRLESS_MAX};
+use crate::rules::{HEIRLESS_BYTES_MAX, MANIFEST_BYTES_LEAST};
 use crate::{Code, Hash, Problem};
 
 /// Names a module among the few that a cluster has ever had. The default stands for whichever is active.
@@ -142,17 +142,16 @@ impl Apps {
         let heirless =
             self.of_app(app).filter(|it| it.role == Role::Converter && it.heir.is_none());
         let heirless: Vec<_> = heirless.map(|it| &it.program).collect();
-        let bytes: usize = heirless.iter().map(|it| it.manifest_bytes).sum();
+        let bytes: usize =
+            heirless.iter().map(|it| it.manifest_bytes.max(MANIFEST_BYTES_LEAST)).sum();
         let inherits = |old: &&Arc<Program>| {
             methods(&old.manifest).all(|(of, method)| can_run(program, of, method))
         };
-        if heirless.len() < HEIRLESS_MAX && bytes < HEIRLESS_BYTES_MAX
-            || heirless.iter().any(inherits)
-        {
+        if bytes < HEIRLESS_BYTES_MAX || heirless.iter().any(inherits) {
             return Ok(());
         }
         let detail = format!(
-            "`{app}` has {} old versions, with {bytes} bytes of manifests, that no later one can stand in \
+            "`{app}` has too many old versions ({}) that no later one can stand in \
              for; first deploy a version that has every method of one of them, with the same callers \
              (`crank apps` lists them as converters)",
             heirless.len()

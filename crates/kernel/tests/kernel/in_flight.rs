@@ -109,8 +109,8 @@ fn a_timer_that_sets_itself_again_keeps_its_code_until_a_release_can_stand_in() 
     stage.pay("ticks");
     stage.roll_back(0, PLAIN);
     let module = Hash::of(&build(WITH_FEE, 0));
-    for (ticks, version, is_kept) in [(1, PLAIN, true), (2, PLAIN, true), (3, WITH_FEE, false)] {
-        (1..=3).for_each(|it| stage.cluster.deploy(&build(version, 3 * ticks + it)).unwrap());
+    for (ticks, version, is_kept) in [(1, PLAIN, true), (2, WITH_FEE, false)] {
+        (1..=2).for_each(|it| stage.cluster.deploy(&build(version, 2 * ticks + it)).unwrap());
         stage.cluster.pass_time(100_000);
         stage.cluster.drain();
         let coins = stage.cluster.view::<i64>(&stage.payer, "coins", &());

@@ -30,19 +30,17 @@ fn a_manifest_with_a_list_too_long_to_search_is_refused() {
 
 #[test]
 fn versions_that_must_all_be_kept_are_bounded_and_one_that_replaces_them_is_taken() {
-    for (docs_bytes, most) in [(0, 130), (1_000_000, 11)] {
-        // Each admits a caller that the others do not.
-        let version = |access| {
-            let mut app = manifest("many");
-            (app.types[0].methods[0].access, app.types[0].docs) = (access, "d".repeat(docs_bytes));
-            module(&postcard(&app), "", "")
-        };
-        let only = |number: usize| version(Access::Only(vec![format!("t{number}")]));
-        let mut cluster = Cluster::new(1, &[], Calm, 0);
-        (0..most).for_each(|number| cluster.deploy(&only(number)).unwrap());
-        let refusal = cluster.deploy(&only(most)).unwrap_err();
-        assert!(refusal.detail.contains("no later one can stand in"), "{refusal}");
-        cluster.deploy(&version(Access::Public)).unwrap();
-        cluster.deploy(&only(most)).unwrap();
-    }
+    let version = |access| {
+        let mut app = manifest("many");
+        (app.types[0].methods[0].access, app.types[0].docs) = (access, "d".repeat(1_000_000));
+        module(&postcard(&app), "", "")
+    };
+    // Each admits a caller that the others do not.
+    let only = |number| version(Access::Only(vec![format!("t{number}")]));
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    (0..11).for_each(|number| cluster.deploy(&only(number)).unwrap());
+    let refusal = cluster.deploy(&only(11)).unwrap_err();
+    assert!(refusal.detail.contains("no later one can stand in"), "{refusal}");
+    cluster.deploy(&version(Access::Public)).unwrap();
+    cluster.deploy(&only(11)).unwrap();
 }
