@@ -17,7 +17,7 @@ Beyond that a new module is refused, unless it can stand in for one of them, whi
 
 ## Test
 
-`manifests::versions_that_must_all_be_kept_are_bounded_and_one_that_replaces_them_is_taken`. That results are remembered changes only the time, and has no test but the reproduction.
+`manifests::versions_that_must_all_be_kept_are_bounded_and_one_that_replaces_them_is_taken`. That results are remembered changes only the time, and has no test. The reproduction now ends at the refusal of its thirteenth version.
 
 ## Cost
 

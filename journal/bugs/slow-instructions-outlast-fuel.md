@@ -22,10 +22,10 @@ Every instruction cost one unit, however long it could take. And the optimiser r
 |---|---|---|
 | Square roots | 7 | 0.2 |
 | Products of denormal floats | 12 | 1.3 |
-| Loads that follow pointers through 1, 8 and 64 MiB | 3.5, 30 and 128 | 1.8, 4.1 and 8.2 |
-| Code that is never reached | over 60 | 0.3 |
+| Loads that follow pointers through 64 MiB | 128 | under 20 |
+| Code that is never reached | over 60 | under 1 |
 
-Those are from a busy machine. Fuel is still a count, so the worst crank lasts seconds where an ordinary one lasts 100 ms. To price every load as a miss would take most of its fuel from ordinary code.
+Those are from a busy machine. The reproduction no longer shows the bug, but it did once while its cores were shared with five other tests. Fuel is still a count, so the worst crank lasts seconds where an ordinary one lasts 100 ms. To price every load as a miss would take most of its fuel from ordinary code.
 
 ## Test
 
@@ -33,4 +33,5 @@ Those are from a busy machine. Fuel is still a count, so the worst crank lasts s
 
 ## Cost
 
-A TypeScript delivery takes about 1.4 times as long (alternating runs), and 19% more fuel. RUSTCOST A Rust guest pays no surcharge below 1 MiB of memory. The prices are a change of results.
+Without the optimiser a TypeScript delivery takes about 1.4 times as long (alternating runs). Rust guests, and the counting of loads, were not timed. Code in which over a tenth of the instructions are loads
+gets less done in a crank if it has 5 MiB of memory. The prices are a change of results.
