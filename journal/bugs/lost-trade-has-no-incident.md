@@ -23,7 +23,7 @@ a node would have to read them from the history and feed them back in. That was 
 
 `kernel/lost_books::a_trade_that_had_ended_in_the_lost_batches_is_right_or_listed`, which was expected to fail until now. In `lost_work`: `every_trade_is_whole_or_listed_and_no_leg_is_made_twice`,
 `a_message_is_listed_once_whichever_end_has_lost_it_and_however_often`, `an_answer_from_lost_batches_is_listed_though_its_call_came_by_way_of_a_third_kernel` and
-`messages_that_are_too_old_to_be_kept_are_listed_together`. The simulator now demands that what is left of each trade is whole or listed (`tidewater/losses.rs`).
+`messages_that_are_too_old_to_be_kept_are_listed_together`. All of them were seen to fail without the listing. The simulator now demands that what is left of each trade is whole or listed (`tidewater/losses.rs`). Without the listing, that failed at seed 9 of `--only majority-wipe`.
 
 ## Cost
 

@@ -28,6 +28,7 @@ An earlier attempt listed every unacknowledged message at the reopened kernel, a
 
 `kernel/lost_books::a_call_that_lost_batches_had_passed_on_takes_effect_once`, which was expected to fail until now. It also demands that no incident is left, and so replaces
 `a_call_that_lost_batches_had_passed_on_is_right_or_listed`. `lost_work` has one-way messages, first runs that wait, go on, were undone or are forgotten, and random trades of split firms.
+All were seen to fail with the fix taken out.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A task with a timeout, with several open calls or with a call to the outside is 
 
 ## Test
 
-`kernel/lost_books::a_trade_that_only_waited_while_its_kernel_lost_batches_settles`, and `lost_work::a_task_whose_reply_only_lost_batches_had_goes_on_once`.
+`kernel/lost_books::a_trade_that_only_waited_while_its_kernel_lost_batches_settles`, and `lost_work::a_task_whose_reply_only_lost_batches_had_goes_on_once`. Both were seen to fail with the fix taken out.
 
 `the_home_grants_nothing_to_a_task_that_was_written_off` relied on this bug to be rid of its task. It now loses the batch that began the task, and demands the same of the home. It also demands that
 a task that outlives the loss gets its hold.

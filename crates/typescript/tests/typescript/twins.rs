@@ -242,10 +242,18 @@ impl World<'_> {
         self.call("", "c", "open", &json!([]));
         self.call("", "c", "split", &Value::Null);
         settle(self);
+        (0..KERNELS).for_each(|kernel| self.read_branch("c", kernel));
         self.call("", &branch_id("c", 0), "change", &order(5));
         self.call("", "c", "change", &order(-5));
         settle(self);
+        // The branches were read before the credit, so they must be read again.
+        self.call("", "c", "stock", &Value::Null);
         self.lose_branch("c", 0);
+        for branch in (0..KERNELS).map(|kernel| branch_id("c", kernel)) {
+            let made = self.call("c", &branch, "escrow_made", &Value::Null).unwrap();
+            self.parts.insert(branch, made);
+        }
+        self.call("", "c", "stock", &Value::Null).expect("a recount is answered");
         settle(self);
     }
 
