@@ -27,3 +27,7 @@ If nobody knows it, no guess is safe. The leader then refuses input, and every r
 ## Cost
 
 Peer protocol: the echo, and `Obstacle::NoTime`.
+
+## A mistake in the fix
+
+Its first form subtracted two readings of the steady clock without a floor. `absences::a_trade_that_waited_at_a_suspended_node_does_not_settle_again` sets that clock back, and the node panicked.

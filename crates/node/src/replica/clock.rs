@@ -126,8 +126,9 @@ impl Clock {
             }
         }
         let earlier = self.readings.insert(peer, (theirs, now.steady));
-        let was_ahead = earlier
-            .is_some_and(|(earlier, at)| earlier.after(ours.steady_ms - at.ms()).accuses(ours));
+        let was_ahead = earlier.is_some_and(|(earlier, at)| {
+            earlier.after(ours.steady_ms.saturating_sub(at.ms())).accuses(ours)
+        });
         if was_ahead || !theirs.accuses(ours) {
             return Comparison::Agrees;
         }
