@@ -455,4 +455,5 @@ These have not been checked independently.
 | `a_call_that_lost_batches_had_passed_on_is_right_or_listed` is gone | It demanded the incident of a call that had run twice. `…takes_effect_once` takes the same steps, and demands the right cash, no incident and a replay |
 | `the_home_grants_nothing_to_a_task_that_was_written_off` loses the batch that began its task, where it lost an unrelated one, and has a new name | That task [is no longer written off](bugs/waiting-task-written-off.md). The old steps are kept, and must now end with the hold committed |
 | The comparison of the two escrows forces a read that must be repeated, and a recount | It had met the first only during recoveries, which now answer reads. Its seeds and demands are as they were |
+| `windows_and_packets_are_bounded_in_bytes` counts one more frame, and `a_message_altered_on_its_way..` expects number 1862 for 1861 | The new frame `Taken` has a number too. The same messages are demanded |
 | The simulator demands that what is left of a trade after a vouch is whole or listed | *Stricter.* It did not look at trades that had a part in a loss, unless their answers survived |
