@@ -6,19 +6,24 @@
 use std::fs::{self, File};
 use std::io::{self, Cursor, Read, Result, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::guarded::TornTails;
 use super::layout::{self, Layout, MAGIC};
 use crate::Damage;
 
-pub(super) struct DryRun(pub Layout);
+pub(super) struct DryRun {
+    pub layout: Layout,
+    pub torn_tails: Arc<Mutex<TornTails>>,
+}
 
 pub(super) struct Untouched {
     /// `None` for a file that was never made, or never used.
     path: Option<PathBuf>,
     is_finished: bool,
+    torn_tails: Arc<Mutex<TornTails>>,
 }
 
 pub(super) struct Discard;
@@ -33,16 +38,17 @@ impl FileSystem for DryRun {
     type Writer = Discard;
 
     fn create<P: AsRef<Path>>(&self, _: P) -> Result<Untouched> {
-        Ok(Untouched { path: None, is_finished: false })
+        Ok(Untouched { path: None, is_finished: false, torn_tails: Arc::default() })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> Result<Untouched> {
         let path = path.as_ref().to_owned();
-        if self.0.unused.contains(&path) {
+        if self.layout.unused.contains(&path) {
             return self.create(path);
         }
         check_header(&path)?;
-        Ok(Untouched { is_finished: self.0.finished.contains(&path), path: Some(path) })
+        let is_finished = self.layout.finished.contains(&path);
+        Ok(Untouched { path: Some(path), is_finished, torn_tails: Arc::clone(&self.torn_tails) })
     }
 
     fn delete<P: AsRef<Path>>(&self, _: P) -> Result<()> {
@@ -79,9 +85,15 @@ fn check_header(path: &Path) -> Result<()> {
 impl Handle for Untouched {
     /// The engine would skip the rest of a finished file, read on in the next, and panic at the gap.
     fn truncate(&self, length: usize) -> Result<()> {
-        let Some(path) = self.path.as_ref().filter(|_| self.is_finished) else { return Ok(()) };
-        let damage = Damage(format!("{} is unreadable from byte {length}", path.display()));
-        Err(io::Error::other(damage))
+        let Some(path) = &self.path else { return Ok(()) };
+        if self.is_finished {
+            let damage = Damage(format!("{} is unreadable from byte {length}", path.display()));
+            return Err(io::Error::other(damage));
+        }
+        // The engine does not say whether it was a read that failed.
+        io::copy(&mut File::open(path)?, &mut io::sink())?;
+        self.torn_tails.lock().unwrap_or_else(PoisonError::into_inner).insert(path.clone(), length);
+        Ok(())
     }
 
     fn file_size(&self) -> Result<usize> {

@@ -6,6 +6,7 @@
 
 mod dry_run;
 mod engine;
+mod guarded;
 mod layout;
 mod ledger;
 mod purger;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{Entry, Write};
-use raft_engine::Engine;
 
 pub use engine::{LogSizes, catches_panics};
 pub(crate) use recovery::{create, open};
@@ -26,6 +26,7 @@ pub(crate) use stamp::Salt;
 
 use crate::Damage;
 use crate::space::Reserve;
+use guarded::{Engine, Guarded, TornTails};
 use ledger::{Change, Ledger};
 use purger::Purger;
 use stamp::Stamp;
@@ -79,8 +80,15 @@ impl Log {
         salt: Salt,
         serial: u64,
         ledger: Ledger,
+        torn_tails: TornTails,
     ) -> Result<Self, LogError> {
-        let engine = Arc::new(engine::guard(|| Engine::open(sizes.config(files)))??);
+        let open =
+            || Engine::open_with_file_system(sizes.config(files), Guarded(torn_tails).into());
+        let engine = Arc::new(engine::guard(open)??);
+        let stamp = engine::stamp(&engine).and_then(|it| Stamp::find_all(&it, &salt).next());
+        if stamp.map_or(0, |stamp| stamp.serial) != serial {
+            return Err(LogError::Failed("its last write read differently the second time".into()));
+        }
         Ok(Self {
             purger: Purger::start(engine.clone(), sizes.file_bytes)?,
             engine,

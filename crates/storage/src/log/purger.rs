@@ -8,8 +8,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 
-use raft_engine::Engine;
-
+use super::guarded::Engine;
 use super::{LogError, engine};
 
 /// The engine moves a long log out of an old file only in the tenth purge that finds it there.

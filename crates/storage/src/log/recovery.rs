@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -16,6 +16,7 @@ use crank_node::SavedLog;
 use raft_engine::Engine;
 
 use super::dry_run::DryRun;
+use super::guarded::TornTails;
 use super::layout::{self, Layout};
 use super::ledger::Ledger;
 use super::stamp::{Salt, Stamp};
@@ -36,6 +37,7 @@ struct Recovered {
     logs: BTreeMap<KernelId, SavedLog>,
     ledger: Ledger,
     serial: u64,
+    torn_tails: TornTails,
 }
 
 pub(crate) fn open(
@@ -46,7 +48,7 @@ pub(crate) fn open(
     sizes: LogSizes,
 ) -> Result<(Log, BTreeMap<KernelId, SavedLog>), LogError> {
     let files = folder.join(LOG);
-    let (Recovered { mut logs, ledger, serial }, layout) =
+    let (Recovered { mut logs, ledger, serial, torn_tails }, layout) =
         match examine_patiently(&files, salt, sizes) {
             Err(LogError::Damaged(_, damage)) if on_damage == OnDamage::SetAside => {
                 let evidence = folder.join(SET_ASIDE);
@@ -60,7 +62,7 @@ pub(crate) fn open(
             other => other?,
         };
     layout.remove_unused(&files)?;
-    let mut log = Log::start(folder, &files, sizes, salt, serial, ledger)?;
+    let mut log = Log::start(folder, &files, sizes, salt, serial, ledger, torn_tails)?;
     // The node is about to rely on the last write, so damage to that must not pass for a torn tail.
     log.seal()?;
     for &kernel in hosted {
@@ -73,8 +75,8 @@ pub(crate) fn open(
 pub(crate) fn create(folder: &Path, salt: Salt, damaged: &[KernelId]) -> Result<(), LogError> {
     let (draft, files) = (folder.join(DRAFT), folder.join(LOG));
     remove(&draft)?;
-    let mut log =
-        Log::start(folder, &draft, LogSizes::for_replicas(0), salt, 0, Ledger::default())?;
+    let sizes = LogSizes::for_replicas(0);
+    let mut log = Log::start(folder, &draft, sizes, salt, 0, Ledger::default(), TornTails::new())?;
     log.mark_damaged(damaged);
     log.flush()?;
     drop(log);
@@ -152,8 +154,10 @@ fn read(
     salt: Salt,
     sizes: LogSizes,
 ) -> raft_engine::Result<(Recovered, Stamp)> {
-    let engine =
-        Engine::open_with_file_system(sizes.config(files), Arc::new(DryRun(layout.clone())))?;
+    let torn_tails = Arc::<Mutex<TornTails>>::default();
+    let dry_run = DryRun { layout: layout.clone(), torn_tails: Arc::clone(&torn_tails) };
+    let engine = Engine::open_with_file_system(sizes.config(files), Arc::new(dry_run))?;
+    let torn_tails = torn_tails.lock().unwrap_or_else(PoisonError::into_inner).clone();
     let stamp = engine::stamp(&engine)
         .and_then(|bytes| Stamp::find_all(&bytes, &salt).next())
         .ok_or(raft_engine::Error::Corruption("no write of this node's is readable".into()))?;
@@ -163,9 +167,42 @@ fn read(
         ledger.recover(kernel, &head, &entries);
         logs.insert(kernel, SavedLog { label: head.label, entries, damaged: head.damaged });
     }
-    Ok((Recovered { logs, ledger, serial: stamp.serial }, stamp))
+    Ok((Recovered { logs, ledger, serial: stamp.serial, torn_tails }, stamp))
 }
 
 fn remove(folder: &Path) -> io::Result<()> {
     if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    /// The engine treats a read that fails as it does one that gives wrong bytes.
+    #[test]
+    fn a_file_that_reads_differently_after_the_dry_run_or_during_it_is_not_cut_short() {
+        let (root, salt, sizes) =
+            (tempfile::tempdir().unwrap(), [7; 16], LogSizes::for_replicas(0));
+        let (folder, files) = (root.path(), root.path().join(LOG));
+        create(folder, salt, &[]).unwrap();
+        open(folder, salt, &[], OnDamage::Refuse, sizes).unwrap().0.close().unwrap();
+        let (sound, layout) = examine(&files, salt, sizes).unwrap();
+        let path = layout.current.unwrap();
+        let bytes = fs::read(&path).unwrap();
+        let start = |Recovered { serial, ledger, torn_tails, .. }| {
+            Log::start(folder, &files, sizes, salt, serial, ledger, torn_tails).is_ok()
+        };
+
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        let last = bytes.len() - 1;
+        file.write_all_at(&[!bytes[last]], last as u64).unwrap();
+        let (torn, _) = examine(&files, salt, sizes).unwrap();
+        let has_started = start(sound);
+        assert_eq!(fs::read(&path).unwrap().len(), bytes.len(), "a synced write was cut off");
+        file.write_all_at(&[bytes[last]], last as u64).unwrap();
+        assert!(!has_started && !start(torn));
+        assert!(start(examine(&files, salt, sizes).unwrap().0));
+    }
 }
