@@ -17,7 +17,7 @@ A learner must reach both counts before it votes, since the log no longer holds 
 To cut by a replica's own history would have been simpler, but could leave a batch on one disk.
 
 By reading, that was not enough for a kernel that had ever moved. A gap made its replicas ask the former members again, and one that was gone never denied having the segment. Former
-members are now asked until the log has been cut beyond the change, and after that only while they are alive and wait to be dismissed.
+members are now asked until the log has been cut beyond the change or 30 s have passed, and after that only while they are alive and wait to be dismissed.
 
 ## Test
 
@@ -27,3 +27,8 @@ The seeds do not have that fault.
 ## Cost
 
 A testimony has one more number, which changes the protocol. If the lost segment's batches were still in the log, they used to stay there, though nothing could put them back into the history. Now they are cut.
+
+## Independent check
+
+The reproduction no longer shows it (run). With a dead member the fix stopped healing, and did not always cut the log: see [gap-stops-healing](gap-stops-healing.md).
+By reading, a member that is down, demoted or a learner is asked like any other, and its silence is no denial. No way was found to erase a former member while there is a gap.

@@ -22,6 +22,9 @@ use crate::rejoin::{REMEDY, name_nodes};
 use crate::way::Way;
 use crate::{Members, NodeId, Remark};
 
+/// In election timeouts: for how long a replica that serves waits for history from former members.
+const FORMER_AWAITED_FOR: u32 = 30;
+
 impl Replica {
     /// The members as of the last batch that it knows to be committed.
     pub fn committed_members(&self) -> &Arc<Members> {
@@ -74,12 +77,16 @@ impl Replica {
 
     /// Tells the archive whom to fetch from: the peers, and until they have all that was before, the former.
     ///
-    /// A gap that nobody could fill is not waited for, or a former member that is gone would hold up the log. But
-    /// that gap keeps the former from being dismissed, and the leader goes on fetching from those that ask for that.
+    /// They are not waited for long, or one that is gone would hold up the log at a gap for good. But a gap keeps
+    /// the former from being dismissed, and the leader goes on fetching from those that ask for that.
     pub(super) fn name_donors(&mut self, cx: &mut Context) {
         let is_owed = self.archived.max(self.consensus.base()) < self.members.since;
+        self.owed_since =
+            (is_owed && self.is_serving()).then(|| self.owed_since.unwrap_or(cx.now.steady));
+        let patience = cx.config.timing.election * FORMER_AWAITED_FOR;
+        let is_awaited = is_owed && self.owed_since.is_none_or(|since| cx.since(since) < patience);
         self.undismissed.retain(|_, asked| cx.since(*asked) < cx.config.timing.election * 4);
-        let may_give = |node: &&NodeId| is_owed || self.undismissed.contains_key(node);
+        let may_give = |node: &&NodeId| is_awaited || self.undismissed.contains_key(node);
         let former = self.members.former.iter().filter(may_give);
         let former = former.filter(|&&it| !self.members.contains(it));
         let others = self.peers.iter().chain(former).filter(|&&node| node != cx.config.me);

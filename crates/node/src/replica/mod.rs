@@ -86,6 +86,8 @@ pub struct Replica {
     donors: Option<Vec<NodeId>>,
     /// When each former member last asked this leader for a dismissal, in vain.
     undismissed: BTreeMap<NodeId, Instant>,
+    /// Since when it has served without all that the former members had.
+    owed_since: Option<Instant>,
     label: Label,
     label_changed: bool,
     /// A halt takes effect at once, but is called one only when it would outlast a restart.
@@ -161,6 +163,7 @@ impl Replica {
             peers: Vec::new(),
             donors: None,
             undismissed: BTreeMap::new(),
+            owed_since: None,
             label,
             label_changed: damaged,
             halt_mark: Mark::Settled,

@@ -107,3 +107,34 @@ fn a_lone_replica_that_moves_during_a_read_error_hands_that_segment_on_afterward
     assert!(stage.world.status(NodeId(1), KERNEL).is_none());
     stage.world.audit();
 }
+
+#[test]
+fn a_dead_member_is_replaced_despite_a_gap() {
+    let mut stage = Stage::with_history(4, 3);
+    stage.spoil_a_segment(&[1, 2, 3], "rot".into());
+    stage.world.stop(NodeId(3), Death::PowerLoss);
+    stage.open_firms(1);
+    stage.move_to(&[1, 2, 4]);
+    assert_eq!(
+        stage.world.status(NodeId(1), KERNEL).unwrap().members.voters,
+        [1, 2, 4].map(NodeId)
+    );
+    stage.assert_log_is_cut_despite_a_gap(&[1, 2, 4]);
+    stage.world.audit();
+}
+
+#[test]
+fn a_member_that_died_before_a_gap_was_found_is_not_waited_for_once_it_is_replaced() {
+    let mut stage = Stage::with_history(4, 3);
+    stage.world.stop(NodeId(3), Death::PowerLoss);
+    stage.open_firms(1);
+    stage.spoil_a_segment(&[1, 2], "rot".into());
+    stage.move_to(&[1, 2, 4]);
+    assert_eq!(
+        stage.world.status(NodeId(1), KERNEL).unwrap().members.voters,
+        [1, 2, 4].map(NodeId)
+    );
+    stage.wait(ms(30_000));
+    stage.assert_log_is_cut_despite_a_gap(&[1, 2, 4]);
+    stage.world.audit();
+}

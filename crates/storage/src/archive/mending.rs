@@ -26,6 +26,8 @@ pub(super) struct Mending {
     next_batch: BatchIndex,
     /// The nearest batch, from the wanted one on, that a peer has or is yet to archive.
     beyond: Option<BatchIndex>,
+    /// A peer has found the wanted batch to be lost. So those that are silent now have denied having it.
+    is_known_lost: bool,
     /// Gaps that every peer has too: where each begins, and the batch after it. They are still asked
     /// for, but not waited for.
     lost: BTreeMap<BatchIndex, BatchIndex>,
@@ -42,12 +44,25 @@ struct Scrub {
 }
 
 impl Mending {
-    pub fn note_denial(&mut self, file: File, next: Option<BatchIndex>) {
+    pub fn note_denial(
+        &mut self,
+        file: File,
+        next: Option<BatchIndex>,
+        lost_before: Option<BatchIndex>,
+    ) {
         if let File::Segment(wanted) = file
             && self.download.as_ref().is_some_and(|download| download.file() == file)
         {
-            self.beyond = next.filter(|&next| next >= wanted).into_iter().chain(self.beyond).min();
+            let ends = next.into_iter().chain(lost_before).filter(|&end| end >= wanted);
+            self.beyond = ends.chain(self.beyond).min();
+            self.is_known_lost |= lost_before.is_some();
         }
+    }
+
+    /// The batch after the gap, if a segment is one that nobody has.
+    pub fn lost_before(&self, file: File) -> Option<BatchIndex> {
+        let File::Segment(batch) = file else { return None };
+        self.lost.get(&batch).copied()
     }
 }
 
@@ -199,7 +214,7 @@ impl Archive {
                 let ours = self.history.at_or_after(gap).map(|span| span.first);
                 let end = self.kept.checkpoint.batch.next();
                 let after = self.mending.beyond.into_iter().chain(ours).fold(end, Ord::min);
-                if matches!(step, Step::Failed { all_denied: true })
+                if (matches!(step, Step::Failed { all_denied: true }) || self.mending.is_known_lost)
                     && after > gap
                     && self.mending.lost.insert(gap, after).is_none()
                 {
@@ -256,7 +271,7 @@ impl Archive {
     }
 
     fn mend_next(&mut self) {
-        self.mending.beyond = None;
+        (self.mending.beyond, self.mending.is_known_lost) = (None, false);
         let piece = self.damaged.iter().nth(self.mending.next_piece).map(|&id| File::Piece(id));
         // Beyond the kept checkpoint the replica brings the batches itself.
         let gap = self.history.first_missing(self.mending.next_batch);

@@ -24,8 +24,8 @@ pub(super) enum Message {
     /// A chunk of it.
     Supply { file: File, chunk: Chunk },
     /// I have no intact copy. If it is a segment, my history goes on at `next`, which is the wanted
-    /// batch itself if I have yet to come that far.
-    Deny { file: File, next: Option<BatchIndex> },
+    /// batch itself if I have yet to come that far. If I know that nobody has it, that is so up to `lost_before`.
+    Deny { file: File, next: Option<BatchIndex>, lost_before: Option<BatchIndex> },
     /// You need no segment up to this batch: the shared store has them.
     Stored { through: BatchIndex },
     /// I have sealed this checkpoint. It is said once, unasked.

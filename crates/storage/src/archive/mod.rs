@@ -305,8 +305,8 @@ impl Archive {
                 self.receive_for_loading(peer, file, Some(&chunk))?;
                 self.receive_for_mending(peer, file, Some(&chunk))?;
             }
-            Some(Message::Deny { file, next }) => {
-                self.mending.note_denial(file, next);
+            Some(Message::Deny { file, next, lost_before }) => {
+                self.mending.note_denial(file, next, lost_before);
                 self.receive_for_loading(peer, file, None)?;
                 self.receive_for_mending(peer, file, None)?;
             }

@@ -87,7 +87,8 @@ impl Archive {
                     File::Segment(batch) if batch > self.kept.checkpoint.batch => Some(batch),
                     File::Segment(batch) => self.history.at_or_after(batch).map(|span| span.first),
                 };
-                self.handled.send(peer, &Message::Deny { file, next });
+                let lost_before = self.mending.lost_before(file);
+                self.handled.send(peer, &Message::Deny { file, next, lost_before });
             }
         }
         Ok(())
