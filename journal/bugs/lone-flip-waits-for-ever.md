@@ -24,4 +24,11 @@ The search takes one heartbeat for a batch of 2 KiB, and hours for one of a mega
 
 ## Limits
 
-Two flipped bits in one batch cannot be found in this way. A replica that has peers does not search.
+Two flipped bits in one batch cannot be found in this way.
+
+## Independent check
+
+By reading, a wrong batch would need a collision of the 64-bit checksum with one of its own neighbours, about one chance in 2^41 for a megabyte that has more than one flipped bit.
+
+The same wait was reproduced in a group of two voters, which is what a demotion leaves. Only the old leader had the batch. It could not lead, and would not vote for a shorter log.
+A replica with peers now searches too, after ten election timeouts. `flips::a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder` failed without that.

@@ -4,7 +4,7 @@
 //! checksum is checked whenever it is used. A replica that finds one wrong drops its kernel, asks its disk and
 //! its peers for the entry, and loads again. Any intact copy will do, since Raft has only one entry at each position.
 //! If the peers have cut that entry, so does this replica, and it loads their checkpoint.
-//! A replica that has no peers, and whose disk was given the flipped bit too, looks for that bit by trying each.
+//! If its disk was given the flipped bit too, and no peer has the entry, it looks for that bit by trying each.
 
 use std::cell::Cell;
 
@@ -13,15 +13,20 @@ use crank_kernel::{Batch, BatchIndex};
 use super::Replica;
 use crate::context::Context;
 use crate::message::Speech;
-use crate::{Effect, Entry, Flip, NodeId, Position, Remark};
+use crate::{Effect, Entry, Flip, Instant, NodeId, Position, Remark};
 
 /// How much is hashed at each heartbeat in search of a flipped bit. That takes a few milliseconds.
 const SEARCH_BYTES: usize = 64 << 20;
+
+/// In election timeouts: for how long a replica leaves it to its peers, before it searches too.
+const SEARCH_AFTER: u32 = 10;
 
 #[derive(Default)]
 pub struct Damage {
     /// The entry that is known to be damaged, if any is. Those who only read the log can note one too.
     entry: Cell<Option<Position>>,
+    /// The entry that is being asked for, and since when.
+    asked: Option<(Position, Instant)>,
     /// The entry that was last searched for a flipped bit, and how many of its bits have been tried.
     searched: (Position, usize),
 }
@@ -92,10 +97,14 @@ impl Replica {
     }
 
     pub(super) fn ask_for_damaged(&mut self, cx: &mut Context) {
+        let asked = self.damage.asked.take();
         if let Some(at) = self.damage.entry() {
+            let since = asked.filter(|it| it.0 == at).map_or(cx.now.steady, |it| it.1);
+            self.damage.asked = Some((at, since));
             cx.effects.push(Effect::Read(self.id, at.index));
             self.peers.iter().for_each(|&peer| self.say(cx, peer, Speech::WantEntry(at)));
-            let ours = self.consensus.entry(at).filter(|_| self.peers.is_empty());
+            let is_in_vain = cx.since(since) > cx.config.timing.election * SEARCH_AFTER;
+            let ours = self.consensus.entry(at).filter(|_| self.peers.is_empty() || is_in_vain);
             if let Some(entry) = ours.and_then(|entry| self.damage.search(entry)) {
                 self.take_entry(cx, entry);
             }

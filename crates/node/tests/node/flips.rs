@@ -67,14 +67,16 @@ fn a_flip_in_any_byte_of_a_batch_is_mended_before_or_after_it_has_run() {
 #[test]
 fn a_flip_that_has_reached_the_disk_is_mended_from_a_peer_after_a_restart() {
     // The second byte begins the members, which the log is searched for before anything runs.
-    for (node, byte) in [(0, 1), (0, 30), (1, 1), (1, 30)] {
+    // No search finds two bits.
+    let places = [(0, 1), (0, 30), (1, 1), (1, 30)];
+    for ((node, byte), bits) in places.into_iter().flat_map(|place| [(place, 1), (place, 3)]) {
         let mut group = Group::start();
         log_a_call(&mut group, "flipped");
         wait_until_level(&mut group);
         let sound = group.tail(NODES[node]).unwrap();
         let entry = group.disks.get_mut(&NODES[node]).unwrap().entries.last_mut().unwrap();
         let mut bytes = entry.batch.to_vec();
-        bytes[byte] ^= 1;
+        bytes[byte] ^= bits;
         entry.batch = bytes.into();
         group.boot(NODES[node]);
         wait_until_level(&mut group);
@@ -84,13 +86,20 @@ fn a_flip_that_has_reached_the_disk_is_mended_from_a_peer_after_a_restart() {
 
 #[test]
 fn a_batch_that_is_damaged_in_every_memory_is_mended_from_the_disks() {
+    // No search finds two bits.
+    [1, 2].into_iter().for_each(is_mended_from_the_disks);
+}
+
+fn is_mended_from_the_disks(bits: u32) {
     let mut group = Group::start();
     log_a_call(&mut group, "flipped");
     wait_until_level(&mut group);
     let sound = group.tail(NODES[0]).unwrap();
     for (node, bit) in NODES.into_iter().zip(200..) {
-        let flip = Flip { back: 0, in_hash: false, bit };
-        group.post(node, Event::Intervene(KERNEL, Intervention::Flip(flip)));
+        for bit in (0..bits).map(|it| bit + 8 * it) {
+            let flip = Flip { back: 0, in_hash: false, bit };
+            group.post(node, Event::Intervene(KERNEL, Intervention::Flip(flip)));
+        }
     }
     group.wait_until("all notice", |group| NODES.map(|it| group.tail(it)) == [None, None, None]);
     group.wait_until("all are mended", |group| NODES.iter().all(|&it| group.tail(it).is_some()));
@@ -132,4 +141,22 @@ fn a_lone_replica_finds_a_bit_that_flipped_before_it_reached_the_disk() {
         group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
         assert!(group.tail(NODES[0]).unwrap().starts_with(&sound));
     }
+}
+
+#[test]
+fn a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_holder() {
+    let mut group = Group::of(&NODES[..2], Limits::default());
+    let logged = group.disks[&NODES[0]].entries.len();
+    group.cut = Some([NODES[0], NODES[1]]);
+    group.ask(NODES[0], call(|request| request.key = Key::Text("flipped".into())));
+    group.wait_until("it is saved", |group| group.disks[&NODES[0]].entries.len() > logged);
+    let entry = group.disks.get_mut(&NODES[0]).unwrap().entries.last_mut().unwrap();
+    let mut bytes = entry.batch.to_vec();
+    bytes[30] ^= 16;
+    entry.batch = bytes.into();
+    group.boot(NODES[0]);
+    group.cut = None;
+    group.wait_until("both serve", |group| {
+        NODES[..2].iter().all(|&node| group.status(node).state == ReplicaState::Serving)
+    });
 }
