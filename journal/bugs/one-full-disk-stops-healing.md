@@ -29,3 +29,13 @@ Among the control plane's scenarios, `newcomers_that_never_finish_a_copy_hold_up
 
 A node's answer to a survey has one more field. Where copies take longer than the grace, more than the ration of them can be under way, though never two into one node.
 A node that has been short of room is given no replica for the length of the grace.
+
+## Independent check
+
+The reproduction no longer shows it (run). Overlapping moves were only read. They change what is wanted, and a kernel still changes its voters through one joint step at a time, once
+every learner holds the history. So no way to lose a majority or a last copy was found.
+
+But a kernel with a hung newcomer was healed only on the map. No learner is promoted until all are ready, so its dead member was never replaced as a voter. A copy that
+has outlasted the loss of another replica of its kernel is now begun again elsewhere, and its node is no home for the length of the grace. That costs a copy that is merely long one new start for each loss.
+`a_newcomer_that_hangs_keeps_no_other_from_getting_its_vote` failed without that. To compare the times of two copies was tried first, and does nothing when it is the leaver that dies.
+A copy that hangs after the loss, or under a new steward, still waits for an operator: see [hung-copy-waits](hung-copy-waits.md).

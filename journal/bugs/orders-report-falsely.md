@@ -29,3 +29,7 @@ It now demands that the node is not removed until it holds nothing, and the toy 
 ## Cost
 
 The map has one more standing. `POST /v1/nodes/N/remove` of a node with replicas answers 200 where it answered 409.
+
+## Independent check
+
+The reproduction no longer shows it (run). The new removal could take the last issuer of certificates: see [last-issuer-drains-away](last-issuer-drains-away.md).

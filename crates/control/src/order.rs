@@ -75,6 +75,12 @@ impl Order {
 }
 
 impl Map {
+    /// The nodes that are being removed, and now hold nothing.
+    pub fn drained(&self) -> impl Iterator<Item = NodeId> {
+        let removing = self.nodes().filter(|(_, member)| member.standing == Standing::Removing);
+        removing.map(|(node, _)| node).filter(|&node| self.held_by(node).next().is_none())
+    }
+
     /// Shuts a node out at once, though it holds replicas. They are then rebuilt from their peers.
     ///
     /// Only a majority can change a kernel's members, and a node that is removed never comes back. So this

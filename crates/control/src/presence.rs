@@ -3,13 +3,13 @@
 //! Only the steward keeps this, and only in memory. A new steward starts every clock afresh, which can
 //! delay healing but never hasten it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::KernelId;
 use crank_node::{Instant, NodeId};
 
-use crate::{Map, Survey, is_outage};
+use crate::{Group, Map, Survey, is_outage};
 
 /// A node that has answered for less long may be about to go again, or be the first of many newcomers.
 const STEADY: Duration = Duration::from_secs(3);
@@ -20,10 +20,13 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Presence {
     /// Whether each node is up, and since when.
     nodes: BTreeMap<NodeId, (bool, Instant)>,
-    /// When each node was last short of room.
+    /// When each node was last short of room, or had a copy that hung.
     short_of_room: BTreeMap<NodeId, Instant>,
     /// The epoch of each kernel that is moving, and since when it has had that.
     moves: BTreeMap<KernelId, (u64, Instant)>,
+    /// Since when each replica that is joining has not served.
+    copies: BTreeMap<(KernelId, NodeId), Instant>,
+    hung: BTreeSet<(KernelId, NodeId)>,
     grace: Duration,
     /// When a node was last seen in the map for the first time.
     grew: Instant,
@@ -53,6 +56,26 @@ impl Presence {
                 *seen = (is_up, now);
             }
         }
+        self.note_copies(map, survey);
+    }
+
+    fn note_copies(&mut self, map: &Map, survey: &Survey) {
+        let joining = map.groups().flat_map(|(id, it)| it.joining.iter().map(move |&to| (id, to)));
+        let copying = joining.filter(|&(kernel, node)| !survey.serves(node, kernel));
+        self.copies = copying.map(|it| (it, *self.copies.get(&it).unwrap_or(&self.now))).collect();
+        let has_hung = |&(&(kernel, _), &since): &(&(KernelId, NodeId), &Instant)| {
+            let mut holders = map.group(kernel).into_iter().flat_map(Group::holders);
+            self.now - since > MOVE_PATIENCE
+                && holders.any(|node| self.is_lost(node) && self.nodes[&node].1 > since)
+        };
+        self.hung = self.copies.iter().filter(has_hung).map(|(&copy, _)| copy).collect();
+        self.short_of_room.extend(self.hung.iter().map(|&(_, node)| (node, self.now)));
+    }
+
+    /// Whether a copy has outlasted the loss of another of its kernel's replicas. No newcomer gets a vote until all
+    /// are ready, so it is begun again elsewhere. A copy that is merely long suffers that only once for each loss.
+    pub fn has_hung(&self, kernel: KernelId, node: NodeId) -> bool {
+        self.hung.contains(&(kernel, node))
     }
 
     /// Whether a node has been up for a while.

@@ -84,6 +84,7 @@ impl Steward {
             self.presence.is_lost(node)
                 || map.node(node).is_none_or(|it| it.standing != Standing::Active)
                 || (group.joining.contains(&node) && survey.short_of_room.contains(&node))
+                || self.presence.has_hung(kernel, node)
         };
         // A move is seen through before the next, unless it is the move itself that may never end.
         let is_awaited = group.is_moving() && !self.presence.is_overdue(kernel);
@@ -137,11 +138,7 @@ impl Steward {
 
 /// Finishes the removal of nodes that now hold nothing.
 fn removals(map: &Map) -> impl Iterator<Item = Fact> {
-    let is_due = |(node, member): &(NodeId, &Member)| {
-        member.standing == Standing::Removing && map.held_by(*node).next().is_none()
-    };
-    let remove = |(node, member): (NodeId, &Member)| {
-        Fact::Node(node, Member { standing: Standing::Removed, ..member.clone() })
-    };
-    map.nodes().filter(is_due).map(remove)
+    map.drained().filter_map(|node| {
+        Some(Fact::Node(node, Member { standing: Standing::Removed, ..map.node(node)?.clone() }))
+    })
 }

@@ -252,6 +252,7 @@ fn start(
     let rounds = Rounds {
         me,
         profile,
+        trust: trust.clone(),
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         peers: Arc::clone(&peers),

@@ -24,6 +24,38 @@ fn newcomers_that_never_finish_a_copy_hold_up_no_healing() {
 }
 
 #[test]
+fn a_newcomer_that_hangs_keeps_no_other_from_getting_its_vote() {
+    for dead in (1..=6).map(NodeId) {
+        let mut world = World::found(1, (6, 1), 8, 3);
+        world.hung.insert(NodeId(7));
+        world.grow(7..=7);
+        world.rest();
+        world.down.insert(dead);
+        world.rest();
+        for (kernel, (_, voters)) in &world.voters {
+            let group = world.map.group(*kernel).unwrap();
+            assert!(!voters.contains(&dead), "node {dead} still votes: {kernel} {group}");
+        }
+    }
+}
+
+/// The known issue `hung-copy-waits`.
+#[test]
+#[should_panic(expected = "it still votes")]
+fn a_heal_that_hangs_goes_elsewhere() {
+    let (mut world, kernel) = (World::found(1, (6, 1), 1, 3), KernelId(0));
+    world.rest();
+    let dead = world.map.group(kernel).unwrap().wanted[1];
+    world.down.insert(dead);
+    while world.map.group(kernel).unwrap().joining.is_empty() {
+        world.step();
+    }
+    world.hung.extend(world.map.group(kernel).unwrap().joining.clone());
+    world.rest();
+    assert!(!world.voters[&kernel].1.contains(&dead), "it still votes");
+}
+
+#[test]
 fn a_replica_that_fills_its_new_home_goes_elsewhere() {
     let mut world = World::found(1, (6, 1), 8, 3);
     world.hung.insert(NodeId(7));

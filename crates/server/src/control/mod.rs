@@ -9,6 +9,7 @@
 //! waits for anything, so a control plane that is down stops only changes.
 
 mod incarnations;
+pub mod issuers;
 mod rounds;
 
 use std::sync::Arc;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::{Decisions, Map, Profile, Sighting, Steward, is_outage};
+use crank_control::{Decisions, Fact, Map, Profile, Sighting, Steward, is_outage};
 use crank_kernel::BatchIndex;
 use crank_node::{Intervention, NodeId, ReplicaStatus};
 use futures_util::future::join_all;
@@ -14,10 +14,12 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Control;
+use super::issuers::{seeds, spare_last_issuer};
 use crate::desk::Question;
 use crate::metrics::{Census, Metrics};
 use crate::peer::Peers;
 use crate::survey::{SQUAD, Survey, Surveyor};
+use crate::trust::Trust;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// For a cluster that is small enough to survey often, while its map is changing.
@@ -33,6 +35,7 @@ const GOSSIPS: usize = 3;
 pub struct Rounds {
     pub me: NodeId,
     pub profile: Profile,
+    pub trust: Option<Arc<Trust>>,
     pub control: Arc<Control>,
     pub surveyor: Arc<Surveyor>,
     pub peers: Arc<Peers>,
@@ -111,6 +114,7 @@ impl Rounds {
         // The survey comes first: it fetches the newest copy of the map, should the registry need one.
         let survey = self.surveyor.ask_all(&self.peers, SURVEY_PATIENCE).await;
         *self.metrics.census.lock() = Some(census(&self.control.map(), &survey));
+        let removable = self.removable().await;
         let deadline = Instant::now() + self.control.patience;
         let _amending = self.control.amending.lock().await;
         match self.control.sync(deadline).await {
@@ -119,7 +123,8 @@ impl Rounds {
             Err(_) => return,
         }
         let (map, now) = (self.control.map(), crank_node::Instant(started.elapsed()));
-        let Decisions { facts, repairs } = steward.decide(&map, &sightings(&survey), now);
+        let Decisions { mut facts, repairs } = steward.decide(&map, &sightings(&survey), now);
+        facts.retain(|fact| !matches!(fact, Fact::Node(node, _) if !removable.contains(node)));
         if !facts.is_empty() {
             let _ = self.control.commit(&map, facts, deadline).await;
         }
@@ -129,6 +134,19 @@ impl Rounds {
             self.peers.ask(node, question, SURVEY_PATIENCE)
         };
         join_all(repairs.into_iter().map(repair)).await;
+    }
+
+    /// The nodes whose removal may end now. While one drained, the other seeds may have gone.
+    async fn removable(&self) -> Vec<NodeId> {
+        let map = self.control.map();
+        let mut nodes: Vec<_> = map.drained().collect();
+        let seeds = seeds(self.trust.as_deref().filter(|_| !nodes.is_empty())).await;
+        nodes.retain(|&node| {
+            let leaver = seeds.iter().any(|&(seed, _)| seed == node).then_some(node);
+            let spared = spare_last_issuer(&map, leaver, &seeds);
+            spared.inspect_err(|it| tracing::warn!("a removal waits: {}", it.detail)).is_ok()
+        });
+        nodes
     }
 }
 

@@ -7,8 +7,8 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use crank_control::{Fact, Map, Order, Policy, Standing};
-use crank_kernel::{Code, KernelId, Problem};
+use crank_control::{Fact, Map, Order, Policy};
+use crank_kernel::{KernelId, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
 use serde::Deserialize;
@@ -18,6 +18,7 @@ use super::directives::{Answered, InKernel};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{Author, Door, Shared};
+use crate::control::issuers::{seeds, spare_last_issuer};
 use crate::control::{Unamended, sightings};
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
@@ -163,7 +164,7 @@ async fn expel(State(door): Shared, by: Author, node: Node) -> Answered {
         }
     }
     // A seed that is lost already can still be shut out.
-    let seeds = seeds(&door).await;
+    let seeds = seeds(door.trust.as_deref()).await;
     let leaver = seeds.contains(&(node, true)).then_some(node);
     let decide =
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| map.expel(node, &survey));
@@ -218,7 +219,7 @@ async fn set_policy(State(door): Shared, by: Author, body: Body) -> Result<Json<
 
 async fn obey(door: &Door, by: &Author, order: Order) -> Answered {
     let leaver = if let Order::Remove(node) = order { Some(node) } else { None };
-    let seeds = if leaver.is_some() { seeds(door).await } else { Vec::new() };
+    let seeds = if leaver.is_some() { seeds(door.trust.as_deref()).await } else { Vec::new() };
     let leaver = leaver.filter(|node| seeds.iter().any(|(seed, _)| seed == node));
     let decide =
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| facts_of(order, map));
@@ -228,33 +229,6 @@ async fn obey(door: &Door, by: &Author, order: Order) -> Answered {
 
 fn facts_of(order: Order, map: &Map) -> Result<Vec<Fact>, Problem> {
     Ok([order.facts(map)?, order.subjects(map)].concat())
-}
-
-/// The seeds of a secure cluster, each with whether it has just shown the authority's key.
-async fn seeds(door: &Door) -> Vec<(NodeId, bool)> {
-    let Some(trust) = &door.trust else { return Vec::new() };
-    trust.witnesses().seeds(trust.is_issuer()).await
-}
-
-/// Fails if a seed leaves, and no other would be left to renew certificates.
-fn spare_last_issuer(
-    map: &Map,
-    leaver: Option<NodeId>,
-    seeds: &[(NodeId, bool)],
-) -> Result<(), Problem> {
-    let Some(node) = leaver else { return Ok(()) };
-    let goes = |seed| {
-        let standing = map.node(seed).map(|it| it.standing);
-        seed == node || matches!(standing, Some(Standing::Removing | Standing::Removed))
-    };
-    if seeds.iter().any(|&(seed, has_key)| has_key && !goes(seed)) {
-        return Ok(());
-    }
-    let detail = format!(
-        "without node {node} no certificate would be renewed, since no other seed with the authority's \
-         key answers; give a member the key, and restart all nodes with that one in --seeds"
-    );
-    Err(Problem::new(Code::Conflict, detail))
 }
 
 impl From<Unamended> for ApiError {

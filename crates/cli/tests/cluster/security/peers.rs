@@ -12,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::{dial, dial_with, start, trusting};
-use crate::stage::{Trading, replica};
+use crate::stage::{Trading, crank, replica};
 
 /// Whether a node says anything in its own protocol. It tells any caller of another version its own.
 fn gets_a_word(mut socket: impl Read + Write) -> bool {
@@ -225,6 +225,32 @@ fn the_last_seed_with_the_authoritys_key_is_not_removed() {
     for words in [&["3"][..], &["3", "--force"]] {
         assert!(refusal_of(&mut remove(words)).contains("no certificate would be renewed"));
     }
+}
+
+#[test]
+fn a_seed_that_has_become_the_last_with_the_key_while_it_drained_stays_until_there_is_another() {
+    let mut cluster = start(4, &[]);
+    let folder = cluster.folder().to_owned();
+    let restart_with = |cluster: &mut Cluster, seed, secret: &str| {
+        cluster.kill(&[seed]).unwrap();
+        cluster.set_flag(seed, "--join-secret", folder.join(secret).to_str().unwrap()).unwrap();
+        cluster.restart(&[seed]).unwrap();
+    };
+    // Until this one is back, the replicas have nowhere to go.
+    cluster.wait_until_serving().and_then(|_| cluster.kill(&[4])).unwrap();
+    cluster.expect_to_end(&[1]);
+    crank(&cluster, &["nodes", "remove", "--no-wait", "1"]);
+    [2, 3].into_iter().for_each(|seed| restart_with(&mut cluster, seed, "join.secret"));
+    cluster.restart(&[4]).unwrap();
+
+    let is_decided = |cluster: &Cluster| {
+        let said = |words| (1..=4).any(|node| cluster.log(node).unwrap().contains(words));
+        let is_gone = cluster.describe().is_ok_and(|it| it.nodes.iter().all(|node| node.id != 1));
+        (is_gone || said("no certificate would be renewed")).then_some(is_gone)
+    };
+    assert!(!cluster.wait_for("a decision", is_decided).unwrap(), "the last issuer was removed");
+    restart_with(&mut cluster, 2, "authority/join.secret");
+    cluster.wait_until_ended(1).unwrap();
 }
 
 #[test]
