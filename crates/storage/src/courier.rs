@@ -26,6 +26,9 @@ const PATIENCE_ROUNDS: u32 = 15;
 /// For how many rounds a segment may be missing here and in the store before that is reported.
 const GAP_ROUNDS: u32 = 60;
 
+/// The store's folder for the segments that such a gap holds up. Nothing reads it, so an export still ends before the gap.
+const HELD_UP: &str = "held-up";
+
 /// After so many rounds without a new segment, the batches since the last are sent as they are.
 const TAIL_ROUNDS: u32 = 5;
 
@@ -53,6 +56,8 @@ pub struct Courier {
     compared: Vec<Span>,
     /// The segments here that are not known to be history, and that the store does not have.
     unmatched: BTreeSet<Span>,
+    /// The segments that are known to be in [`HELD_UP`].
+    held_up: BTreeSet<Span>,
     /// The first batch that the store has lost and this disk has pruned, and how many rounds ago that was found.
     lost: Option<(BatchIndex, u32)>,
     /// Rounds since `stored` moved, or since the store last failed.
@@ -83,7 +88,9 @@ pub enum CourierError {
     )]
     Lost(BatchIndex),
     /// The next segment is neither here nor in the store, and has long not come.
-    #[error("neither it nor this node has batch {0}, so later history stays on the disks")]
+    #[error(
+        "neither it nor this node has batch {0}, so later history stays on the disks, with copies in its held-up/"
+    )]
     Gap(BatchIndex),
     /// The store has a segment that overlaps the next one, of batches that were given up in a recovery.
     #[error(
@@ -114,6 +121,7 @@ impl Courier {
             local_batches,
             compared: Vec::new(),
             unmatched: BTreeSet::new(),
+            held_up: BTreeSet::new(),
             lost: None,
             still: 0,
             is_carrying: false,
@@ -161,11 +169,32 @@ impl Courier {
         self.compared = self.compare_due(&kept, &spans, &spares)?;
         let next = self.reached().next();
         let is_lacking = next <= kept.checkpoint.batch && !spans.iter().any(|it| it.contains(next));
+        let is_held_up = is_lacking && self.still > GAP_ROUNDS;
+        if is_held_up && leads {
+            self.deliver_held_up(&[spares, spans].concat())?;
+        }
         match self.lost {
             Some((batch, _)) => Err(CourierError::Lost(batch)),
-            None if is_lacking && self.still > GAP_ROUNDS => Err(CourierError::Gap(next)),
+            None if is_held_up => Err(CourierError::Gap(next)),
             None => Ok(()),
         }
+    }
+
+    /// Sends what cannot join the store's history, so that it outlasts the disks. It does not count as stored.
+    fn deliver_held_up(&mut self, spans: &[Span]) -> Result<()> {
+        let unsent =
+            spans.iter().filter(|it| it.last > self.reached() && !self.held_up.contains(it));
+        for span in unsent.copied().take(SEGMENTS_A_ROUND).collect::<Vec<_>>() {
+            let Ok(segment) = self.local.segment(span) else { continue };
+            // One that is before a gap may be of a past that was given up.
+            let name = span.name().replace(segment::FOLDER, HELD_UP);
+            let name = format!("{name}-{}", segment.digest());
+            if self.store.get(&name)?.is_none() {
+                self.store.put_new(&name, segment.encode())?;
+            }
+            self.held_up.insert(span);
+        }
+        Ok(())
     }
 
     fn carry(
@@ -184,6 +213,7 @@ impl Courier {
             tail::begin(&*self.store)?;
             (self.stored, self.lost) = (Some(Default::default()), None);
             self.unmatched.clear();
+            self.held_up.clear();
         }
         for _ in 0..SEGMENTS_A_ROUND {
             let next = self.reached().next();

@@ -243,6 +243,20 @@ fn a_gap_that_holds_up_archiving_is_reported() {
     assert!(matches!(lose_a_segment_before_it_is_sent().1, Err(CourierError::Gap(_))));
 }
 
+#[test]
+fn the_segments_that_a_gap_holds_up_outlast_the_disks_and_no_export_meets_them() {
+    let (mut depot, _) = lose_a_segment_before_it_is_sent();
+    depot.keep_until(60);
+    assert!(depot.round(0, true).is_err());
+    let (here, there) = (depot.group.files(0, "history"), depot.stored("held-up"));
+    assert_eq!((here.len(), there.len()), (14, 14));
+    for (ours, theirs) in here.iter().zip(&there) {
+        let theirs = depot.shared.kernel(KERNEL).get(theirs).unwrap();
+        assert_eq!(depot.group.members[0].disk.get(ours).unwrap(), theirs);
+    }
+    assert!(depot.shared.inventory(KERNEL).unwrap().spans.is_empty());
+}
+
 /// The known issue `unsent-gap-stops-archiving`.
 #[test]
 #[should_panic(expected = "later history is not sent")]
