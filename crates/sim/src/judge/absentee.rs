@@ -6,12 +6,14 @@ use crank_node::{NodeId, Ticket};
 
 use super::Judge;
 use super::contact::Listener;
+use super::replicas::Halts;
 
 #[derive(Default)]
 pub(crate) struct Absentee {
     /// The operations that it has yet to answer.
     pub open: BTreeSet<Ticket>,
     listener: Option<Listener>,
+    halts: Halts,
 }
 
 impl Judge {
@@ -19,6 +21,6 @@ impl Judge {
     pub fn change_places(&mut self, node: NodeId, absentee: &mut Absentee) {
         absentee.open = self.clients.replace_open(node, std::mem::take(&mut absentee.open));
         absentee.listener = self.contact.replace(node, absentee.listener.take());
-        self.dockets.keys().for_each(|&kernel| self.replicas.may_unhalt(node, kernel));
+        absentee.halts = self.replicas.replace_halts(node, std::mem::take(&mut absentee.halts));
     }
 }

@@ -25,7 +25,22 @@ pub(crate) struct Replicas {
     pub may_be_left_out: bool,
 }
 
+/// The halts of a machine that stands still, as in [`Replicas`].
+#[derive(Default)]
+pub(super) struct Halts(BTreeMap<Replica, u64>, BTreeSet<Replica>);
+
 impl Replicas {
+    /// Makes these a node's halts, and returns those that were.
+    pub(super) fn replace_halts(&mut self, node: NodeId, Halts(halted, stopped): Halts) -> Halts {
+        let before = Halts(
+            self.halted.extract_if(.., |replica, _| replica.0 == node).collect(),
+            self.stopped.extract_if(.., |replica| replica.0 == node).collect(),
+        );
+        self.halted.extend(halted);
+        self.stopped.extend(stopped);
+        before
+    }
+
     pub fn may_halt(&mut self, node: NodeId, kernel: KernelId) {
         self.drilled.insert((node, kernel));
     }
