@@ -457,3 +457,18 @@ These have not been checked independently.
 | The comparison of the two escrows forces a read that must be repeated, and a recount | It had met the first only during recoveries, which now answer reads. Its seeds and demands are as they were |
 | `windows_and_packets_are_bounded_in_bytes` counts one more frame, and `a_message_altered_on_its_way..` expects number 1862 for 1861 | The new frame `Taken` has a number too. The same messages are demanded |
 | The simulator demands that what is left of a trade after a vouch is whole or listed | *Stricter.* It did not look at trades that had a part in a loss, unless their answers survived |
+
+## Halts, gaps, removals, two machines and sagas
+
+Read by someone who did not write them.
+
+| Change | Verdict |
+|---|---|
+| The judge of halts remembers one whose file outlasts a swapped disk | *Stricter.* Every swap used to end a halt. Nothing else is excused |
+| After a story has taken a segment from every replica, the judge counts a history by its files across that gap | *As strict.* Only that segment is excused, and only in those stories. No seed reaches that code |
+| `growing_moves_only_what_the_newcomers_take..` demands `removing` and then `removed`, where it demanded a refusal | *As strict.* The toy cluster demands of each removal by the steward that the node votes nowhere, and the bounds on moves are the same |
+| `two-machines` forgot a node's halts whenever its machines changed places | *It excused too much, and no longer does.* Each machine now keeps its own halts. The fault counts as a wipe until the old machine is off, so it allows no loss |
+| `--sagas` | *It excuses nothing that it could judge.* A script's entries go unchecked only if its undos can be confused and it neither returned a sum nor failed, since an operator decides those. It does not demand that any request succeeds |
+
+`a_flip_that_has_reached_the_disk_is_mended_from_a_peer..` and `a_batch_that_is_damaged_in_every_memory..` keep their cases, and repeat each with two flipped bits. A replica with peers now searches
+for one bit too, which would have let them pass without a peer or a disk. This last change has been checked only by its author.

@@ -51,6 +51,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [full-disk-never-pruned](full-disk-never-pruned.md): A disk that was quite full was not pruned when the shared store returned.
 - [full-disks-look-well](full-disks-look-well.md): The status looked well while full disks refused every call.
 - [gap-never-cuts-log](gap-never-cuts-log.md): A kernel whose history has a gap never cuts its log.
+- [gap-stops-healing](gap-stops-healing.md): A kernel with a gap in its history could not replace a dead member.
 - [given-up-history-deleted](given-up-history-deleted.md): Segments of a past that was given up were deleted.
 - [halt-lost-with-log](halt-lost-with-log.md): A diverged replica served again if its log lost the halt.
 - [healthy-kernel-refuses-all](healthy-kernel-refuses-all.md): Calls that waited for a dead kernel made a healthy one refuse unrelated trades.
@@ -64,6 +65,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [join-secret-read-once](join-secret-read-once.md): A node went on showing a join secret that had been replaced.
 - [kept-results-exhaust-memory](kept-results-exhaust-memory.md): Kept results had no bound.
 - [kept-versions-slow-deploys](kept-versions-slow-deploys.md): With many large versions that had to be kept, each deploy stopped a kernel for seconds.
+- [last-issuer-drains-away](last-issuer-drains-away.md): The last seed with the authority's key was removed.
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
 - [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
 - [late-letter-dropped-with-flood](late-letter-dropped-with-flood.md): A dead letter that came amid a flood from many senders was dropped.
@@ -99,6 +101,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
 - [pruned-on-old-comparison](pruned-on-old-comparison.md): Replicas deleted a segment on a comparison that was long past.
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
+- [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
@@ -200,6 +203,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [hung-copy-waits](hung-copy-waits.md): A dead replica is not replaced if its successor's copy hangs.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
+- [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -33,10 +33,12 @@ rebuilt from their peers. A node with a lone replica still refuses to start, and
 
 ## Limits
 
-A folder that cannot be listed still stops the node, as a failed write does (read, not reproduced).
+A folder that cannot be listed [still stops the node](unlistable-folder-stops-node.md), as a failed write does.
 
 ## Independent check
 
 The archive's reads of its own store were gone through for an error that passes. One lost data: [unread-segment-erased](unread-segment-erased.md). The rest was only read. A piece is tried again by the scrub.
 A landmark is deleted like a rotten one, and replays must then begin earlier. A manifest that cannot be read at a start is not tried again, so the replica loads from a peer or replays its history.
 Both have since been fixed, as that file tells.
+
+A second check failed one read after the log had been judged, and that destroyed a lone log: see [read-error-cuts-log](read-error-cuts-log.md).

@@ -31,3 +31,5 @@ The reproduction no longer shows it (run). By reading, the silence is gone where
 Archiving no longer waits. The courier passes over batches that the store once had and this disk has pruned, and goes on sending, comparing and pruning from its own oldest segment. It
 reports the loss at every round until the segment is put back. `later_history_is_stored_and_pruned_while_the_store_lacks_an_old_segment` failed without that.
 A segment that was lost before it was ever sent is another matter: see [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md).
+
+A second reader went through that change. A segment is still deleted only in the round in which its copy in the store was compared, so passing over a gap deletes nothing more.

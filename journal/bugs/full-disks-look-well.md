@@ -22,3 +22,7 @@ whether its own node's disk is short of room, which shows where to free it.
 ## Cost
 
 The nodes of such a kernel are not ready, though they still answer reads, and `crank nodes remove` does not count their replicas as serving.
+
+## Independent check
+
+The reproduction no longer shows it (run). By reading, the steward still sees such a kernel's leader, so its replicas can still be moved. Nothing else was tried.

@@ -31,3 +31,8 @@ There is a new stored file, `kernels/K/halt`. A node that crashes within moments
 
 A crash before either write has reached the disk leaves the disk as a crash just before the divergence would, and a wiped disk has no record at all. The replica is then
 rebuilt from an agreed checkpoint, so nothing wrong is served. It had not been reported as `halted` in the first case.
+
+## Independent check
+
+The reproduction no longer shows it (run). The orders of a crash, a repair and the two writes were only read. Either copy that survives a repair halts the replica again, which is the stated cost,
+and no order was found that loses a halt which had been reported.

@@ -25,3 +25,7 @@ Both fail without the fix.
 ## Cost
 
 None.
+
+## Independent check
+
+The reproduction no longer shows it (run). The ranking was read, and nothing was found.

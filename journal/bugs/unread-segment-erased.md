@@ -17,7 +17,7 @@ An erasure first moves to `given-up/` each segment that is not on that list, if 
 
 ## Test
 
-`given_up::an_erasure_keeps_a_segment_that_was_withheld_for_a_read_error` failed without the fix. Nobody else has tried to break this fix.
+`given_up::an_erasure_keeps_a_segment_that_was_withheld_for_a_read_error` failed without the fix.
 
 ## Cost
 
@@ -41,3 +41,7 @@ A real move does not reach the erasure while the gap lasts: the former member is
 
 The tests are those in `archive/read_errors.rs`, and the story `gaps::a_lone_replica_that_moves_during_a_read_error_hands_that_segment_on_afterwards`. Each failed with the fix taken out.
 The cost is that `given-up/` keeps a name for each segment that a read error has struck, unless that error passes while the segment is still missing.
+
+## Independent check
+
+Read, and not run beyond its tests: the second name, the retries and the erasure, with a full disk and with a restart between any two steps. No way to delete a segment that had been withheld was found.

@@ -25,6 +25,8 @@ pub struct Disk {
 
 #[derive(Default)]
 pub struct Faults {
+    /// A folder that is on a bad sector.
+    pub unlistable: Option<&'static str>,
     /// After so many more changes, the process is dead and every operation fails.
     pub dies_after: Option<usize>,
     /// After so many more puts, there is no room.
@@ -82,7 +84,10 @@ impl Store for Disk {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        self.memory.list(folder)
+        match self.faults.lock().unwrap().unlistable == Some(folder) {
+            true => Err(StoreError::Failed("Input/output error".into())),
+            false => self.memory.list(folder),
+        }
     }
 
     fn delete(&self, name: &str) -> Result<(), StoreError> {

@@ -1,7 +1,7 @@
 //! A read error may pass, so it costs nothing that cannot be had again.
 
 use crank_node::archive::Order;
-use crank_storage::Store;
+use crank_storage::{Archive, Store};
 
 use crate::group::{Group, KERNEL};
 use crate::is_loaded;
@@ -123,4 +123,16 @@ fn a_checkpoint_that_could_not_be_read_is_tried_again() {
         disk.heal();
         group.until(is_loaded(0));
     }
+}
+
+/// The known issue `unlistable-folder-stops-node`.
+#[test]
+#[should_panic(expected = "the node stops")]
+fn a_folder_that_cannot_be_listed_does_not_stop_the_node() {
+    let mut group = Group::new(2);
+    (0..2).for_each(|who| group.keep_until(who, 20));
+    let member = &group.members[0];
+    member.disk.faults.lock().unwrap().unlistable = Some("history");
+    let mut archive = Archive::new(member.config.clone(), member.disk.clone());
+    assert!(archive.handle(Order::Tick).is_ok(), "the node stops");
 }
