@@ -21,7 +21,7 @@ that can renew certificates. The waiting command turns to other nodes if the one
 
 ## Test
 
-`operations::an_order_that_is_given_up_says_so_and_a_removal_ends_with_nobody_waiting` does what the reproduction does. It was not run without the fix.
+`operations::an_order_that_is_given_up_says_so_and_a_removal_ends_with_nobody_waiting` does what the reproduction does. It fails against the programs from before the fix.
 
 The scenario `growing_moves_only_what_the_newcomers_take_and_shrinking_only_what_they_hold` demanded that the removal of a node with replicas is refused.
 It now demands that the node is not removed until it holds nothing, and the toy cluster checks that of every removal.
