@@ -5,26 +5,35 @@ Each [bug's file](bugs/README.md) has its own cost. This is their sum, against `
 ## Speed
 
 Three alternating runs on one machine of 32 cores that ran nothing else, with three nodes. All three figures are given, in order. Both builds are `cargo xtask build --quick`, since the counts that
-the full build optimises by are older than the fixes. So the figures are lower than those of [performance.md](../docs/performance.md), and only their ratios mean much. "After" is `190d043`, which has
-most of the fixes. Every answer was right in every run.
+the full build optimises by are older than the fixes. So the figures are lower than those of [performance.md](../docs/performance.md), and only their ratios mean much. There were two such
+comparisons: with `190d043`, which has most fixes of lost data and wrong answers, and with `bb79001`, which also has those of work that stops. Every answer was right in every run.
 
-| `bench/run` | Figure | Before | After |
-|---|---|---|---|
-| `saturate-wide --seconds 10` | Thousands settled a second | 125, 136, 141 | 100, 109, 117 |
-| | µs of CPU a settlement | 204, 194, 192 | 254, 249, 238 |
-| `peak --seconds 15 --contracts 500000` | Thousands settled a second, of about 134 that are offered | 119, 138, 134 | 104, 103, 107 |
-| | p99 in ms | 5,571, 2,056, 128 | 7,700, 8,258, 8,028 |
-| `paced-reads --seconds 10`: busy firms are read as often as they trade | p99 of trades in ms | 22, 21, 13 | 29, 21, 21 |
-| | p99 of reads in ms | 26, 25, 18 | 51, 34, 33 |
+| `bench/run` | Figure | `72f2b53` | `190d043` | `72f2b53` again | `bb79001` |
+|---|---|---|---|---|---|
+| `saturate-wide --seconds 10` | Thousands settled a second | 125, 136, 141 | 100, 109, 117 | 143, 146, 160 | 90, 93, 104 |
+| | µs of CPU a settlement | 204, 194, 192 | 254, 249, 238 | 191, 184, 173 | 313, 306, 275 |
+| `peak --seconds 15 --contracts 500000` | Thousands settled a second, of about 134 that are offered | 119, 138, 134 | 104, 103, 107 | 132, 135, 134 | 59, 78, 89 |
+| | p99 in ms | 5,571, 2,056, 128 | 7,700, 8,258, 8,028 | 1,679, 115, 140 | 26,477, 15,794, 13,304 |
+| `paced-reads --seconds 10`: busy firms are read as often as they trade | p99 of trades in ms | 22, 21, 13 | 29, 21, 21 | 13, 12, 11 | 29, 23, 22 |
+| | p99 of reads in ms | 26, 25, 18 | 51, 34, 33 | 16, 17, 14 | 53, 38, 35 |
 
-A settlement takes about a quarter more CPU, and a fifth fewer are made at saturation. This machine barely carried the peak of 150,000 requests a second before, and now does not.
-We have not looked for which fixes cost the most.
+A settlement now takes about two thirds more CPU, and over a third fewer are made at saturation. This machine barely carried the peak of 150,000 requests a second before, and now falls far short of it.
+In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `unknown`. We have not looked for which fixes cost the most. One likely cause is that
+[the compiler's optimiser is off](bugs/slow-instructions-outlast-fuel.md).
+
+## Availability
+
+- While one of three replicas is [demoted](bugs/dead-plus-restart.md), the other two are both needed.
+- A hot actor [does not split by itself](bugs/splits-during-outage.md) while any kernel is down.
+- A request that is [like one that is stuck](bugs/requests-pile-up-behind-dead-kernel.md) behind a dead kernel is refused, even if it would have gone elsewhere.
+- A method whose calls keep leaving [dead letters](bugs/late-letter-dropped-with-flood.md) is refused until an operator closes some.
+- An old task that may have [moved a row](bugs/old-task-moves-a-row.md) holds its vat up until the new version says whether it has.
 
 ## Formats and protocols
 
-`FORMAT` went from 1 to 2, the peer protocol from 2 to 3, and the guest ABI from no number to 2. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
+`FORMAT` went from 1 to 3, the peer protocol from 2 to 4, and the guest ABI from no number to 2. Data, exports, peers and modules of the old ones are refused, and there is no conversion.
 
-| What | Changes |
+| In format 2 | Changes |
 |---|---|
 | Batches | A checksum; keys and dates on commands; `SetQuotas` holds changes; the command `Restored` |
 | A kernel's state | Messages name their module, origin and lineage. Tasks, undos, incidents, pauses, eras, calls out, the feed and pages of keys have new fields. Checkpoints have new sections |
@@ -36,3 +45,14 @@ We have not looked for which fixes cost the most.
 | Trust | A certificate names its cluster. The auditor's file of keys has `groups` |
 | HTTP | The code `overtaken`; the quota `result_bytes`; `holds` and `dropped` in incidents; a stream of events ends with `: end`; `short` in an export's report |
 | Tidewater | `first_asks` takes the place of `second_asks` |
+
+| In format 3 | Changes |
+|---|---|
+| Batches | A group's members name those that are demoted |
+| A kernel's state | New sections for vats that rest, peers' quotas, jams and the messages last taken in. Origins, tasks, timers, incidents, eras and pages of keys have new fields |
+| Streams | The frames `Limits`, `Jam` and `Taken`; a longer `Loss` and tally |
+| Results | The order of cranks and alarms, the prices of loads and of floating point, which vats are parked, and which deploys are refused |
+| Guests | The ask `UnheardLoss`, the direction `Moved`, the view `escrow_made`, and the escrow's `probe` and `ready`. The ABI's number is the same, but build every app again to get the fixes |
+| Disks and the shared store | The file `halt`, the folder `held-up`, and the standing `removing` in the map |
+| Peers | Relayed messages; readings of clocks; referrals, verdicts and testimonies; `Deny` between archives; the status of nodes and replicas |
+| HTTP | `stuck_streams` in `/v1/cluster`; the standing `removing`; `POST /v1/nodes/N/remove` takes a node that holds replicas |
