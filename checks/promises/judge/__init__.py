@@ -71,6 +71,10 @@ HARD_RULES = {
     "full-disks": ("full disks refuse input, and spoil no log", availability.shut("full-disks")),
     "costly-floods": ("3: a costly flood arrives in order, and neighbours have turns", observed("costly-floods")),
     "vouches": ("after a vouch across a gap, new requests are right", together(hard.after_a_vouch, observed("vouches"))),
+    "dead-machines": ("beside a dead machine others restart, and an old disk still cannot vote", availability.shut("dead-machines")),
+    "detours": ("calls and messages go round links that stay cut", observed("detours")),
+    "outages": ("a dead kernel holds up a bounded number of trades, and no others", observed("outages")),
+    "true-status": ("a follower that is cut off says so", observed("true-status")),
 }
 # These take it that no key expires and no firm splits. Every other rule judges the hard cases too.
 ORDINARY_ONLY = {"saved", "all-or-nothing", "one-answer", "right-answer", "named-batch", "notices", "delayed", "shape", "events", "numbers", "calls-out"}

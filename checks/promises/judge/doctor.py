@@ -334,7 +334,7 @@ def _sees_otherwise(promise):
     forges(promise)(something_else_is_seen)
 
 
-for _promise in ("no-majority", "no-agreement", "bad-disks", "lost-disks", "full-disks"):
+for _promise in ("no-majority", "no-agreement", "bad-disks", "lost-disks", "full-disks", "dead-machines"):
     _answers_in_an_outage(_promise)
 # Every rule without a forgery so far rests on observations alone.
 for _promise in ALL_RULES.keys() - {rule for rule, _, _ in FORGERIES}:

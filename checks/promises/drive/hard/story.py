@@ -12,7 +12,7 @@ from ..cluster import Cluster
 from ..record import Record
 from ..stage import Stage
 from ..story import Story, ignore_interruptions, leave_on_interruption
-from . import faults, meddling, tools, vouches
+from . import faults, meddling, sieges, tools, vouches
 from .crowd import KEY_WINDOW_S, Crowd
 
 ORDINARY = (outages.kill_minority, outages.kill_majority, outages.kill_all, outages.partition, outages.storm)
@@ -30,6 +30,8 @@ STORIES = (
     Story("mixed", 5, 3, 4, (*MIXED, vouches.vouch_without_a_gap), key_window_ms=KEY_WINDOW_S * 1000),
     Story("meddled", 5, 3, 4, (meddling.meddle_in_a_storm,), key_window_ms=KEY_WINDOW_S * 1000, secure=True, archived=True),
     Story("vouched", 5, 3, 4, ORDINARY, key_window_ms=KEY_WINDOW_S * 1000, beforehand=(vouches.vouch_across_a_gap,)),
+    Story("besieged", 6, 3, 4, (*sieges.FAULTS, sieges.trade_beside_a_dead_kernel, sieges.rush_beside_a_costly_flood), key_window_ms=KEY_WINDOW_S * 1000),
+    Story("beset", 6, 5, 3, sieges.FAULTS, key_window_ms=KEY_WINDOW_S * 1000, secure=True),
 )
 
 
