@@ -136,12 +136,13 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [rust-error-keeps-writes](rust-error-keeps-writes.md): A Rust method that returned `Err` through an alias kept its writes.
 - [rust-state-never-readable](rust-state-never-readable.md): A Rust actor could store a state that it could never read.
 - [schema-hangs-kernel](schema-hangs-kernel.md): One deploy hung a kernel for good.
+- [scrub-starved-by-checkpoints](scrub-starved-by-checkpoints.md): Large checkpoints kept the scrub from the history.
 - [second-cluster](second-cluster.md): Wiped seeds founded a second cluster beside the first.
 - [seed-clock-poisons-certificates](seed-clock-poisons-certificates.md): A seed with a wrong clock shut a healthy node out.
 - [shared-folder-away](shared-folder-away.md): An empty mount point was taken for the shared store.
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
-- [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
 - [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
+- [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.

@@ -34,11 +34,11 @@ pub(super) struct Mending {
     scrub: Scrub,
 }
 
-/// Takes turns between the checkpoint and the history, so that a long history does not delay the other.
+/// The history, the checkpoint and the landmarks each have a share of the pace, so that none delays another.
 #[derive(Default)]
 struct Scrub {
-    /// Bytes that were read and are not yet paid for in ticks.
-    debt: usize,
+    /// For each of them, the bytes that were read and are not yet paid for in ticks.
+    debts: [usize; 3],
     next_piece: usize,
     next_batch: BatchIndex,
 }
@@ -289,41 +289,40 @@ impl Archive {
         }
     }
 
-    /// Reads on until it is ahead of its pace, or has come to the end of the history.
+    /// Reads on in each kind of file until it is ahead of that kind's pace, or a step reads nothing.
     fn scrub(&mut self) -> Result {
-        let scrub = &mut self.mending.scrub;
-        scrub.debt = scrub.debt.saturating_sub(self.config.tuning.scrub_bytes_per_tick);
-        while self.mending.scrub.debt < self.config.tuning.scrub_bytes_per_tick {
-            self.scrub_next()?;
-            if self.mending.scrub.next_batch == BatchIndex(0) {
-                break;
+        type ReadNext = fn(&mut Archive) -> Result<usize>;
+        let kinds: [(ReadNext, usize); 3] =
+            [(Self::scrub_segment, 2), (Self::scrub_piece, 4), (Self::scrub_landmark, 4)];
+        for (kind, (read_next, divisor)) in kinds.into_iter().enumerate() {
+            let share = self.config.tuning.scrub_bytes_per_tick.div_ceil(divisor);
+            let mut debt = self.mending.scrub.debts[kind].saturating_sub(share);
+            while debt < share {
+                match read_next(self)? {
+                    0 => break,
+                    bytes => debt += bytes,
+                }
             }
+            self.mending.scrub.debts[kind] = debt;
         }
         Ok(())
     }
 
-    /// Checks a file of the checkpoint, one of the history, and a landmark's worth.
-    fn scrub_next(&mut self) -> Result {
+    /// Checks the next segment, and says how much was read: nothing at the end of a pass.
+    fn scrub_segment(&mut self) -> Result<usize> {
+        let span = self.history.at_or_after(self.mending.scrub.next_batch);
+        self.mending.scrub.next_batch = span.map_or(BatchIndex(0), |span| span.last.next());
+        let Some(span) = span else { return Ok(0) };
+        Ok(self.read_segment(span)?.map_or(1, |(file, _)| file.len()))
+    }
+
+    /// The same for the checkpoint, whose pass ends with its manifest.
+    fn scrub_piece(&mut self) -> Result<usize> {
         let scrub = &mut self.mending.scrub;
         let piece = self.kept.pieces().nth(scrub.next_piece);
         scrub.next_piece = piece.map_or(0, |_| scrub.next_piece + 1);
-        let span = self.history.at_or_after(scrub.next_batch);
-        scrub.next_batch = span.map_or(BatchIndex(0), |span| span.last.next());
-
-        match piece {
-            Some(id) => {
-                self.mending.scrub.debt += self.read_piece(id)?.map_or(0, |file| file.len())
-            }
-            None => self.scrub_manifest()?,
-        }
-        if let Some(span) = span {
-            self.mending.scrub.debt += self.read_segment(span)?.map_or(0, |(file, _)| file.len());
-        }
-        // A landmark is a manifest and, as a rule, a piece or two.
-        for _ in 0..3 {
-            self.mending.scrub.debt += self.scrub_landmark()?;
-        }
-        Ok(())
+        let Some(id) = piece else { return self.scrub_manifest().map(|()| 0) };
+        Ok(self.read_piece(id)?.map_or(1, |file| file.len()))
     }
 
     fn scrub_manifest(&mut self) -> Result {

@@ -6,6 +6,7 @@ mod group;
 mod halts;
 mod read_errors;
 mod script;
+mod scrub;
 mod shared;
 mod unsteady_store;
 
