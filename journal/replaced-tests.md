@@ -472,3 +472,9 @@ Read by someone who did not write them.
 
 `a_flip_that_has_reached_the_disk_is_mended_from_a_peer..` and `a_batch_that_is_damaged_in_every_memory..` keep their cases, and repeat each with two flipped bits. A replica with peers now searches
 for one bit too, which would have let them pass without a peer or a disk. This last change has been checked only by its author.
+
+## The check of the promises
+
+Every edit to `checks/promises` since `72f2b53` was read by someone who wrote none of it. No author of a fix has touched it. The 47 older rules are *as strict* on their five clusters: their faults,
+limits and forgeries are unchanged. The one new excuse, messages that a replay leaves `unproved`, holds only in the new cluster `vouched`, and eleven older rules skip only the new clusters.
+A program compared the 177 rows of the first list with `PROMISES.md`: none is gone, and no promise is reworded. The later `drive/hard/sieges.py` only adds, and has been read only by its author.
