@@ -435,16 +435,30 @@ These two changes have not yet been checked by anyone but their author.
 |---|---|
 | In `a_flood_of_failures_costs_only_its_own_dead_letters..`, the flood from 1,400 senders must lose no letter, where all letters had to fit in 17 MB. The other two floods are as they were | The old bound demanded the bug: those 21 MB are admitted, and nothing tells them from a payer's. Two new tests check the bounds that now hold, which are higher |
 | `smaller_letters_from_many_senders..` demands all 1,402 letters, where it demanded that some were dropped | That only showed that the room was full. The payer's two are still demanded |
+
 ## Demoting a voter that is away
 
-These have not been checked independently.
+Checked by someone who did not write the change.
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| Two tests of `rejoin`, and the stories `old_disk` and `forgotten_change`, expect the remedy after the nodes that were not heard | The reason has gained those words. The same nodes are demanded |
-| The story `vouched_minority` shows node 2 as demoted | Nobody hears it for 13 s. The vouch still has no effect |
-| After a `majority-wipe`, the simulator demands a shut kernel only if most of a list of voters were wiped | That is the old rule for lists of odd size. One of two, or two of four, hold no batch alone |
-| The simulator again restores backups from before a change of members | *Stricter.* It ends the excuse under "Membership", except where [nothing is left to show the change](bugs/referral-proves-a-loss.md) |
+| Two tests of `rejoin`, and the stories `old_disk` and `forgotten_change`, expect the remedy after the nodes that were not heard | *As strict.* The reason has gained those words. The same nodes are demanded |
+| The story `vouched_minority` shows node 2 as demoted | *As strict.* Nobody hears it for 13 s. The vouch still has no effect |
+| After a `majority-wipe`, the simulator demands a shut kernel only if most of a list of voters were wiped | *As strict* for lists of odd size. One of two, or two of four, hold no batch alone. It never wipes both of two voters, so `stories/demotions.rs` now does |
+| The simulator again restores backups from before a change of members | *Stricter, but for one case that is now restored.* It ends the excuse under "Membership", except where [nothing is left to show the change](bugs/referral-proves-a-loss.md). But it had come to leave out backups from before a demotion, if one voter and the demoted member were wiped |
+
+## Ways round cut links
+
+Checked by someone who did not write the change.
+
+| Change | Verdict |
+|---|---|
+| The judge no longer demands `refused` of a node that has heard a member through a relay | *The old rule would now be wrong.* That node is not cut off. One that hears no member at all must still refuse, and a leader's majority must still be heard directly |
+| `worst_lateness_ms` passes over batches that have no time and no input | *As strict.* Those are changes of members, whose time is zero. Every batch with an input still counts |
+| `old_disk`, `forgotten_change`, `wiped_majority` and `demoted_and_dead` record `CatchingUp` for a replica without a leader | *The old stories were wrong.* They recorded [the bug](bugs/cut-off-follower-says-serving.md). Their answers are unchanged |
+| In `slow_leader`, node 2 takes over where node 3 did | *As strict.* The slow node still gives way, stays back, and leads again, at the same steps |
+| The unit test of `Routes::last_leader` is gone | That function is gone, and packets go only to a leader whose term is not known to be over |
+| The siege cuts half of a node's links in clusters of several kernels too | *Stricter* |
 
 ## Work that a loss cuts in two
 

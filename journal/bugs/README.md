@@ -107,6 +107,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
+- [removed-node-heard-through-relay](removed-node-heard-through-relay.md): A removed node was heard through a relay.
 - [removed-node-poses-as-control-leader](removed-node-poses-as-control-leader.md): A removed node could hand a stale node a map by posing as the control leader.
 - [removed-node-renews](removed-node-renews.md): A seed that had missed a removal renewed the removed node's certificate.
 - [removed-node-revives-replaced-disk](removed-node-revives-replaced-disk.md): A removed node could put a replaced disk back in its place.
@@ -123,6 +124,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [restore-repeats-outside-call](restore-repeats-outside-call.md): After a restore, one call to the outside was made under a second key.
 - [restore-revives-removed-nodes](restore-revives-removed-nodes.md): A restore made the old cluster's certificates good again.
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md): A restore brought revoked tokens back.
+- [restored-voters-overlook-the-third](restored-voters-overlook-the-third.md): Two restored voters lost confirmed batches that the third member held.
 - [result-flood-stalls-others](result-flood-stalls-others.md): A flood of large results failed the middle of a modest request.
 - [results-shut-out-everybody](results-shut-out-everybody.md): In an open cluster, one client's large results had every call refused.
 - [resume-applied-twice](resume-applied-twice.md): A copy of a resume lifted a later pause.
@@ -189,6 +191,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [upgrade-narrows-string](upgrade-narrows-string.md): An upgrade could narrow a string.
 - [views-stop-a-kernel](views-stop-a-kernel.md): One burst of costly reads stopped a kernel.
 - [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.
+- [vouch-gives-up-on-a-load](vouch-gives-up-on-a-load.md): `crank vouch` reported a failure while a checkpoint was still loading.
 - [vouch-half-applies-unharmed-trade](vouch-half-applies-unharmed-trade.md): A vouch broke a slow trade between two other kernels in half.
 - [vouch-ignores-learner](vouch-ignores-learner.md): A vouch gave up batches that a learner held.
 - [vouch-overlooks-slow-survivor](vouch-overlooks-slow-survivor.md): A vouch started a kernel from nothing, because its survivor stalled for two seconds.

@@ -24,3 +24,8 @@ A stream could be stuck with every replica serving, too. A leader now lists each
 ## Cost
 
 Peer protocol: `Verdict::is_unheard`, and `stuck_streams` in a replica's status, which `/v1/cluster` shows too. The survivors of a lost majority are now `catching_up`.
+
+## Independent check
+
+`demotions::once_a_member_that_was_away_says_that_it_serves_the_group_can_spare_another` looks every 0.1 ms after a pause and after a cut, and kills another node at the first `serving`. The kernel went on each time.
+By reading, a machine that wakes with its steady clock stopped still says `serving` until it has heard a peer.

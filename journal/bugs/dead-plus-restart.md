@@ -39,6 +39,13 @@ restarts some of the survivors, on spoilt disks too, and demands that they work 
 
 - While one of three is demoted, the other two are both needed. If one of them dies before the third is back and promoted, the group waits for it, or for an empty node in its place. A vouch needs that too.
   Before, it went on if the third had only been paused or cut off.
-- If both voters are rolled back to copies from during a demotion, the third member saves them only if it answers within two heartbeats. That is a majority of bad disks.
+- If both voters are rolled back to copies from during a demotion, the third member saves them only if it answers [within three election timeouts](restored-voters-overlook-the-third.md). That is a majority of bad disks.
 - A demotion and a promotion each take two batches and a checkpoint.
 - `Members` has a new field, in batches, labels and messages. A follower's `Testimony` lists the peers that it hears.
+
+## Independent check
+
+- Two voters that were restored from copies made during a demotion [overlooked a third that was merely slow](restored-voters-overlook-the-third.md). That is fixed.
+- The tests in `stories/demotions.rs` found nothing more. A voter dies, with or without its disk, in each of the first 12 ms after the demoted member's return. One dies at the first moment at which that member says `serving`. Both voters are wiped.
+- A forced removal is decided on a survey. If the third member falls silent just then, and the removal takes seconds to arrive, the removed node may be one of the last two voters. The kernel then needs a vouch, which loses nothing (tested).
+- By reading: a member that is promoted before it has caught up still keeps to its floor. Signatures need as many seats as before. A replaced disk is barred by a witness in every majority that its old process could gather.

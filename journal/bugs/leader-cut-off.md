@@ -29,3 +29,8 @@ The judge demands `refused` of a node that has heard no other member for two sec
 
 Peer protocol: a message may carry a detour, which costs every message one byte. `WhoLeads`, `Leading` and `Stream` have changed. The first request after a cut waits for about half a second.
 A node that searches for a leader in vain sends up to twice as many questions. A way has at most two relays, and a node that holds no replica must reach one of the kernel's directly.
+
+## Independent check
+
+A [removed node could speak through a relay](removed-node-heard-through-relay.md). That is fixed.
+By reading: a forward's date is checked by the leader, whichever way it came. A relay learns that a disk was replaced ahead of the next message from a node that knows it, and so passes that message to no barred process.

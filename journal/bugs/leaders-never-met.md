@@ -23,3 +23,7 @@ The unit test of the last leader's term went with `Routes::last_leader`: no pack
 ## Cost
 
 None beyond that fix's.
+
+## Independent check
+
+See [the leader that was cut off](leader-cut-off.md#independent-check).

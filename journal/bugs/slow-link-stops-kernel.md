@@ -28,3 +28,7 @@ Both failed with the fix taken out. `clock::tests` tell a slow message from a sl
 
 Peer protocol: two more numbers in each message within a group, and `Speech::StillListening`. A replica may keep 32 late appends. A module's forward that is lost unnoticed is sent again after up to 13 s.
 While an entry crosses, its kernel commits nothing else. If that takes over eight election timeouts the leader still steps down, and the operation may end as `unknown`; the kernel then goes on.
+
+## Independent check
+
+`slow_links::a_sleeper_behind_a_slow_link_is_not_excused_by_it` wakes a leader after a minute and gives it a call, with delays of up to 6 s in either direction or both. No batch with the sleeper's time was committed.

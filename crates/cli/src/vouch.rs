@@ -101,9 +101,11 @@ impl Options {
     }
 
     /// Until they serve, or can get no further because another kernel is shut too, or time runs out.
+    /// A large kernel or a busy machine takes any time to load, so time counts only from when one was last at work.
     async fn wait_until_settled(&self) -> Result<()> {
-        let began = Instant::now();
-        while began.elapsed() < self.remote.timeout() {
+        let (mut quiet_since, mut note_at) =
+            (Instant::now(), Instant::now() + self.remote.timeout());
+        while quiet_since.elapsed() < self.remote.timeout() {
             let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
             let (ours, others): (Vec<_>, Vec<_>) =
                 cluster.all_kernels().partition(|kernel| self.kernel.contains(&kernel.id));
@@ -112,8 +114,17 @@ impl Options {
             let has_settled = |leader: &Replica| {
                 leader.state == ReplicaState::Serving || (is_blocked && says(leader, "reopened"))
             };
-            if ours.into_iter().all(|kernel| leader_of(kernel).is_some_and(has_settled)) {
+            let unsettled = ours.into_iter().filter(|it| !leader_of(it).is_some_and(has_settled));
+            let replicas: Vec<_> = unsettled.flat_map(|kernel| &kernel.replicas).collect();
+            if replicas.is_empty() {
                 break;
+            }
+            if let Some(Replica { node, .. }) = replicas.into_iter().find(|&it| is_at_work(it)) {
+                quiet_since = Instant::now();
+                if quiet_since >= note_at {
+                    eprintln!("still waiting for node {node}, which is loading a checkpoint");
+                    note_at = quiet_since + self.remote.timeout();
+                }
             }
             tokio::time::sleep(POLL_PAUSE).await;
         }
@@ -127,6 +138,12 @@ fn leader_of(kernel: &Kernel) -> Option<&Replica> {
 
 fn is_shut(kernel: &Kernel) -> bool {
     kernel.leader.is_none() && kernel.replicas.iter().any(|replica| says(replica, "shut"))
+}
+
+/// Whether it is loading a checkpoint, and nothing is known to be in the way.
+fn is_at_work(replica: &Replica) -> bool {
+    let is_stuck = says(replica, "has found none") || says(replica, "short of room");
+    says(replica, "loading a checkpoint") && !is_stuck
 }
 
 fn says(replica: &Replica, word: &str) -> bool {

@@ -241,6 +241,16 @@ impl Message {
         self.detour.as_ref().filter(|it| it.has_arrived).map(|it| it.from)
     }
 
+    /// Whether it may be taken from a peer, by a node that shuts some others out.
+    ///
+    /// A relay may have missed a removal. So each node on a detour sees to it that the one before it is named, and
+    /// takes nothing that names one whom it would not hear directly.
+    pub fn is_admissible(&self, peer: NodeId, is_shut_out: impl Fn(NodeId) -> bool) -> bool {
+        self.detour.as_deref().is_none_or(|detour| {
+            detour.senders().any(|it| it == peer) && !detour.senders().any(is_shut_out)
+        })
+    }
+
     /// Whether its receiver is only to pass it on.
     pub(crate) fn is_in_transit(&self) -> bool {
         self.detour.as_ref().is_some_and(|it| !it.has_arrived)

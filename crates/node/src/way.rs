@@ -53,17 +53,27 @@ impl Way {
     }
 
     pub fn passes(self, node: NodeId) -> bool {
-        match self {
-            Self::Direct => false,
-            Self::Through(only) => only == node,
-            Self::ThroughTwo(first, second) => first == node || second == node,
-        }
+        self.relays().any(|relay| relay == node)
+    }
+
+    fn relays(self) -> impl Iterator<Item = NodeId> {
+        let relays = match self {
+            Self::Direct => [None, None],
+            Self::Through(only) => [Some(only), None],
+            Self::ThroughTwo(first, second) => [Some(first), Some(second)],
+        };
+        relays.into_iter().flatten()
     }
 }
 
 impl Detour {
     pub fn new(from: NodeId, way: Way, to: NodeId) -> Option<Box<Self>> {
         (way != Way::Direct).then(|| Box::new(Self { from, way, to, has_arrived: false }))
+    }
+
+    /// Its writer and its relays.
+    pub fn senders(self) -> impl Iterator<Item = NodeId> {
+        [self.from].into_iter().chain(self.way.relays())
     }
 
     /// Takes the message past this relay, and says to whom it goes next.

@@ -1,8 +1,9 @@
 //! A kernel that has lost too many disks stays shut and says why, until an operator vouches for it.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use crank_client::api::{Outcome, Replica, ReplicaState};
 use crank_harness::Cluster;
@@ -98,6 +99,31 @@ fn with_every_log_lost_it_goes_on_from_a_checkpoint() {
     shuts_and_reopens(&[1, 2, 3], |cluster, node| {
         std::fs::remove_dir_all(cluster.node(node).data_dir.join("log")).unwrap();
     });
+}
+
+/// Each piece of the survivor's checkpoint is a named pipe, so the load never ends.
+#[test]
+fn a_vouch_waits_for_a_checkpoint_that_takes_longer_than_its_timeout_to_load() {
+    let mut cluster = start(3, 1);
+    let holdings = (0..600).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
+    while replica(&cluster, 0, 3).is_none_or(|it| it.checkpoint == Some(0)) {
+        cluster.send(&actors::open_firm(&fresh_id(&cluster, 0, "firm"), 1, &holdings)).unwrap();
+    }
+    cluster.kill(&cluster.all()).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    let pieces = std::fs::read_dir(cluster.node(3).data_dir.join("kernels/0/pieces")).unwrap();
+    for piece in pieces.map(|it| it.unwrap().path()).collect::<Vec<_>>() {
+        std::fs::remove_file(&piece).unwrap();
+        assert!(Command::new("mkfifo").arg(piece).status().unwrap().success());
+    }
+    cluster.restart(&cluster.all()).unwrap();
+    (1..=3).for_each(|node| wait_until_shut(&mut cluster, node));
+
+    let line = ["vouch", "--accept-loss", "--timeout-ms", "5000", "--kernel", "0"];
+    let mut vouch = cluster.crank().args(line).stderr(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(vouch.stderr.take().unwrap()).lines().next();
+    vouch.kill().and_then(|()| vouch.wait()).unwrap();
+    assert_eq!(said.unwrap().unwrap(), "still waiting for node 3, which is loading a checkpoint");
 }
 
 /// The disks are as a crash leaves them after segments were written, and before their manifest was.

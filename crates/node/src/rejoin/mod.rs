@@ -61,6 +61,10 @@ const PATIENCE_TICKS: u8 = 2;
 /// that is overlooked then may hold the only copy of something.
 const VOUCHED_PATIENCE_TICKS: u8 = 20;
 
+/// How many ticks a demoted member gets, while too few voters have joined: as long as made it count as away.
+/// Their disks may all be copies from during its demotion, and it alone would hold what came after.
+const DEMOTED_PATIENCE_TICKS: u8 = 30;
+
 /// One replica's side of the protocol, from one start to the next.
 ///
 /// Invariant: `floor` is set once, and afterwards only falls, unless an operator vouches.
@@ -84,6 +88,7 @@ pub struct Rejoin {
     /// Why the last full round of answers left it shut, if it did.
     loss: Option<Loss>,
     patience_ticks: u8,
+    demoted_patience_ticks: u8,
     /// What it tells its peers of an operator's word, and that word until it has acted on it.
     vouched: Option<Era>,
     vouch: Option<Vouch>,
@@ -141,6 +146,7 @@ impl Rejoin {
             sought: Position::default(),
             loss: None,
             patience_ticks: PATIENCE_TICKS,
+            demoted_patience_ticks: DEMOTED_PATIENCE_TICKS,
             vouched: None,
             vouch: None,
             directives: VecDeque::new(),
@@ -189,6 +195,7 @@ impl Rejoin {
     pub fn tick(&mut self, log: &Log) {
         self.turn_to_members(log);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
+        self.demoted_patience_ticks = self.demoted_patience_ticks.saturating_sub(1);
         self.vouch.iter_mut().for_each(Vouch::tick);
         self.judge(log);
         if !self.has_reached_floor() {
@@ -331,6 +338,7 @@ impl Rejoin {
     fn ask_afresh(&mut self) {
         self.patience_ticks =
             if self.vouch.is_some() { VOUCHED_PATIENCE_TICKS } else { PATIENCE_TICKS };
+        self.demoted_patience_ticks = DEMOTED_PATIENCE_TICKS;
         let renewed = self.roster.renew_all();
         self.forget(renewed);
     }
@@ -366,6 +374,9 @@ impl Rejoin {
             trust => {
                 self.vouch.take_if(|it| it.is_overdue() && !matches!(trust, Some(Trust::Loading)));
                 match self.latest.is_known() {
+                    true if self.demoted_patience_ticks > 0 && verdict::needs_demoted(&heard) => {
+                        Verdict::Wait
+                    }
                     true => verdict::on_evidence(&heard),
                     false => verdict::on_silence(&heard, &self.hints),
                 }

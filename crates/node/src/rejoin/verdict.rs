@@ -149,19 +149,31 @@ pub(super) fn on_evidence(heard: &Heard) -> Verdict {
     if members.is_known() && members.halves().all(|half| among(heard, half).count() == half.len()) {
         return of_all(heard, &members);
     }
-    let (_, peers) = heard.split_last().expect("a replica hears itself");
     let members = furthest_tip(heard, Testimony::reach).members;
     let is_overlapped = |half: &[NodeId]| {
-        let joined = among(peers, half).filter(|(_, witness)| witness.floor.is_some()).count();
         let is_all = among(heard, half).count() == half.len();
         let bearable = if members.demoted.is_some() { 0 } else { majority(half) - 1 };
-        joined + majority(half) > half.len() || (is_all && lost(heard, half).len() <= bearable)
+        have_enough_joined(heard, half) || (is_all && lost(heard, half).len() <= bearable)
     };
     if !members.is_known() || !members.halves().all(is_overlapped) {
         return Verdict::Wait;
     }
     let floor = furthest_tip(voters(heard, &members), Testimony::reach);
     Verdict::Join { term: highest_term(heard), floor }
+}
+
+/// Whether a demoted member is yet to be heard, and too few voters have joined to show that it is still demoted.
+pub(super) fn needs_demoted(heard: &Heard) -> bool {
+    let members = furthest_tip(heard, Testimony::reach).members;
+    members.demoted.is_some_and(|node| among(heard, &[node]).count() == 0)
+        && !members.halves().all(|half| have_enough_joined(heard, half))
+}
+
+/// Whether every majority of these voters holds a peer that has joined.
+fn have_enough_joined(heard: &Heard, half: &[NodeId]) -> bool {
+    let (_, peers) = heard.split_last().expect("a replica hears itself");
+    let joined = among(peers, half).filter(|(_, witness)| witness.floor.is_some()).count();
+    joined + majority(half) > half.len()
 }
 
 /// The verdict when no log that was heard names any members. Blank disks may be newcomers, whom the members

@@ -108,6 +108,8 @@ pub struct Replica {
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
     loading: bool,
+    /// It has looked everywhere for this load, in vain so far.
+    is_stranded: bool,
     /// It has been told to erase, so what it says until it has done so is of the past.
     erasing: bool,
     /// The last entry that the kernel was given. It may not be committed yet.
@@ -172,6 +174,7 @@ impl Replica {
             steps: Steps::default(),
             executor: Executor::new(),
             loading: false,
+            is_stranded: false,
             erasing: false,
             started: Position::default(),
             gate: Gate::new(batch, hash),
@@ -380,8 +383,9 @@ impl Replica {
         if let Some(Position { index, .. }) = self.damage.entry() {
             format!("its copy of batch {index} is damaged, and it waits for an intact one")
         } else if self.loading {
-            let loading =
-                format!("loading a checkpoint of batch {} or later", self.consensus.base());
+            let base = self.consensus.base();
+            let outlook = if self.is_stranded { ", but has found none" } else { "" };
+            let loading = format!("loading a checkpoint of batch {base} or later{outlook}");
             match self.rejoin.is_caught_up() {
                 true => loading,
                 // Vouching waits for that checkpoint, so the operator must hear of both.

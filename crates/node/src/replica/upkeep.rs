@@ -54,7 +54,10 @@ impl Replica {
                     self.stop(cx, halt);
                 }
             }
-            Report::Stranded => self.settle_for_less_if_vouched(cx),
+            Report::Stranded => {
+                self.is_stranded = true;
+                self.settle_for_less_if_vouched(cx);
+            }
             Report::Beyond(_) => self.repair(cx),
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}
@@ -80,7 +83,7 @@ impl Replica {
         }
         let is_busy = self.loading || self.erasing || !self.executor.is_empty();
         if !is_busy && !self.is_stopped() && self.wants_kernel(cx) {
-            self.loading = true;
+            (self.loading, self.is_stranded) = (true, false);
             // Our own checkpoint may do for the log, but to replay from far back is to seal many that
             // nobody can confirm any more, and the archive gives up on those.
             self.order(cx, Order::Load { at_least: base.max(self.archived) });

@@ -104,7 +104,11 @@ impl Peers {
 
     /// Holds back a reply of the control kernel until its sender is believed, since the map follows such
     /// replies and any peer can pose as that kernel's leader. One that is dropped is asked for again.
+    /// Drops whatever a removed node has written or passed on.
     pub(super) fn screen(self: &Arc<Self>, from: NodeId, message: Message) -> Option<Message> {
+        if !message.is_admissible(from, |node| is_removed(&self.desk.control.map(), node)) {
+            return None;
+        }
         let Some(trust) = &self.trust else { return Some(message) };
         let control = self.hello.charter.kernel.control();
         if !message.is_reply_of(control) || trust.witnesses().believe_at_once(from) {

@@ -254,6 +254,31 @@ fn a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed() {
 }
 
 #[test]
+fn a_removed_node_is_not_heard_through_a_relay() {
+    use serde_json::{Value, json};
+    let question = |from: u64, way: Value| -> Message {
+        let body = json!({"WhoLeads": {"since": 0, "pass_on": false, "asked_ms": 0}});
+        let detour = json!({"from": from, "way": way, "to": 1, "has_arrived": true});
+        serde_json::from_value(json!({"kernel": 0, "body": body, "detour": detour})).unwrap()
+    };
+    let mut cluster = Cluster::new();
+    let [target, _two, _three, relay] =
+        [1, 2, 3, STALE].map(|node| cluster.start(node, cluster.current.clone()));
+    let written = question(THIEF, json!({"Through": STALE}));
+    let passed_on = question(2, json!({"ThroughTwo": [THIEF, STALE]}));
+    let misnamed = question(2, json!({"Through": 3}));
+    let honest = question(2, json!({"Through": STALE}));
+    wait_until(|| {
+        let peers = &relay.member.peers;
+        for message in [&written, &passed_on, &misnamed, &honest] {
+            _ = peers.send(NodeId(1), message.clone());
+        }
+        peers.flush(NodeId(1), Channel::Urgent);
+        target.member.heard.recv_timeout(A_WHILE).inspect(|it| assert_eq!(*it, honest)).is_ok()
+    });
+}
+
+#[test]
 fn an_order_from_a_door_that_has_missed_a_revocation_is_not_carried_out() {
     let mut cluster = Cluster::new();
     let (door, target) = (cluster.start(STALE, cluster.old.clone()), cluster.current.clone());

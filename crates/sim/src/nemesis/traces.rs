@@ -30,7 +30,11 @@ impl Nemesis {
         let latest = world.judge.members(kernel).since;
         let first = world.judge.members_at(kernel, end).since;
         let trace_in = |group: &Members| {
-            if group.since >= latest || is_mostly_among(group, wiped) {
+            // Beside a blank voter, a demoted member must be heard too.
+            if group.since >= latest
+                || is_mostly_among(&group.with_all_seats(), wiped)
+                || is_mostly_among(group, wiped)
+            {
                 return Trace::OnDisk;
             }
             let is_spared =

@@ -2,6 +2,7 @@
 //! under the same judge as a seed. `UPDATE_GOLDENFILES=1` writes the outcomes anew, for review.
 
 mod delays;
+mod demotions;
 mod gaps;
 mod links;
 mod outages;

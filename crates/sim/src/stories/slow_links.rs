@@ -132,6 +132,39 @@ fn a_sleeper_that_hears_nobody_is_not_believed() {
     stage.world.audit();
 }
 
+/// What it cuts on waking comes late for two reasons, and so may the messages that would excuse it.
+#[test]
+fn a_sleeper_behind_a_slow_link_is_not_excused_by_it() {
+    let app = tidewater();
+    for (out_ms, back_ms) in
+        [(0, 0), (1_500, 0), (2_500, 0), (0, 2_500), (2_500, 2_500), (0, 6_000)]
+    {
+        let mut stage = Stage::of_three(&app);
+        stage.world.stop(NODES[2], Death::Killed);
+        stage.assert_takes_calls();
+        stage.world.pause(NODES[0], true);
+        stage.wait(ms(60_000));
+        stage.world.set_clock(NODES[0], -60_000);
+        stage.world.network.delays.insert((NODES[0], NODES[1]), ms(out_ms));
+        stage.world.network.delays.insert((NODES[1], NODES[0]), ms(back_ms));
+        let link = [(NODES[1], NODES[0])].into();
+        stage.world.cut(&link);
+        stage.world.resume(NODES[0]);
+        stage.world.mend(&link);
+        stage.open_with(NODES[0], 0);
+        stage.wait(ms(20_000));
+        stage.world.network.delays.clear();
+        stage.wait(ms(15_000));
+        stage.assert_takes_calls();
+        let late_ms = stage.world.judge.worst_lateness_ms(KERNEL);
+        assert!(
+            late_ms < 1_000 + back_ms,
+            "{late_ms} ms late, with delays of {out_ms} and {back_ms}"
+        );
+        stage.world.audit();
+    }
+}
+
 /// Node 3 is there to let the others join, and is gone again before it has told them its clock.
 #[test]
 fn a_leader_that_cannot_know_the_time_refuses_input_and_says_what_mends_that() {

@@ -1,0 +1,129 @@
+//! A second fault at every moment of a member's demotion and promotion.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::KernelId;
+use crank_node::{Event, NodeId, ReplicaState};
+use serde_json::{Value, json};
+
+use super::{Node, Stage, call, links, world};
+use crate::shape::ms;
+use crate::{App, Death, Disk, Optimize, Shape};
+
+const KERNEL: KernelId = KernelId(0);
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const AWAY: NodeId = NODES[2];
+
+impl Stage {
+    /// Node 3 is paused or cut off, and so demoted. The others save a call without it, and it comes back.
+    fn after_an_absence(app: &App, is_paused: bool) -> Self {
+        let world = world(app, Shape::new(1, 1, 1));
+        let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(Shape::new(4, 1, 3));
+        let links = links(&stage.world, AWAY);
+        if is_paused {
+            stage.world.pause(AWAY, false)
+        } else {
+            stage.world.cut(&links)
+        }
+        stage.wait(ms(3_500));
+        assert!(stage.is_demoted());
+        let opening = call("firm/a", "open", json!({"cash": 100}));
+        assert_eq!(stage.call(Node(NODES[0]), opening, None), "firm/a open: done");
+        if is_paused {
+            stage.world.resume(AWAY)
+        } else {
+            stage.world.mend(&links)
+        }
+        stage
+    }
+
+    fn is_demoted(&self) -> bool {
+        self.world.status(NODES[0], KERNEL).unwrap().members.demoted.is_some()
+    }
+
+    #[track_caller]
+    fn assert_has_the_call(&mut self) {
+        let cash = self.read(Node(AWAY), &call("firm/a", "balance", Value::Null), "cash", false);
+        assert_eq!(cash, "firm/a cash at n3: 100", "{}", self.status());
+    }
+}
+
+fn tidewater() -> App {
+    App::new(crank_forge::app("tidewater"), Optimize::None).abridged()
+}
+
+#[test]
+fn a_voter_that_dies_during_a_promotion_costs_only_time() {
+    let app = tidewater();
+    for (step, &victim) in (0..12).flat_map(|step| NODES[..2].iter().map(move |it| (step, it))) {
+        let mut stage = Stage::after_an_absence(&app, true);
+        stage.wait(ms(step));
+        stage.world.stop(victim, Death::PowerLoss);
+        if step % 2 == 1 {
+            stage.world.swap_disk(victim, Disk::default());
+        }
+        stage.wait(ms(500 * step));
+        stage.world.start(victim);
+        stage.wait(ms(12_000));
+        assert_eq!(stage.status().matches("Serving").count(), 3, "{}", stage.status());
+        stage.assert_has_the_call();
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn once_a_member_that_was_away_says_that_it_serves_the_group_can_spare_another() {
+    let app = tidewater();
+    for (is_paused, victim) in [true, false].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut stage = Stage::after_an_absence(&app, is_paused);
+        let has_returned = (0..50_000).any(|_| {
+            stage.wait(ms(1) / 10);
+            stage.world.status(AWAY, KERNEL).unwrap().state == ReplicaState::Serving
+        });
+        assert!(has_returned);
+        stage.world.stop(NODES[victim], Death::Killed);
+        stage.wait(ms(5_000));
+        stage.assert_has_the_call();
+    }
+}
+
+/// The removal was decided while all three served, and took effect only after the demotion.
+#[test]
+fn a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing() {
+    let mut stage = Stage::after_an_absence(&tidewater(), true);
+    stage.world.stop(NODES[1], Death::Killed);
+    stage.world.place(KERNEL, [1, 3, 4].map(NodeId).to_vec());
+    for node in [1, 3, 4].map(NodeId) {
+        stage.world.inform(node);
+        stage.world.post(node, Event::Removed(vec![NODES[1]]));
+    }
+    stage.wait(ms(5_000));
+    stage.world.judge.adjourned = true;
+    stage.world.vouch(KERNEL);
+    stage.wait(ms(30_000));
+    stage.assert_has_the_call();
+}
+
+#[test]
+fn with_both_voters_wiped_it_stays_shut_until_a_vouch_goes_on_from_the_demoted_member() {
+    let mut stage = Stage::after_an_absence(&tidewater(), true);
+    stage.wait(ms(2_000));
+    stage.world.stop(AWAY, Death::PowerLoss);
+    stage.wait(ms(5_000));
+    assert!(stage.is_demoted());
+    for &node in &NODES[..2] {
+        stage.world.stop(node, Death::Killed);
+        stage.world.swap_disk(node, Disk::default());
+    }
+    NODES[..2].iter().for_each(|&node| stage.world.start(node));
+    stage.wait(ms(10_000));
+    assert_eq!(stage.world.leader(KERNEL), None);
+    stage.world.start(AWAY);
+    stage.wait(ms(5_000));
+    assert_eq!(stage.status().matches("shut").count(), 3, "{}", stage.status());
+    stage.world.judge.adjourned = true;
+    stage.world.vouch(KERNEL);
+    stage.wait(ms(30_000));
+    stage.assert_has_the_call();
+}
