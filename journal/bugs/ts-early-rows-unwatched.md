@@ -22,3 +22,7 @@ row of that table which is not watched throws, and says to read the row first. I
 ## Cost
 
 A task can hold more for its readings. One that has read over 4,000 rows and has waited must `get` a row before it writes it, even if nobody has changed it. A row that is only read is no longer asked for again as the task waits.
+
+## Independent check
+
+The code was read, and nothing was found. A handler can scan as many rows as before, about 5,300. The six reproductions of the TypeScript SDK were run unchanged, and show no bug.

@@ -4,10 +4,12 @@
 // used. So those cases are refused here, by following the value back to its origins.
 
 import ts from "typescript";
-import { asCallerSpells, origins, stacksTo, waitsAfter } from "./origins.mjs";
+import { asCallerSpells, calleeOf, origins, stacksTo, waitsAfter } from "./origins.mjs";
 import { memberOf, STALE, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
+/** These say nothing of the value in a row. */
+const BLIND = ["set", "delete", "has", "keys"];
 const COMPARISONS = ["===", "!==", "==", "!=", "<", "<=", ">", ">="];
 
 export function findStaleCopies(state, file, complaints) {
@@ -19,7 +21,7 @@ export function findStaleCopies(state, file, complaints) {
 }
 
 /** The part of a written value that is stale, if the write is reached through these frames. */
-function staleCopy(state, { place: text, value, table, key, isPart }, frames) {
+function staleCopy(state, { place: text, name, value, table, key, isPart }, frames) {
   const place = (level) => (level === 0 ? text : asCallerSpells(place(level - 1), frames, level - 1));
   const isPlace = (node, text) => reads(state, node, text, new Set());
   const trace = (node, level, sourceOf, skipsKeys) => origins({ checker: state.checker, frames, place, sourceOf, skipsKeys, seen: new Map() }, node, level);
@@ -28,18 +30,24 @@ function staleCopy(state, { place: text, value, table, key, isPart }, frames) {
   const sourceOf = (node, text) => (isPlace(node, text) || lists.includes(node) ? node : copyOf(state.checker, node, text));
   const originsOf = (node, level = 0) => trace(node, level, sourceOf, (source) => lists.includes(source));
   const found = originsOf(value);
-  if (found.length === 0 || !found.every(({ isOld }) => isOld)) return undefined;
+  const age = Math.min(...found.map(({ waits }) => waits));
+  if (found.length === 0 || age === 0) return undefined;
 
-  const fresh = frames.flatMap(({ owner, at }, level) => {
-    const isFresh = (node) => node.end <= at.end && isPlace(node, place(level)) && !waitsAfter(frames, level, node);
-    return within(owner.body, isFresh).map((read) => ({ read, level }));
+  // What passes a test and runs after the copy has become stale.
+  const since = (test) => frames.flatMap(({ owner, at }, level) => {
+    const isLater = (node) => node.end <= at.end && test(node, level) && waitsAfter(frames, level, node) < age;
+    return within(owner.body, isLater).map((read) => ({ read, level }));
   });
+  const fresh = since((node, level) => isPlace(node, place(level)));
   // `if (this.count === old)` makes sure of the copy, and `if (this.status === "busy")` that nobody has stepped in.
   const isSure = ({ read, level }) => {
     const test = ts.findAncestor(read, (node) => COMPARISONS.includes(node.operatorToken?.getText()));
-    return [test?.left, test?.right].some((side) => side && (ts.isStringLiteral(side) || originsOf(side, level).some(({ isOld }) => isOld)));
+    return [test?.left, test?.right].some((side) => side && (ts.isStringLiteral(side) || originsOf(side, level).some(({ waits }) => waits > 0)));
   };
-  const isWatched = !isPart && fresh.length === 0 && found.every(({ source, isFar }) => !isFar && !lists.includes(source));
+  // Another function may spell the place in another way, so there any read of the field or the table counts.
+  const entered = frames.map(({ owner }) => owner.body);
+  const isReadAgain = fresh.length > 0 || (found.some(({ isFar }) => isFar) && since((node) => mayRead(state, node, name, new Set(entered))).length > 0);
+  const isWatched = !isPart && !isReadAgain && found.every(({ source }) => !lists.includes(source));
   if (isWatched || fresh.some(isSure)) return undefined;
   const isCopy = (node) => (ts.isIdentifier(node) || copyOf(state.checker, node, text)) && originsOf(node).length > 0;
   return within(value, isCopy)[0] ?? value;
@@ -49,11 +57,11 @@ function staleCopy(state, { place: text, value, table, key, isPart }, frames) {
 function writeOf({ fields, tables, isActor }, node) {
   if (node.operatorToken?.kind === SyntaxKind.EqualsToken) {
     const field = memberOf(node.left, isActor);
-    return fields.has(field?.name.text) && { place: node.left.getText(), value: node.right, isPart: field !== node.left };
+    return fields.has(field?.name.text) && { place: node.left.getText(), name: field.name.text, value: node.right, isPart: field !== node.left };
   }
   if (!ts.isCallExpression(node) || node.expression.name?.text !== "set" || node.arguments.length !== 2) return false;
-  const table = node.expression.expression, [key, value] = node.arguments;
-  return tables.has(memberOf(table, isActor)?.name.text) && { place: `${table.getText()}.get(${key.getText()})`, value, key, table: table.getText() };
+  const table = node.expression.expression, [key, value] = node.arguments, name = memberOf(table, isActor)?.name.text;
+  return tables.has(name) && { place: `${table.getText()}.get(${key.getText()})`, name, value, key, table: table.getText() };
 }
 
 /** Whether a node reads a place: as it is written, in a pattern, or by calling a method that does. */
@@ -66,6 +74,20 @@ function reads(state, node, place, seen) {
   if (method === undefined || seen.has(method)) return false;
   seen.add(method);
   return within(method, (inner) => reads(state, inner, place, seen), true).length > 0;
+}
+
+/** Whether a node may read any part of a field or a table, by itself or through the functions that it names. */
+function mayRead(state, node, name, seen) {
+  const { checker, tables } = state;
+  if (ts.isBindingElement(node) && (node.propertyName ?? node.name).text === name) return true;
+  if (ts.isPropertyAccessExpression(node) && node.name.text === name && state.isActor(node.expression)) {
+    const { left, operatorToken, name: method } = node.parent;
+    return tables.has(name) ? !BLIND.includes(method?.text) : !(left === node && operatorToken.kind === SyntaxKind.EqualsToken);
+  }
+  const named = ts.isCallExpression(node) ? calleeOf(checker, node) : ts.isPropertyAccessExpression(node) && checker.getSymbolAtLocation(node)?.declarations?.find(ts.isGetAccessor);
+  const body = ts.isFunctionLike(node) ? node.body : named?.body;
+  if (!body || seen.has(body)) return false;
+  return within(body, (inner) => mayRead(state, inner, name, seen.add(body)), true).length > 0;
 }
 
 /** For `cash` in `const { cash } = this`, the text `this.cash`. */

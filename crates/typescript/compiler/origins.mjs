@@ -4,6 +4,7 @@
 // one before it, or has given it away as a callback. A frame's `at` is the place that it has reached.
 
 import ts from "typescript";
+import { isOurs } from "./actors.mjs";
 import { leadsTo, targetOf, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
@@ -44,12 +45,13 @@ export function stacksTo(calls, at) {
   return stacks;
 }
 
-/** Whether the task may wait between a node of some frame and the place that the first frame has reached. */
+/** At how many places the task may wait between a node of some frame and the place that the first frame has reached. */
 export function waitsAfter(frames, level, node) {
-  const waits = ({ owner, at }, from) =>
-    within(owner.body, ts.isAwaitExpression).some((wait) => wait.pos >= from && wait.end <= at.end && leadsTo(wait, at));
+  // In `await this.save(..)`, the wait comes after the call.
+  const isBefore = (wait, at) => wait.end <= at.end && !(wait.pos < at.pos && wait.end === at.end) && leadsTo(wait, at);
+  const waits = ({ owner, at }, from) => within(owner.body, ts.isAwaitExpression).filter((wait) => wait.pos >= from && isBefore(wait, at)).length;
   const isReaction = ({ owner }) => ["then", "catch", "finally"].includes(owner.parent.expression?.name?.text);
-  return waits(frames[level], node.end) || frames.slice(0, level).some((frame) => isReaction(frame) || waits(frame, 0));
+  return frames.slice(0, level).reduce((sum, frame) => sum + Number(isReaction(frame)) + waits(frame, 0), waits(frames[level], node.end));
 }
 
 /** The same place, as the text of a frame's caller would spell it. A variable of the frame's own has no such spelling. */
@@ -63,7 +65,7 @@ export function asCallerSpells(text, frames, level) {
 }
 
 /**
- * The sources that a value is made from, each with whether the task may have waited since, and whether it lies in another
+ * The sources that a value is made from, each with the number of waits since, and whether it lies in another
  * function. A reply is a new value, and the key of an entry says nothing of its value. `path` names the member that is wanted.
  */
 export function origins(search, node, level = 0, path = []) {
@@ -73,8 +75,9 @@ export function origins(search, node, level = 0, path = []) {
   const follow = (parts, wanted = path, from = level) => parts.flatMap((part) => origins(search, part, from, wanted));
 
   if (ts.isAwaitExpression(node)) return ts.isCallExpression(node.expression) ? returned(search, node.expression, level, path) ?? [] : [];
+  if (ts.isCallExpression(node) && isOurs(checker.getTypeAtLocation(node).symbol, "Call")) return [];
   const source = sourceOf(node, place(level));
-  if (source) return [{ source, isOld: waitsAfter(frames, level, source), isFar: level > 0 }];
+  if (source) return [{ source, waits: waitsAfter(frames, level, source), isFar: level > 0 }];
   if (ts.isCallExpression(node) && calleeOf(checker, node)) return returned(search, node, level, path) ?? follow(node.arguments, []);
   if (ts.isPropertyAccessExpression(node)) return follow([node.expression], [node.name.text, ...path]);
   if (ts.isObjectLiteralExpression(node) && path.length > 0) {
@@ -142,8 +145,8 @@ function returned(search, call, level, path) {
     const outer = search.place(level), spelt = owner.parameters.reduce((text, it, place) => respell(text, call.arguments[place], it.name), outer);
     const place = (depth) => (depth === 0 ? spelt : search.place(level + depth - 1));
     const found = origins({ ...search, frames: inner, place, seen: new Map() }, at, 0, path);
-    const isLate = waitsAfter(frames, level, call), waits = within(owner.body, ts.isAwaitExpression).length > 0;
-    return found.map((it) => ({ ...it, isOld: it.isOld || isLate, isFar: waits || level > 0 }));
+    const isFar = within(owner.body, ts.isAwaitExpression).length > 0 || level > 0;
+    return found.map((it) => ({ ...it, waits: it.waits + waitsAfter(frames, level, call), isFar }));
   });
 }
 

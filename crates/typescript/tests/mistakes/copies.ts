@@ -91,6 +91,63 @@ export class Till {
     await ctx.actor(Till, "other").take(before);
   }
 
+  @method async readInBetween(): Promise<void> {
+    const { cash } = this;
+    await pause();
+    console.log(this.cash);
+    await pause();
+    this.cash = cash + 1; // error: `cash` is stale here
+  }
+
+  @method async readUnderAnotherName(id: string): Promise<void> {
+    const debt = this.debtOf(id);
+    await pause();
+    console.log(this.debtOf(id));
+    this.forgive(id, debt);
+  }
+
+  private forgive(id: string, debt: number): void {
+    this.owed.set(id, debt - 1); // error: `debt` is stale here
+  }
+
+  /** Nothing is read again, so a write that would undo another throws. */
+  @method async watched(id: string): Promise<void> {
+    const debt = this.debtOf(id);
+    this.owe(id, debt + 1);
+    await pause();
+    this.owe(id, debt + 2);
+  }
+
+  @method async awaitsTheWrite(): Promise<void> {
+    const { cash } = this;
+    await this.putAndTell(cash + 1);
+  }
+
+  @method async takesAReply(): Promise<void> {
+    const reply = await this.askLater(this.cash);
+    console.log(this.cash);
+    this.put(reply);
+  }
+
+  private debtOf(name: string): number {
+    return this.owed.get(name) ?? 0;
+  }
+
+  private owe(id: string, debt: number): void {
+    this.owed.set(id, debt);
+  }
+
+  private async putAndTell(cash: number): Promise<void> {
+    console.log(this.cash);
+    this.cash = cash;
+    await pause();
+  }
+
+  private async askLater(id: number): Promise<number> {
+    await pause();
+    return ctx.actor(Till, String(id)).price();
+  }
+
   @method take(cash: number): void {
     this.cash = cash;
   }
