@@ -24,3 +24,7 @@ The search is bounded, and a sample may not pass a type's own checks. What it mi
 ## Cost
 
 Modules are larger. Such a type is refused even as a result that only clients get.
+
+## Independent check
+
+The code was read. A refusal needs serde's own complaint about a sample, so no way to a false one was found. `rust-state-never-readable` and `stored-values-change` were run unchanged, and show no bug.

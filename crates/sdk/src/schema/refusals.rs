@@ -23,6 +23,10 @@ data! {
     #[serde(tag = "kind", content = "content")]
     enum Adjacent<T> { Empty, Open(T) }
     enum Mixed<T> { Unit, Named { qty: u64 }, #[serde(untagged)] Other(T) }
+    #[serde(tag = "kind")]
+    enum Legacy<T> { Buy(Qty<u64>), Sell(Qty<u64>), #[serde(untagged)] Plain(T) }
+    #[serde(tag = "kind")]
+    enum Cancel { Cancel(Qty<u64>) }
     enum Side { Buy, Sell }
     struct Flat<T> { address: IpAddr, #[serde(flatten)] rest: T }
     struct Qty<T> { qty: T }
@@ -72,6 +76,7 @@ fn a_variant_that_an_earlier_one_takes_is_refused_wherever_it_hides() {
         Either<i64, u32>, Either<String, Side>, Either<Vec<u64>, (u64, u64)>,
         Either<BTreeMap<String, u64>, Qty<u64>>, Either<Qty<Side>, Qty<Side>>,
         Either<Flat<Qty<u64>>, Flat<Renamed>>, Vec<Qty<Either<bool, Either<String, String>>>>,
+        Either<Qty<u64>, Cancel>, Either<Cancel, Flat<Cancel>>, Legacy<Either<Cancel, Cancel>>,
     );
     check!(false, "",
         Either<Limit<u64>, Qty<u64>>, Either<Strict, Limit<u64>>, Either<u64, i64>, Either<u8, u64>,
@@ -81,5 +86,6 @@ fn a_variant_that_an_earlier_one_takes_is_refused_wherever_it_hides() {
         Either<Tagged<u8>, Qty<u8>>, Either<u64, serde_json::Value>, Either<String, Vec<String>>,
         Mixed<String>, Option<Option<Qty<u8>>>, Option<Either<(), u8>>, Flat<Option<Tagged<u8>>>,
         Either<u64, Either<String, i64>>, Either<Qty<Option<u64>>, Qty<Option<String>>>,
+        Legacy<Qty<u64>>, Legacy<Cancel>, Either<Cancel, Qty<u64>>, Either<Cancel, Legacy<String>>,
     );
 }

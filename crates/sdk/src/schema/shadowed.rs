@@ -80,11 +80,22 @@ impl<'a> Search<'a> {
             return constants(later).is_some_and(|all| all.iter().any(|it| own.contains(it)));
         }
         let has = |kind: &str| kinds(earlier).iter().any(|it| it == kind);
+        if reference(earlier).is_some()
+            && !self.takes(self.content(earlier), later, is_field, depth + 1)
+        {
+            return false;
+        }
         if earlier.get("type").is_none() {
             return true;
         }
         match kinds(later).first().and_then(Value::as_str) {
-            Some("object") => has("object") && self.takes_members(earlier, later, depth),
+            Some("object") => {
+                // A flattened enum adds the members of one of its variants.
+                let mut added = variants(later)
+                    .iter()
+                    .chain(variants(later).is_empty().then_some(&Value::Null));
+                has("object") && added.any(|it| self.takes_members(earlier, later, it, depth))
+            }
             Some("array") => has("array") && self.takes_items(earlier, later, is_field, depth),
             Some("integer") => {
                 has("number") || has("integer") && (is_field || spans(earlier, later))
@@ -97,10 +108,16 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn takes_members(&mut self, earlier: &'a Value, later: &'a Value, depth: u32) -> bool {
-        let given = later["properties"].as_object();
-        let is_given =
-            |name: &Value| name.as_str().is_some_and(|it| later["properties"].get(it).is_some());
+    fn takes_members(
+        &mut self,
+        earlier: &'a Value,
+        later: &'a Value,
+        added: &'a Value,
+        depth: u32,
+    ) -> bool {
+        let parts = [later, self.content(later), added, self.content(added)];
+        let mut given = parts.into_iter().filter_map(|it| it["properties"].as_object()).flatten();
+        let is_given = |name: &Value| given.clone().any(|(it, _)| name == it);
         if !list(&earlier["required"]).iter().all(is_given)
             || earlier.get("patternProperties") != later.get("patternProperties")
                 && earlier.get("patternProperties").is_some()
@@ -112,10 +129,7 @@ impl<'a> Search<'a> {
         let mut takes = |own: Option<&'a Value>, given, is_field| {
             own.is_none_or(|own| self.takes(own, given, is_field, depth + 1))
         };
-        given
-            .into_iter()
-            .flatten()
-            .all(|(name, it)| takes(earlier["properties"].get(name).or(rest), it, true))
+        given.all(|(name, it)| takes(earlier["properties"].get(name).or(rest), it, true))
             && later
                 .get("additionalProperties")
                 .is_none_or(|it| *it == false || takes(rest, it, false))
@@ -136,10 +150,17 @@ impl<'a> Search<'a> {
                 .all(|at| self.takes(item(earlier, at), item(later, at), is_field, depth + 1))
     }
 
+    /// What a schema refers to beside its own members, as a variant with a tag does to its content.
+    fn content(&self, schema: &'a Value) -> &'a Value {
+        let target = reference(schema).and_then(|it| self.root.pointer(it));
+        target.map_or(&Value::Null, |it| self.resolve(it))
+    }
+
     fn resolve(&self, mut schema: &'a Value) -> &'a Value {
         for _ in 0..DEPTH_MAX {
-            // A reference with a check of its own beside it is no longer what it refers to.
-            match reference(schema).filter(|_| schema.get("x-checked").is_none()) {
+            // A reference with a check or a tag of its own beside it is no longer what it refers to.
+            let is_bare = ["x-checked", "properties"].iter().all(|it| schema.get(it).is_none());
+            match reference(schema).filter(|_| is_bare) {
                 Some(target) => schema = self.root.pointer(target).unwrap_or(schema),
                 None => break,
             }
