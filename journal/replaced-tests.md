@@ -492,3 +492,20 @@ for one bit too, which would have let them pass without a peer or a disk. This l
 Every edit to `checks/promises` since `72f2b53` was read by someone who wrote none of it. No author of a fix has touched it. The 47 older rules are *as strict* on their five clusters: their faults,
 limits and forgeries are unchanged. The one new excuse, messages that a replay leaves `unproved`, holds only in the new cluster `vouched`, and eleven older rules skip only the new clusters.
 A program compared the 177 rows of the first list with `PROMISES.md`: none is gone, and no promise is reworded. The later `drive/hard/sieges.py` only adds, and has been read only by its author.
+## Moved rows, hidden types and stale copies
+
+These were checked by reading, by someone who did not write them.
+
+| Change | Verdict |
+|---|---|
+| The test of a row that an old task moves expects a hold-back and a mended deploy, if the value has changed | *As strict about data.* It ends with the same summary, and adds a replay and eight cases. It no longer demands that the task goes on unaided, which its case of a new row with the same asks rules out |
+| `Position` in `quirks` has a false schema, and `a_type_that_builds_can_be_stored` is gone | *As strict.* The old type must now be refused at deploy, and the check as it is stored is still reached |
+| `Order` in `quirks` has a narrower first variant | *As strict.* The old shape must be refused. The tests of storing and sending demand what they did. The untyped call passes only for an enum with no parameter, and the generic one is still expected to fail |
+| `handedOn` has moved to `mistakes/copies.ts` | *As strict.* `toAClosure` is the same function, and must be refused at the line of its write |
+| The comparison of the two escrows forces a repeated read and a recount | *As strict.* It only adds steps, after the random ones. But its demand for a repeated read no longer shows that the random steps meet one |
+
+This has not been checked independently.
+
+| Change | Why |
+|---|---|
+| The test of `old-task-carries-a-value` shows a swap with no `is_move` | Its copy before an await [is now followed](bugs/old-task-swaps-rows.md), and is a case of the test of moved rows. The fixture's `is_move` now also says no to fewer coins |

@@ -86,6 +86,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.
+- [old-task-swaps-rows](old-task-swaps-rows.md): Rows that an old task swapped, or copied before an await, got the wrong new fields.
 - [old-task-wipes-new-field](old-task-wipes-new-field.md): An old task wiped a field that new code had written.
 - [one-full-disk-stops-healing](one-full-disk-stops-healing.md): One node with a full disk stopped all healing.
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
@@ -158,6 +159,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [survivor-waits-for-lost-checkpoint](survivor-waits-for-lost-checkpoint.md): No vouch reopened a kernel whose survivor waited for a checkpoint that it did not need.
 - [suspended-node-honours-revoked-token](suspended-node-honours-revoked-token.md): A node that had been suspended honoured a revoked token.
 - [swapped-addresses](swapped-addresses.md): Nodes that came back at each other's addresses never started.
+- [tagged-variants-refused](tagged-variants-refused.md): In Rust, a tagged enum with an untagged fallback was refused.
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
 - [time-step-hides-late-command](time-step-hides-late-command.md): A step of a kernel's time let a late resume lift a later pause.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
@@ -167,6 +169,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
 - [ts-client-waits-for-ever](ts-client-waits-for-ever.md): The TypeScript client waited for ever behind its own streams.
+- [ts-copies-misjudged](ts-copies-misjudged.md): In TypeScript, the build refused ordinary helpers, and let a copy pass that was read again between two awaits.
 - [ts-early-rows-unwatched](ts-early-rows-unwatched.md): In TypeScript, a stale row could be written back if many were read after it.
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.

@@ -22,3 +22,7 @@ Beyond that a new module is refused, unless it can stand in for one of them, whi
 ## Cost
 
 Such a deploy is refused, which is a change of results. A restart still compares every pair once.
+
+## Independent check
+
+By reading only: each remembered answer depends on two modules' bytes alone, and costs no fuel, so a replica that has restored from a checkpoint finds the same routes.

@@ -35,5 +35,10 @@ The guest ABI has a new variant, `Direction::Moved`. A crank of old code that ad
 
 ## Still open
 
-`old-task-carries-a-value`, whose test is expected to fail. The kernel does not follow a value into another map, the root value or a message, onto a key that has a row, or from a row that is
-removed only after a later await. Nor does it once the task has taken more than 4 MiB. The last two could be followed with more records in the task. For the others no migration relates the two shapes.
+`old-task-carries-a-value`, whose test is expected to fail. The kernel does not follow a value into another map, the root value or a message, since no migration relates the two shapes. Nor does it once
+the task has taken more than 4 MiB. [Swaps and copies](old-task-swaps-rows.md) are now followed, within the limits given there.
+
+## Independent check
+
+Rows that were swapped kept the fields of their keys, which was reproduced and [partly fixed](old-task-swaps-rows.md). The pause of a task that takes one row and adds another stays: without an answer,
+the only other choice is to guess. `old-task-wipes-new-field`, `first-value-forgotten`, `migration-fails-a-message` and `rollback-half-applies-trade` were run unchanged on this fix, and show no bug.

@@ -35,3 +35,9 @@ Those are from a busy machine. The reproduction no longer shows the bug, but it 
 
 Without the optimiser a TypeScript delivery takes about 1.4 times as long (alternating runs). Rust guests, and the counting of loads, were not timed. Code in which over a tenth of the instructions are loads
 gets less done in a crank if it has 5 MiB of memory. The prices are a change of results.
+
+## Independent check
+
+The largest work that one TypeScript delivery can do was measured before and after the fixes of this release, to within a few percent. It was the same for a string of 1 MiB, a list, a list of objects, a sort, a scan, and a `Map` of 90,000 entries.
+`totals()` fell from 3,000 assets to 2,850, and the guide now says so; which change did that was not found out. Rust guests were not measured. By reading, the price of a load depends only on the size of the guest's memory, so
+replicas agree. The adapted `fuel-lasts-minutes`, `schema-hangs-kernel` and `deep-frames-stop-kernel` show no bug.

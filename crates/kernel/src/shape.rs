@@ -17,12 +17,11 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use crank_abi::{Address, Conversion, Direction, Entry, Failure, FailureKind};
 
-use crate::Fault;
 use crate::actors::ActorName;
 use crate::apps::Program;
 use crate::encoding::{decode, encode};
 use crate::reader::{Halt, Reader};
-use crate::rules::{BYTE_FUEL, CONVERSION_FUEL};
+use crate::rules::{ASK_FUEL, BYTE_FUEL, CONVERSION_FUEL};
 use crate::state::State;
 use crate::stored::Stored;
 
@@ -106,7 +105,8 @@ impl Lens<'_> {
     }
 
     /// A row's value, if it is stored in the code's own shape.
-    pub fn own_row(&self, map: &str, key: &[u8]) -> Result<Option<&[u8]>, Fault> {
+    pub fn own_row(&self, map: &str, key: &[u8], fuel: &mut u64) -> Result<Option<&[u8]>, Halt> {
+        *fuel += ASK_FUEL;
         let row = self.state.actors.row(self.name, map, key)?.map(unmark);
         Ok(row.filter(|row| row.0 == self.shape_of(self.program, Some(map))).map(|row| row.1))
     }
@@ -119,6 +119,9 @@ impl Lens<'_> {
         fuel: &mut u64,
     ) -> Result<Option<Vec<u8>>, Halt> {
         let ((shape, whole), map) = (unmark(stored), Some(map));
+        if shape <= self.shape_of(self.program, map) {
+            return Ok(None);
+        }
         let seen = self.show(map, stored, fuel)?;
         let again = self.convert(map, &seen, (self.shape_of(self.program, map), shape), fuel)?;
         Ok((again != whole).then(|| seen.into_owned()))
@@ -157,13 +160,15 @@ impl Lens<'_> {
             return Ok(None);
         }
         let row = self.state.actors.row(self.name, map, key)?;
-        let Some(row) = row.filter(|row| unmark(row).0 > self.shape_of(self.program, Some(map)))
-        else {
-            return Ok(None);
-        };
+        let row = row.filter(|row| unmark(row).0 > self.shape_of(self.program, Some(map)));
+        row.map(|row| self.copy(row, fuel)).transpose()
+    }
+
+    /// Pays for a copy of a row.
+    pub fn copy(&self, row: &[u8], fuel: &mut u64) -> Result<Stored, Halt> {
         self.check_budget(*fuel)?;
         *fuel += BYTE_FUEL * row.len() as u64;
-        Ok(Some(Stored::new(row)))
+        Ok(Stored::new(row))
     }
 
     /// A run that would convert more is held back, like one whose migration fails.

@@ -49,6 +49,19 @@ crate::purse! {
         Ok(())
     }
 
+    /// Waits, and puts the first pocket in the place of the second. What it puts in the first it later throws away.
+    #[public]
+    async fn shift(ctx: Context<Self>, (ms, takes): (u64, bool)) -> Result<()> {
+        ctx.sleep(Duration::from_millis(ms)).await;
+        ctx.with(|Purse { pockets, .. }| {
+            let both = [0, 1].map(|it| if takes { pockets.take(&it) } else { pockets.get(&it) });
+            pockets.insert(&0, &both[1].unwrap_or(0));
+            pockets.insert(&1, &both[0].unwrap_or(0));
+        })?;
+        ctx.yield_now().await;
+        ctx.with(|purse| purse.pockets.remove(&0))
+    }
+
     /// Has a timer fill one pocket.
     #[public]
     fn fill_later(ctx: Context<Self>, ms: u64) {

@@ -45,7 +45,7 @@ pub mod skewed {
         }
     }
 
-    crate::purse! { "4", (migrations(Pence), retired(fill, fill_later, repack)), }
+    crate::purse! { "4", (migrations(Pence), retired(fill, fill_later, repack, shift)), }
 }
 
 /// Has a constructor.
@@ -72,7 +72,7 @@ pub mod opened {
 
     crate::purse! {
         "5",
-        (retired(fill, fill_later, repack)),
+        (retired(fill, fill_later, repack, shift)),
         #[public]
         fn open(coins: i64) -> Self {
             Self { coins, pockets: Map::new() }

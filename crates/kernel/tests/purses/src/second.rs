@@ -56,7 +56,7 @@ impl<const UNLUCKY: i64> Migration for PocketCents<UNLUCKY> {
 
     /// Only the mended migration knows.
     fn is_move(taken: i64, added: i64) -> Option<bool> {
-        (UNLUCKY == i64::MIN).then_some(added <= taken + 1)
+        (UNLUCKY == i64::MIN).then_some(added == taken || added == taken + 1)
     }
 }
 
@@ -88,5 +88,5 @@ impl Purse {
 }
 
 crate::purse! {
-    "2", (migrations(Cents<13>, PocketCents<13>), retired(fill, fill_later, repack)),
+    "2", (migrations(Cents<13>, PocketCents<13>), retired(fill, fill_later, repack, shift)),
 }

@@ -46,7 +46,7 @@ crate::purse! {
     "3",
     (
         migrations(Cents<{ i64::MIN }>, PocketCents<{ i64::MIN }>, OwnDeposits),
-        retired(fill, fill_later, repack)
+        retired(fill, fill_later, repack, shift)
     ),
     #[view]
     fn own_deposits(&self) -> i64 {

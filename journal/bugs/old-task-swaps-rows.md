@@ -1,0 +1,31 @@
+# Rows that an old task swapped, or copied before an await, got the wrong new fields
+
+Reproduction: none but its tests. It was left by [old-task-moves-a-row](old-task-moves-a-row.md), as a part of `old-task-carries-a-value`.
+
+## How it showed
+
+A task from before an upgrade exchanged two rows of a map. What only the new shape could say stayed with the keys, whatever `is_move` would have said. A row that it copied to a new key, and removed after an await, lost those fields.
+
+## Cause
+
+The migration was asked only about a key that had no row, and only about rows that had been taken by the end of that crank.
+
+## Fix
+
+The kernel asks `is_move` about each row that old code writes in the place of another (`kernel/src/taken.rs`). If it says no, the one counts as added and the other as taken. If neither is then found at another key, the
+fields stay where they were. A task also remembers the last 256 rows that it has added, and each row that it removes later is compared with those.
+
+## Test
+
+`in_flight::rows_that_an_old_task_swaps_keep_their_own_new_fields` was seen to fail without the fix. The copy is the fourth way in `an_old_task_that_moves_a_row_drops_nothing_that_new_code_has_written`, and was the test that was expected to fail.
+
+## Cost
+
+A saved task has a new list, which is a change of format. Old code pays for a copy of each row that it replaces, and for two more runs of the migration for each, until one has no answer.
+A task that adds a row and after an await removes another, with a new field that is set, now pauses its vat if there is no `is_move`, as it did in the other order.
+If `is_move` says no to many rows that one crank has changed in place, each is compared with each, and that can pass the fuel for conversions. Those are changes of results.
+
+## Still open
+
+`old-task-carries-a-value`, whose test is expected to fail. With no `is_move`, a swap is not followed. It makes the same asks as a transfer that leaves each of two balances at the other's amount, and to hold back
+all of those would pause ordinary code. Nor is a swap with an await between its writes, a copy that new code has written since, or a copy with over 256 rows added after it.
