@@ -429,12 +429,24 @@ The task's own undo may be for the message that failed, so to run it could leave
 
 ## Dead letters from many senders
 
-These two changes have not yet been checked by anyone but their author.
+Both were checked independently, by reading. *Each is stricter on what may be lost, and together they had lost one demand.* Neither flood fills the room any more, so nothing showed
+that a full room pushes no earlier letter out. `the_letters_of_requests_that_were_admitted_together_are_bounded` now demands that. The bound on memory is over thirty times as high, which is the fix's recorded cost.
 
 | Change | Why |
 |---|---|
 | In `a_flood_of_failures_costs_only_its_own_dead_letters..`, the flood from 1,400 senders must lose no letter, where all letters had to fit in 17 MB. The other two floods are as they were | The old bound demanded the bug: those 21 MB are admitted, and nothing tells them from a payer's. Two new tests check the bounds that now hold, which are higher |
 | `smaller_letters_from_many_senders..` demands all 1,402 letters, where it demanded that some were dropped | That only showed that the room was full. The payer's two are still demanded |
+
+## Split actors and fair turns
+
+Checked independently.
+
+| Change | Verdict |
+|---|---|
+| The comparison of the two escrows failed since `corrected` never came up, and each seed now ends with a forced scenario | *Right, but too loose.* No comparison had failed, and seeds and steps are the same. But the scenario also has a split, a recall and a recovery, so the test no longer showed that the random steps reach those. Now only `corrected` and a repeated read count from it, and the test passes (run) |
+| The random test of a queue spends two of its five ways to resume a vat on rests | Sound (read): it had not failed, and its demands are the same |
+| The escrow's model check follows a renamed field and a new signature; the tests of keys pass an account | Sound (read): no rule changed |
+| Four tests that were expected to fail are now expected to pass | Sound (read): their steps and demands are the same |
 
 ## Demoting a voter that is away
 

@@ -79,6 +79,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
 - [long-manifest-stops-kernel](long-manifest-stops-kernel.md): A manifest with very many methods stopped a kernel at each deploy.
 - [long-node-number-stops-peers](long-node-number-stops-peers.md): A node that joined after a vouch for the control kernel made its peers crash.
+- [lost-destroy-revives-a-timer](lost-destroy-revives-a-timer.md): After lost batches, a destroyed actor's timer changed its successor.
 - [lost-trade-has-no-incident](lost-trade-has-no-incident.md): After a vouch, one leg of a trade stood, and no incident named it.
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
@@ -104,6 +105,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [quotas-lose-a-change](quotas-lose-a-change.md): Of two changes of quotas, one was lost.
 - [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
+- [recalls-outlast-their-split](recalls-outlast-their-split.md): Refused changes left an actor unreadable for good.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
@@ -210,8 +212,12 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
+- [first-cranks-starve-neighbours](first-cranks-starve-neighbours.md): One costly message to each of many vats makes a newcomer wait for them all.
 - [hung-copy-waits](hung-copy-waits.md): A dead replica is not replaced if its successor's copy hangs.
+- [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
+- [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
+- [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -32,3 +32,8 @@ they may. The third gives a branch more names than a result can hold. All three 
 
 A view of a split actor can keep its kernel for about 400 ms, instead of 100. Changes to assets beyond a branch's part go to the home: beyond 2,000 assets on 256 kernels in Rust, and 150 on 64 kernels
 in TypeScript. A branch's status has `owned_bytes`.
+
+## Independent check
+
+Rows of assets that nobody owns are not bounded. They made an actor unreadable [for good](recalls-outlast-their-split.md), which is fixed, and still do [while it is split](split-view-out-of-fuel.md). Nor is [a recount](recount-too-large.md) bounded.
+An upgrade from Rust to TypeScript was not tried. By reading, branches that own more than TypeScript's bound could then fail a read until the merge.

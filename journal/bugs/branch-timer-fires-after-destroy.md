@@ -27,3 +27,7 @@ The fix is in the kernel, so it serves both languages.
 ## Cost
 
 Such a timer takes one more message, and waits while the home's kernel is down. Messages, stored and between kernels, have the new manner `BranchTimer`.
+
+## Independent check
+
+It held without a loss of batches, but [not with one](lost-destroy-revives-a-timer.md). That is fixed.

@@ -12,7 +12,7 @@ A call is undecided until its first crank, and a leader lets 10,000 be so. One v
 
 ## Fix
 
-If most undecided calls are for one actor, those for other actors get half of the reserve, and so do commands (`node/src/replica/serve.rs`).
+If most undecided calls are for a few actors, those for other actors get half of the reserve, and so do commands (`node/src/replica/serve.rs`).
 
 The neighbour then still waited behind thousands of those calls, since a leader took 32 a batch while the hot vat rested. A kernel whose only work is resting no longer counts as behind.
 
@@ -25,4 +25,9 @@ One more run with it, at a load average of 215 on 32 cores, gave 5.7 s.
 
 ## Cost
 
-Such a queue can be half as long again. Calls to several slow actors, of which none has most, can still fill it. A neighbour's call still waits its turn behind those that came first.
+Such a queue can be half as long again. Calls that are spread over more than about ten actors count as a general overload, and fill it for all. A neighbour's call still waits its turn behind those that came first.
+
+## Independent check
+
+The first fix looked for one actor with most of the calls. Beside two slow actors, the one with fewer counted as a neighbour, and its calls went into the reserve. Now each actor with about a tenth of the calls counts towards the flood
+(`node/src/replica/hog.rs`). `a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour` tries two, three and five, and was seen to fail before that.

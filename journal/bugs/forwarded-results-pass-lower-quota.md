@@ -21,3 +21,7 @@ That test, which was expected to fail until now.
 ## Cost
 
 Protocol: the frame `Limits`. Format: the sections `ToldLimits` and `HeardLimits`. A peer applies the old quota until the frame has arrived.
+
+## Independent check
+
+By reading only: what was told and heard is saved, and both sides tell again after a loss on either or on both. Nothing was found.

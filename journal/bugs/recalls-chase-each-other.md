@@ -27,3 +27,7 @@ Both run in both languages, and both were seen to fail with the Rust SDK as it w
 ## Cost
 
 After a long wait an asset stays at the home for up to 30 s more, and its changes are no faster than a whole actor's meanwhile. No format changes.
+
+## Independent check
+
+Reading found no way for a waiting change to lose an asset again, short of a try that is over 30 s late.

@@ -21,3 +21,7 @@ That test, and `quotas::a_trade_is_admitted_while_another_method_of_its_principa
 ## Cost
 
 A request that is refused for results has now run its first crank. Clients of one principal that call the flood's own method, and wait or get a large result, are still refused with it. Formats: as for [own-flood-fails-a-request](own-flood-fails-a-request.md).
+
+## Independent check
+
+By reading only: a request that is refused after its first run is rolled back with its key unspent. Nothing was found.

@@ -33,3 +33,8 @@ The model check and the comparison of the two languages cover the new messages.
 A split comes one round trip later, and a hot actor stays on one core while any kernel is down. While 10,000 changes wait for a recall, small changes of the same actor get 429 too.
 
 The escrow has the new messages `probe` and `ready`, and its status has `probed_ms`. A stored task marks a sleep in which a change waits. A kernel's table of busy vats can name the kernel itself.
+
+## Independent check
+
+By reading, a probe that meets a `destroy`, a split by hand or a loss is dropped cleanly, and a stuck vat is saved with the busy ones.
+A split by hand during an outage is the caller's own order, and what then waits is bounded as for any split actor.

@@ -22,3 +22,7 @@ When more alarms are due than a batch moves, each vat gets an even share (`kerne
 
 Two more trees in memory, which list each vat's alarms and its first. Every timer, sleep and timeout pays for that when it is set and when it ends, which was not measured.
 Results: the order of alarms, when over 2,048 are due. If over 2,048 *vats* have alarms that are due, those that have waited longest go first.
+
+## Independent check
+
+By reading only: one vat's alarms still leave in the order in which they fell due, a batch always moves at least one, and the two trees are rebuilt on a restore and compared with the live ones in the kernel's tests.

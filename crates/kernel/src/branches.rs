@@ -251,42 +251,44 @@ impl State {
     }
 }
 
-/// What the kernel needs of the status that the escrow library keeps at a home.
+/// What the kernel needs of the status that the escrow library keeps at a part.
+#[derive(Default)]
 pub(crate) struct Status {
     /// The branches are on the kernels below this number.
     pub branches: u32,
-    pub has_split: bool,
+    /// The number of the last split, and of the last before a `destroy`.
+    pub generation: u64,
+    pub ended: u64,
     /// How many former branches have yet to say that they have heard of a `destroy`.
     pub uncleared: u32,
     /// Whether it waits for answers from other kernels, as it does before it splits by itself.
     pub is_waiting: bool,
+    pub is_recovering: bool,
 }
 
 impl Status {
     /// One that cannot be read may have a branch anywhere.
     pub fn read(row: &[u8], kernels: u32) -> Self {
-        let mut is_waiting = false;
-        let mut members = || {
-            let (mut row, mut branches, mut generation, mut uncleared) =
-                (Decoder::new(row), 0, 0, 0);
+        let members = || {
+            let (mut row, mut status) = (Decoder::new(row), Self::default());
             for _ in 0..row.map().ok()?? {
                 match row.str().ok()? {
-                    "branches" => branches = row.u32().ok()?,
-                    "generation" => generation = row.u64().ok()?,
-                    "uncleared" => uncleared = row.u32().ok()?,
-                    "awaited_counts" => is_waiting = row.u32().ok()? > 0,
+                    "branches" => status.branches = row.u32().ok()?.min(kernels),
+                    "generation" => status.generation = row.u64().ok()?,
+                    "ended" => status.ended = row.u64().ok()?,
+                    "uncleared" => status.uncleared = row.u32().ok()?,
+                    "awaited_counts" => status.is_waiting = row.u32().ok()? > 0,
+                    "stage" => status.is_recovering = row.str().ok()? == "recovering",
                     _ => row.skip().ok()?,
                 }
             }
-            Some((branches, generation, uncleared))
+            Some(status)
         };
-        let (branches, generation, uncleared) = members().unwrap_or((kernels, 0, 0));
-        Self {
-            branches: branches.min(kernels),
-            has_split: branches > 0 || generation > 0,
-            uncleared,
-            is_waiting,
-        }
+        members().unwrap_or(Self { branches: kernels, ..Self::default() })
+    }
+
+    pub fn has_split(&self) -> bool {
+        self.branches > 0 || self.generation > 0
     }
 }
 

@@ -36,7 +36,7 @@ impl State {
         let mut parts = self.branches()?;
         for name in self.actors.with_row(RowName::new(STATUS.0, STATUS.1)) {
             let status = name.address().map(|part| self.escrow_status(part)).transpose()?.flatten();
-            if status.is_some_and(|status| status.has_split || status.is_waiting) {
+            if status.is_some_and(|status| status.has_split() || status.is_waiting) {
                 parts.insert(name);
             }
         }

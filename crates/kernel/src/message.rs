@@ -117,15 +117,16 @@ pub(crate) enum Manner {
     Request(Attempt, Claim, Time),
     Call(Handle),
     OneWay,
-    Timer(TimerId),
-    /// A timer has fallen due at a branch that has closed, and [is passed to its home](crate::branch_timers).
-    BranchTimer,
+    /// With the split in which a branch has set it, or 0.
+    Timer(TimerId, u64),
+    /// A timer has fallen due at a branch after that split, and [is passed to its home](crate::branch_timers).
+    BranchTimer(u64),
 }
 
 impl Manner {
     /// An actor's timer may run any of its methods.
     pub fn is_timer(self) -> bool {
-        matches!(self, Self::Timer(_) | Self::BranchTimer)
+        matches!(self, Self::Timer(..) | Self::BranchTimer(_))
     }
 }
 

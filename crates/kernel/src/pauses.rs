@@ -34,7 +34,7 @@ impl State {
 
     /// Frees a vat, and every branch that its actors have had.
     pub fn resume(&mut self, vat: &Vat) -> Result<(), Fault> {
-        for (actor, _) in self.homes_in(vat)?.into_iter().filter(|(_, it)| it.has_split) {
+        for (actor, _) in self.homes_in(vat)?.into_iter().filter(|(_, it)| it.has_split()) {
             for kernel in (0..self.mail.slots.kernels).map(KernelId) {
                 let vat = self.branch_vat(&actor, kernel).id;
                 match kernel == self.id {
@@ -56,7 +56,7 @@ impl State {
                 && let Some(vat) = self.apps.vat_of(home).filter(|it| self.is_home_in(home, *it))
                 && !self.mail.is_paused(vat)
                 && let Some(row) = self.actors.row(&name, STATUS.0, STATUS.1)?
-                && Status::read(unmark(row).1, self.mail.slots.kernels).has_split
+                && Status::read(unmark(row).1, self.mail.slots.kernels).has_split()
             {
                 for kernel in (0..self.mail.slots.kernels).map(KernelId) {
                     let vat = self.branch_vat(&ActorId::new(home.actor_type, home.id), kernel).id;
@@ -73,7 +73,7 @@ impl State {
 
     /// Whether a pause or a resume of this vat concerns other kernels.
     pub fn has_split_actor(&self, vat: &Vat) -> Result<bool, Fault> {
-        Ok(self.homes_in(vat)?.iter().any(|(_, status)| status.has_split))
+        Ok(self.homes_in(vat)?.iter().any(|(_, status)| status.has_split()))
     }
 
     /// The actors of a vat that have an escrow.

@@ -333,7 +333,7 @@ impl Streams {
                     Body::Reply(..)
                         | Body::Start(Start {
                             caller: Caller::Actor(_),
-                            manner: Manner::Call(_) | Manner::OneWay | Manner::BranchTimer,
+                            manner: Manner::Call(_) | Manner::OneWay | Manner::BranchTimer(_),
                             ..
                         })
                 )

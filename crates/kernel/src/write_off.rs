@@ -189,9 +189,9 @@ impl Crank<'_> {
                 return Ok(true);
             }
             Manner::Call(handle) => Some(handle),
-            Manner::OneWay | Manner::BranchTimer => None,
-            Manner::Timer(timer) if self.spend_timer(start.envelope.to, timer) => None,
-            Manner::Timer(_) => return Ok(false),
+            Manner::OneWay | Manner::BranchTimer(_) => None,
+            Manner::Timer(timer, _) if self.spend_timer(start.envelope.to, timer) => None,
+            Manner::Timer(..) => return Ok(false),
         };
         let mut task = self.new_task(message, &start, handle);
         if handle.is_some_and(|handle| !handle.is_for_receipt()) {

@@ -271,3 +271,26 @@ fn a_sleep_and_a_timeout_do_not_wait_behind_the_due_timers_of_another_vat() {
     cluster.step();
     assert!(tickets.iter().all(|ticket| !cluster.fate(*ticket).is_open()));
 }
+
+/// This is the known issue `first-cranks-starve-neighbours`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "one waited for")]
+fn a_costly_message_to_each_of_many_vats_does_not_make_a_newcomer_wait_for_them_all() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    cluster.fuel = Some(BATCH_FUEL);
+    let spins = (0..12).map(|it| Send(format!("hot{it}"), vec![Spin]));
+    cluster.tell("drill", &spins.collect::<Vec<_>>());
+    let (_, longest) = serve_neighbours(&mut cluster, 20);
+    assert!(longest < 4 * CRANK_FUEL, "one waited for {longest}");
+}
+
+#[test]
+fn another_senders_messages_to_a_flooded_vat_wait_for_one_costly_crank_between_them() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    cluster.fuel = Some(BATCH_FUEL);
+    cluster.tell("drill", &vec![Send("hot".into(), vec![Spin]); 100]);
+    let tickets: Vec<_> = (0..50).map(|_| cluster.begin("hot", &[Count])).collect();
+    tickets.into_iter().for_each(|ticket| _ = cluster.wait(ticket).bytes());
+    let spent: u64 = cluster.outputs().map(|outputs| outputs.fuel_used).sum();
+    assert!(spent < 3 * CRANK_FUEL, "they waited for {spent}");
+}

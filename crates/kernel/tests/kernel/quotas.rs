@@ -199,6 +199,7 @@ fn the_letters_of_requests_that_were_admitted_together_are_bounded() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
     (0..100_000).for_each(|_| cluster.step());
+    cluster.tell("early", &[LargeLetter(2 * MB / 3)]);
     (0..600).for_each(|it| _ = cluster.begin(&format!("s{it}"), &[Sleep(DAY_MS), LargeLetter(MB)]));
     cluster.drain();
     cluster.pass_time(DAY_MS);
@@ -206,7 +207,8 @@ fn the_letters_of_requests_that_were_admitted_together_are_bounded() {
     cluster.drain();
     let letters = dead_letters(&cluster);
     assert!(letters.len() < 550 && letters.last().unwrap().dropped == 0, "{}", letters.len());
-    assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), 601);
+    assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), 602);
+    assert!(letters[0].dropped == 0 && letters[0].sender.as_ref().unwrap().id == "early");
 }
 
 /// Requests to the actor `hog` fill the kernel after they were admitted, and then one to the given actor grows as they did.
@@ -273,4 +275,16 @@ fn a_trade_settles_on_a_kernel_that_other_requests_of_its_principal_have_filled(
     cluster.pass_time(DAY_MS);
     assert!(hogs.iter().any(|hog| !cluster.fate(*hog).is_open()), "the kernel is not full");
     assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+}
+
+/// This is the known issue `letter-dropped-with-its-senders`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the payer's letter")]
+fn a_letter_is_kept_though_other_requests_have_left_many_by_way_of_the_same_sender() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    (0..13)
+        .for_each(|_| drop(cluster.tell("noisy", &[Send("relay".into(), vec![LargeLetter(MB)])])));
+    cluster.tell("payer", &[Send("relay".into(), vec![LargeLetter(100)])]);
+    cluster.drain();
+    assert!(dead_letters(&cluster).iter().all(|it| it.dropped == 0), "the payer's letter is gone");
 }

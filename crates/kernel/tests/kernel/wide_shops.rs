@@ -1,6 +1,6 @@
 //! A view that answers for a whole actor answers after it has split, however many assets it has, in both languages.
 
-use crank_kernel::{Answer, BranchResults};
+use crank_kernel::{Answer, BranchResults, Command};
 use serde_json::json;
 
 use crate::cluster::{Cluster, decode, encode};
@@ -98,4 +98,57 @@ fn a_branch_owns_no_more_assets_than_a_read_can_carry() {
             assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), assets);
         }
     }
+}
+
+/// Asks for so many assets that the shop does not own, and is refused.
+fn ask_in_vain(cluster: &mut Cluster, count: usize, at_once: usize) {
+    for chunk in Vec::from_iter(0..count).chunks(at_once) {
+        let mut order = order("", 0, 0);
+        order["changes"] = chunk.iter().map(|item| json!([format!("none{item}"), -1])).collect();
+        cluster.call(SHOP, "change", &order).failure();
+    }
+}
+
+#[test]
+fn what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_after_the_merge() {
+    for ((mut cluster, ..), page) in shops(&[]).into_iter().zip([10_000, 1_000]) {
+        let count = fill(&mut cluster, page);
+        run(&mut cluster, "split");
+        ask_in_vain(&mut cluster, 2 * page, page / 20);
+        run(&mut cluster, "merge");
+        assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), count);
+    }
+}
+
+/// This is the known issue `split-view-out-of-fuel`, so the test is expected to fail. TypeScript gets there sooner.
+#[test]
+#[should_panic(expected = "OutOfFuel")]
+fn what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_before_the_merge() {
+    let [_, (mut cluster, ..)] = shops(&[]);
+    run(&mut cluster, "split");
+    ask_in_vain(&mut cluster, 16_000, 100);
+    assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
+}
+
+/// This is the known issue `recount-too-large`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "a result has")]
+fn an_actor_whose_branches_have_handed_over_many_assets_can_be_read_during_a_recovery() {
+    let [(mut cluster, ..), _] = shops(&[]);
+    let till = format!("till/{}", cluster.id_on(1, "till", "t"));
+    for half in [0..600, 600..1200] {
+        for (step, door, change) in [("split", &*till, 1), ("merge", SHOP, -1)] {
+            run(&mut cluster, step);
+            for chunk in Vec::from_iter(half.clone()).chunks(50) {
+                let mut order = order("", 0, 0);
+                order["changes"] =
+                    chunk.iter().map(|it| json!([format!("{it:_<1000}"), change])).collect();
+                cluster.call(door, "change", &order).bytes();
+                cluster.time.0 += 1_000;
+            }
+        }
+    }
+    cluster.pull(SHOP, Command::Pause);
+    cluster.lose_a_harmless_batch(0);
+    assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
 }

@@ -4,8 +4,9 @@
 //! through many. A full queue must then refuse that principal, and not whoever comes next. Counts for each
 //! principal would cost every request something, so a sample is taken instead, and only once the queue is full.
 //!
-//! In the same way, calls that wait for one slow actor must not keep out those to its neighbours.
+//! In the same way, calls that wait for a few slow actors must not keep out those to their neighbours.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use crank_kernel::{Query, Request};
@@ -64,6 +65,15 @@ pub fn majority(weights: impl Iterator<Item = (Sender, usize)> + Clone) -> Optio
         if lead < 0 { (vote.0, -lead) } else { (suspect, lead) }
     });
     (weights.map(|vote| lead_of(suspect, vote)).sum::<i64>() > 0).then_some(suspect)
+}
+
+/// Whether a few others have more than half of all the weight. Each of them has more than one part of a sample.
+pub fn is_outweighed(one: Sender, weights: impl Iterator<Item = (Sender, usize)>) -> bool {
+    let mut sums = BTreeMap::<Sender, usize>::new();
+    weights.for_each(|(sender, weight)| *sums.entry(sender).or_default() += weight);
+    let total: usize = sums.values().sum();
+    sums.retain(|_, sum| *sum * SAMPLE * 2 > total * 3);
+    !sums.contains_key(&one) && sums.values().sum::<usize>() * 2 > total
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, Request, RequestId};
 use rustc_hash::FxHashMap;
 
-use super::hog::{SAMPLE, Sender, majority};
+use super::hog::{SAMPLE, Sender};
 use crate::date::Date;
 use crate::message::Slip;
 use crate::sizes::encoded_bytes;
@@ -80,16 +80,20 @@ impl Intake {
         self.queue.len()
     }
 
-    /// Who, if anyone, has most of what is undecided.
-    pub fn hog(&self, whose: fn(&Waiter) -> Sender) -> Option<Sender> {
+    /// Some of what is undecided, each with the weight that it stands for.
+    pub fn sample(
+        &self,
+        whose: fn(&Waiter) -> Sender,
+    ) -> impl Iterator<Item = (Sender, usize)> + Clone {
         let stride = |length: usize| length.div_ceil(SAMPLE).max(1);
         let (of_queued, of_batched) = (stride(self.queue.len()), stride(self.attempts.len()));
-        let queued = self.queue.iter().step_by(of_queued).map(|(input, waiter)| {
+        let queued = self.queue.iter().step_by(of_queued).map(move |(input, waiter)| {
             (whose(waiter), of_queued * (1 + size(input) / BYTES_PER_WEIGHT))
         });
         // The order of a hashed table is as good as a shuffle.
-        let batched = self.attempts.values().take(SAMPLE).map(|waiter| (whose(waiter), of_batched));
-        majority(queued.chain(batched))
+        let batched =
+            self.attempts.values().take(SAMPLE).map(move |waiter| (whose(waiter), of_batched));
+        queued.chain(batched)
     }
 
     /// What tells a request from all others, if it may be a repeat of one that is running.

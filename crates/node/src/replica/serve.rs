@@ -9,7 +9,7 @@ use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RUL
 use super::Replica;
 use super::executor::Asker;
 use super::fences::{Reader, Wish};
-use super::hog::Sender;
+use super::hog::{Sender, is_outweighed, majority};
 use super::intake::{Origin, Waiter};
 use super::lead::Lead;
 use crate::context::Context;
@@ -233,7 +233,7 @@ impl Replica {
         })
     }
 
-    /// Whether there is too much input only because of another principal or another actor, and some room in reserve.
+    /// Whether there is too much input only because of another principal or a few other actors, and some room in reserve.
     fn is_crowded_out(&self, cx: &Context, sender: Sender, actor: Sender) -> bool {
         let (Some(Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
             return false;
@@ -244,8 +244,8 @@ impl Replica {
                 && intake.queued_bytes() < limits.queued_bytes() * (4 + halves) / 4
         };
         // A principal can call other actors too, so half of the reserve is for other principals alone.
-        (has_room(2) && intake.hog(|it| it.sender).is_some_and(|hog| hog != sender))
-            || (has_room(1) && intake.hog(|it| it.actor).is_some_and(|hog| hog != actor))
+        (has_room(2) && majority(intake.sample(|it| it.sender)).is_some_and(|hog| hog != sender))
+            || (has_room(1) && is_outweighed(actor, intake.sample(|it| it.actor)))
     }
 
     /// There is room in reserve for those who are crowded out by somebody else.

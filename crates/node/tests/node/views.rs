@@ -100,3 +100,21 @@ fn a_queue_that_is_full_of_calls_to_one_actor_takes_one_to_its_neighbour() {
     group.wait_until("all have ended", |group| group.replies.len() == 61);
     assert_eq!(group.replies.iter().filter(|it| matches!(it, Reply::Finished(_))).count(), 51);
 }
+
+#[test]
+fn a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour() {
+    for actors in [2, 3, 5] {
+        let mut group = with_puppets(Limits { queued_requests: 50, ..Limits::default() });
+        let flood = (0..60).map(|number| format!("hot{}", number / 3 % actors));
+        for (number, id) in flood.chain(["neighbour".into()]).enumerate() {
+            let perform = call(|it| {
+                (it.actor, it.method) = (ActorId::new("puppet", &id), "perform".into());
+                (it.key, it.argument) = (Key::Text(number.to_string()), NOTHING.into());
+            });
+            group.ask(NODES[0], perform);
+        }
+        group.wait_until("all have ended", |group| group.replies.len() == 61);
+        let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_)));
+        assert_eq!(finished.count(), 51, "beside {actors} actors");
+    }
+}

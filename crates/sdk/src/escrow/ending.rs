@@ -24,8 +24,9 @@ pub fn destroyed(store: &mut impl Store, status: Status) {
     if generation > 0 {
         let kernels = store.kernels();
         store.send_branches(0..kernels, &Message::Destroyed);
-        let uncleared = uncleared + kernels;
-        store.set_status(Some(&Status { generation, recovery, uncleared, ..Status::default() }));
+        let (uncleared, ended) = (uncleared + kernels, generation);
+        let status = Status { generation, recovery, uncleared, ended, ..Status::default() };
+        store.set_status(Some(&status));
     }
 }
 

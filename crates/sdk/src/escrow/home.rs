@@ -153,6 +153,8 @@ impl<'a, S: Store> Home<'a, S> {
                 for (asset, theirs) in accounts {
                     let mut account = self.account(&asset);
                     account.absorb(&theirs);
+                    // A recall that stayed would keep a row for an asset that the actor does not own, and views pay for each.
+                    account.recall.take_if(|_| self.status.branches == 1);
                     self.store.set_account(&asset, &account);
                     self.store.add_moved(&asset, theirs.owned);
                 }
@@ -231,7 +233,11 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// Recalls an asset unless that is done, and keeps it here for the next try.
     fn keep_at_home(&mut self, asset: &str, account: &mut Account, change: i64, stay_ms: u64) {
-        let Status { generation, branches, .. } = self.status;
+        let Status { generation, branches, stage, .. } = self.status;
+        // The last branch is sending all that it has, and a recall would only give it more to send.
+        if (branches, stage) == (1, Stage::Moving) {
+            return;
+        }
         let recall = account.recall.get_or_insert_with(|| {
             let message = Message::Recall { generation, asset: asset.into() };
             self.store.send_branches(0..branches, &message);

@@ -158,9 +158,9 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             if self.status.branches > 0 {
                 self.close_highest_branch();
             } else {
-                let Status { holds, generation, recovery, uncleared, .. } = self.status;
+                let Status { holds, generation, recovery, uncleared, ended, .. } = self.status;
                 self.status =
-                    Status { holds, generation, recovery, uncleared, ..Status::default() };
+                    Status { holds, generation, recovery, uncleared, ended, ..Status::default() };
             }
         }
         self.save();

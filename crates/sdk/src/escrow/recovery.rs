@@ -53,6 +53,7 @@ pub fn begin(store: &mut impl Store, status: Status) {
         branches,
         stage: Stage::Recovering,
         awaited_counts: branches,
+        ended: status.ended,
         ..Status::default()
     }));
     rebuild_home(store, recovery, Step::Accounts, "");
@@ -93,6 +94,7 @@ pub fn rebuild_home(store: &mut impl Store, recovery: u64, step: Step, from: &st
                     holds,
                     generation,
                     recovery,
+                    ended: status.ended,
                     ..Status::default()
                 }));
             }

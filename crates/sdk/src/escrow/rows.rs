@@ -167,6 +167,7 @@ fn usual_status(row: &[u8]) -> Option<Status> {
         recovery: members.take("recovery").unwrap_or(0),
         useful_share: members.take("useful_share").unwrap_or(0),
         owned_bytes: members.take("owned_bytes").unwrap_or(0),
+        ended: members.take("ended").unwrap_or(0),
         ..Status::default()
     };
     members.is_done().then_some(status)

@@ -55,6 +55,9 @@ pub struct Status {
     /// At the home: how many former branches have yet to say that they have heard of a `destroy`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub uncleared: u32,
+    /// At the home: the last split before a `destroy`. The kernel drops the timers that branches have set in it, or earlier.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ended: u64,
 }
 
 /// How far a merge has got. Branches are merged one at a time, the highest first.

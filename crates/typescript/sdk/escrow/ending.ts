@@ -15,7 +15,7 @@ export function destroy(): void {
   if (generation === 0) return;
   const kernels = store.kernels();
   store.sendBranches(0, kernels, "destroyed");
-  store.setStatus({ ...newStatus(), generation, recovery, uncleared: uncleared + kernels });
+  store.setStatus({ ...newStatus(), generation, recovery, uncleared: uncleared + kernels, ended: generation });
 }
 
 /** At a former branch. */

@@ -120,7 +120,7 @@ const messages = someOf({
 
 export const ACCOUNT = compile(account);
 export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, owned_bytes: count, probed_ms: count, uncleared: count }),
+  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, owned_bytes: count, probed_ms: count, uncleared: count, ended: generation }),
 );
 export const AMOUNT = compile(amount);
 export const HELD = compile(allOf({ changes, recovery }));
@@ -154,5 +154,6 @@ export function shortStatus(status: Status): Partial<Status> {
     owned_bytes: status.owned_bytes || undefined,
     probed_ms: status.probed_ms || undefined,
     uncleared: status.uncleared || undefined,
+    ended: status.ended || undefined,
   };
 }

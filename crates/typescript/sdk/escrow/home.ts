@@ -122,6 +122,8 @@ export class Home {
         const account = this.account(asset);
         apply(account, owned);
         give(account, { spend: outgoing, room: incoming });
+        // A recall that stayed would keep a row for an asset that the actor does not own, and views pay for each.
+        if (this.status.branches === 1) account.recall = undefined;
         store.setAccount(asset, account);
         store.addMoved(asset, owned);
       }
@@ -177,7 +179,9 @@ export class Home {
 
   /** Recalls an asset unless that is done, and keeps it here for the next try. */
   private keepAtHome(asset: string, account: Account, change: bigint, stayMs: number): void {
-    const { generation, branches } = this.status;
+    const { generation, branches, stage } = this.status;
+    // The last branch is sending all that it has, and a recall would only give it more to send.
+    if (branches === 1 && stage === "moving") return;
     if (account.recall === undefined) store.sendBranches(0, branches, { recall: { generation, asset } });
     const recall = (account.recall ??= newRecall(generation, branches));
     recall.until_ms = Math.max(recall.until_ms, scene.nowMs + stayMs + STAY_HOME_MS);

@@ -122,7 +122,7 @@ export class Lifecycle {
       status.pages = 0;
       status.holds += holds;
       if (--status.branches > 0) this.closeHighestBranch();
-      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery, uncleared: status.uncleared };
+      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery, uncleared: status.uncleared, ended: status.ended };
     }
     store.setStatus(this.status);
   }

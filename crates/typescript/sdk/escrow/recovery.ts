@@ -29,9 +29,9 @@ export function stop(): void {
 }
 
 /** At the home: begins a recovery, in place of any that is under way. */
-export function begin({ generation, recovery: last }: Status): void {
+export function begin({ generation, recovery: last, ended }: Status): void {
   const [recovery, branches] = [Math.max(scene.nowMs, last + 1, generation + 1), store.kernels()];
-  store.setStatus({ ...newStatus(), generation, recovery, branches, stage: "recovering", awaited_counts: branches });
+  store.setStatus({ ...newStatus(), generation, recovery, branches, stage: "recovering", awaited_counts: branches, ended });
   rebuildHome(recovery, "accounts", "");
 }
 
@@ -56,7 +56,7 @@ export function rebuildHome(recovery: number, step: Step, from: string): void {
   } else {
     const [accounts, rest] = page(store.accounts(from));
     for (const [asset, account] of accounts) correct(asset, account);
-    if (rest === undefined) store.setStatus({ ...newStatus(), holds: status.holds, generation: recovery, recovery });
+    if (rest === undefined) store.setStatus({ ...newStatus(), holds: status.holds, generation: recovery, recovery, ended: status.ended });
     next = after(step, rest);
   }
   if (next !== undefined) store.sendHome({ rebuild: { recovery, ...next } });

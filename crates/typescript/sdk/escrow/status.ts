@@ -30,10 +30,12 @@ export interface Status {
   probed_ms: number;
   /** At the home: how many former branches have yet to say that they have heard of a `destroy`. */
   uncleared: number;
+  /** At the home: the last split before a `destroy`. The kernel drops the timers that branches have set in it, or earlier. */
+  ended: number;
 }
 
 export function newStatus(): Status {
-  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, owned_bytes: 0, probed_ms: 0, uncleared: 0 };
+  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, owned_bytes: 0, probed_ms: 0, uncleared: 0, ended: 0 };
 }
 
 /** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^60. */

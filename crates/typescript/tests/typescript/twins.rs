@@ -344,8 +344,10 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
             world.act(&mut random);
             (0..random.random_range(0..8)).for_each(|_| world.step(&mut random));
         }
+        seen = std::mem::take(&mut world.seen);
         world.spend_a_lost_credit(&mut random);
-        seen = world.seen;
+        // All else must come up by chance, or the random steps could cover less without anyone's noticing.
+        seen.extend(world.seen.into_iter().filter(|it| it == "corrected" || it == "read again"));
     }
     let messages = "change end_hold open grant recall return check_load count counted close absorb \
                     recover surrender report rebuild corrected surrendered hand_out shares probe ready";
