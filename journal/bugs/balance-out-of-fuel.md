@@ -36,4 +36,4 @@ in TypeScript. A branch's status has `owned_bytes`.
 ## Independent check
 
 Rows of assets that nobody owns are not bounded. They made an actor unreadable [for good](recalls-outlast-their-split.md), which is fixed, and still do [while it is split](split-view-out-of-fuel.md). Nor is [a recount](recount-too-large.md) bounded.
-An upgrade from Rust to TypeScript was not tried. By reading, branches that own more than TypeScript's bound could then fail a read until the merge.
+An upgrade from Rust to TypeScript was not tried. By reading, branches that own more than TypeScript's bound could then fail a read until the merge. The test of a branch's bound was seen to fail in TypeScript too.

@@ -30,4 +30,4 @@ After a long wait an asset stays at the home for up to 30 s more, and its change
 
 ## Independent check
 
-Reading found no way for a waiting change to lose an asset again, short of a try that is over 30 s late.
+Both tests were seen to fail in TypeScript too, with its half of the fix taken out. Reading found no way for a waiting change to lose an asset again, short of a try that is over 30 s late.

@@ -17,7 +17,7 @@ From then on the home recalls nothing. A first attempt did, and the model check 
 
 ## Test
 
-That test, in both languages. It was seen to fail in Rust without the fix.
+That test, in both languages. It was seen to fail in each without the fix.
 
 ## Cost
 

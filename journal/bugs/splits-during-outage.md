@@ -36,5 +36,5 @@ The escrow has the new messages `probe` and `ready`, and its status has `probed_
 
 ## Independent check
 
-By reading, a probe that meets a `destroy`, a split by hand or a loss is dropped cleanly, and a stuck vat is saved with the busy ones.
+The two tests of the probe were seen to fail in TypeScript too, with the probe taken out. By reading, a probe that meets a `destroy`, a split by hand or a loss is dropped cleanly, and a stuck vat is saved with the busy ones.
 A split by hand during an outage is the caller's own order, and what then waits is bounded as for any split actor.
