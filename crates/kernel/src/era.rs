@@ -62,6 +62,8 @@ pub(crate) struct Tally {
 pub(crate) struct Eras {
     pub own: Era,
     pub peers: BTreeMap<KernelId, Era>,
+    /// The last batch that heard of a peer's new era.
+    pub peer_reopened_in: BatchIndex,
     pub recoveries: Vec<Recovery>,
     /// When to ask for the missing tallies. There is a time exactly while some are missing.
     pub ask_at: Option<Time>,

@@ -79,6 +79,9 @@ pub struct Incident {
     pub(crate) origin: Origin,
     /// What came of it, if it is a message from a peer's lost batches.
     pub(crate) first_run: Option<FirstRun>,
+    /// The lineage of `invocation`, if lost batches may have run it. The first repair that makes that call again has
+    /// the same, so that what they passed on is recognised.
+    pub(crate) lost_run: Option<Lineage>,
     /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
     pub(crate) has_delivery: bool,
     pub(crate) owner: Owner,

@@ -126,7 +126,7 @@ impl State {
                 "kernel {peer} lost the batches that took this in, so what it did there is gone"
             );
             let incident = self.incident_of(message, &start, letter.source, words, work)?;
-            self.incidents.add_stalled(incident);
+            self.incidents.add_stalled(Incident { lost_run: Some(start.lineage), ..incident });
         }
         Ok(())
     }

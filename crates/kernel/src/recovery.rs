@@ -69,6 +69,7 @@ impl State {
         }
         if packet.era > known {
             self.eras.peers.insert(peer, packet.era);
+            self.eras.peer_reopened_in = self.head.batch;
         }
         if !packet.is_tally() {
             if self.eras.is_reconciling() {

@@ -97,7 +97,9 @@ impl State {
             let manner = Manner::Call(Handle { vat: incident.vat, waiter });
             let start = Start::new(caller, invocation.envelope(), manner);
             let written_for = incident.module_for(kind, &invocation);
-            let lineage = Lineage::fresh(work.seed, attempt, incident.repairs.len() as u64);
+            let fresh = Lineage::fresh(work.seed, attempt, incident.repairs.len() as u64);
+            let is_again = incident.invocation.as_ref() == Some(&invocation);
+            let lineage = incident.lost_run.take_if(|_| is_again).unwrap_or(fresh);
             let origin = incident.origin.undoing();
             let body = Body::Start(Start { lineage, origin, written_for, ..start });
             let letter = Letter { source: incident.source(attempt), body };

@@ -114,6 +114,7 @@ impl State {
                 Roll::Found { waiters, is_last, .. } => {
                     waiters.iter().for_each(|waiter| _ = call.missing.remove(waiter));
                     call.unfinished.retain(|&other| other != peer || !is_last);
+                    waiters.into_iter().for_each(|waiter| self.note_unanswered(waiter));
                 }
             }
             let is_over = |it: &mut RollCall| it.unbegun.is_empty() && it.unfinished.is_empty();

@@ -16,6 +16,7 @@ use crate::message::{Handle, Manner, Start, Verdict, Waiter};
 use crate::rules::{EFFECT_FUEL, FAILURE_BYTES_MAX};
 use crate::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::undo::Condition;
+use crate::write_off::written_off;
 use crate::{ActorId, Fault, Incident, Invocation};
 
 impl Crank<'_> {
@@ -134,6 +135,8 @@ impl Crank<'_> {
             }
             _ => None,
         };
+        let unrun =
+            task.filter(|task| matches!(task.phase, Phase::New) && failure == written_off());
         let number = self.state.head.next_number();
         self.observe(|trace| trace.incidents.push(number));
         Ok(Incident {
@@ -155,6 +158,7 @@ impl Crank<'_> {
             holds: task.map(|task| self.state.holds_of(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
             first_run: None,
+            lost_run: unrun.map(|task| task.lineage),
             origin: task.map(|task| task.origin).unwrap_or_default(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,

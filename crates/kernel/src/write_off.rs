@@ -3,8 +3,9 @@
 //! Nobody can say whether it was carried out. To run it might apply it twice, and to wait for it might
 //! take for ever. So it is ended the way that any half-done work is: as stalled, where it can be seen.
 //!
-//! A task that waits for one reply is spared. If that reply still comes, then lost batches either never had it, or had not
-//! acknowledged it, and [their work is not done twice](crate::lost_work). If it is gone, the task is given up then.
+//! A task that waits only for actors, and for times that are still to come, is spared. Lost batches can have gone on with it
+//! only by a reply. If that comes again, [their work is not done twice](crate::lost_work). The task is given up later if the
+//! reply is gone, or if it would go on by another event. That doubt ends once the roll call finds the call unanswered at a peer.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,16 +13,17 @@ use std::sync::Arc;
 use crank_abi::{Failure, FailureKind, VatId};
 
 use crate::crank::Crank;
+use crate::id::TaskId;
 use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
 use crate::task::{OpenCall, Phase, Task, Wait};
 use crate::undo::Receiver;
 use crate::work::Work;
-use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
+use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem, Recovery, Time};
 
 impl State {
     /// Gives up all that lost batches may have gone on with: every queued message, and every task and timer but those
-    /// that sleep until after now or wait for one reply. Runs no guest code. Returns how many there were.
+    /// that only wait for an actor or for a later time. Runs no guest code. Returns how many there were.
     pub fn write_off(&mut self, work: &mut Work) -> Result<u64, Fault> {
         let now = self.head.time;
         let mut messages = self.mail.drain();
@@ -35,28 +37,13 @@ impl State {
                 answered.insert(task);
             }
         }
-        let (mut awake, mut waiting) = (Vec::new(), Vec::new());
-        for (&id, task) in self.tasks.sorted() {
-            let mut calls = task.calls.iter().filter(|call| call.wait != Wait::Receipt);
-            let is_asleep =
-                |it: &OpenCall| it.wait == Wait::Sleep && it.alarm.is_some_and(|due| due.0 > now);
-            match (calls.clone().count(), calls.clone().next()) {
-                _ if !matches!(task.phase, Phase::Waiting { .. }) || answered.contains(&id) => {
-                    awake.push(id)
-                }
-                _ if calls.all(is_asleep) => {}
-                (1, Some(OpenCall { wait: Wait::Reply, alarm: None, to, .. }))
-                    if *to != Receiver::Outside =>
-                {
-                    waiting.push(id)
-                }
-                _ => awake.push(id),
+        let tasks = self.tasks.sorted().map(|(&id, task)| (id, task.only_waits(now)));
+        let mut awake = Vec::new();
+        for (id, only_waits) in Vec::from_iter(tasks) {
+            match only_waits && !answered.contains(&id) {
+                true => self.change_task(id, Task::doubt_calls),
+                false => awake.push(id),
             }
-        }
-        for id in waiting {
-            let mut task = self.tasks.remove(&id).expect("just found");
-            Arc::make_mut(&mut task).may_have_gone_on = true;
-            self.tasks.insert(task);
         }
 
         let mut count = awake.len() as u64;
@@ -70,6 +57,24 @@ impl State {
                 u64::from(self.crank_without_guest(ours, work).write_off(&message, written_off())?);
         }
         Ok(count)
+    }
+
+    /// Takes note that a peer has a call, and has not answered it. One that has lost batches too may have answered in those.
+    pub fn note_unanswered(&mut self, waiter: Waiter) {
+        let (Waiter::Task(id, call) | Waiter::Receipt(id, call)) = waiter else { return };
+        let is_alone = |own: &Recovery| self.eras.peer_reopened_in < own.batch;
+        if self.eras.recoveries.last().is_some_and(is_alone)
+            && let Some(task) = self.tasks.get(&id)
+            && let Some(place) = task.find_call(call).filter(|&at| task.calls[at].may_have_ended)
+        {
+            self.change_task(id, |task| task.calls[place].may_have_ended = false);
+        }
+    }
+
+    fn change_task(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
+        let mut task = self.tasks.remove(&id).expect("it is in the table");
+        change(Arc::make_mut(&mut task));
+        self.tasks.insert(task);
     }
 
     /// Notes the calls that wait here from a peer's lost batches, and the replies that tell of effects in them. To act
@@ -126,6 +131,44 @@ impl State {
     pub fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: 0 };
         Crank { state: self, work, id, vat, fuel: 0, is_held_back: false, trace: None }
+    }
+}
+
+impl Task {
+    /// Whether nothing but an actor's reply can have moved it on before now.
+    fn only_waits(&self, now: Time) -> bool {
+        let only_waits = |call: &OpenCall| match call.wait {
+            Wait::Sleep => call.alarm.is_some_and(|due| due.0 > now),
+            Wait::Receipt => true,
+            Wait::Reply | Wait::LateReply => {
+                call.to != Receiver::Outside && call.alarm.is_none_or(|due| due.0 > now)
+            }
+        };
+        matches!(self.phase, Phase::Undoing(..)) || self.calls.iter().all(only_waits)
+    }
+
+    /// Marks the calls whose replies would have had it run its handler or send its undos.
+    fn doubt_calls(&mut self) {
+        let is_draining = matches!(self.phase, Phase::Draining(_));
+        for call in &mut self.calls {
+            call.may_have_ended |= is_draining || call.wait == Wait::Reply;
+        }
+    }
+
+    /// Whether lost batches may have had another reply to a call that has just ended, or replies in an order that matters.
+    pub fn may_have_gone_on_otherwise(&self, ended: OpenCall, verdict: &Verdict<'_>) -> bool {
+        // A message that is written off has the second for its receipt.
+        let has_stalled = matches!(
+            verdict,
+            Verdict::Stalled(_) | Verdict::Failed(Failure { kind: FailureKind::Stalled, .. })
+        );
+        if ended.may_have_ended && has_stalled {
+            return true;
+        }
+        let mut awaited = self.calls.iter().filter(|call| call.wait.is_awaited());
+        ended.wait == Wait::Reply
+            && (ended.may_have_ended || awaited.clone().any(|call| call.may_have_ended))
+            && awaited.any(|call| call.party != ended.party)
     }
 }
 
@@ -205,7 +248,7 @@ impl Crank<'_> {
     }
 }
 
-fn written_off() -> Failure {
+pub(crate) fn written_off() -> Failure {
     let words = "given up, since batches that are lost may have carried it out already";
     Failure::new(FailureKind::Stalled, words)
 }

@@ -16,12 +16,12 @@ fn post() -> Step {
     Step::Fetch("POST".into(), "http://outside/".into(), 1000)
 }
 
-fn open(cluster: &Cluster) -> Vec<Fetch> {
+pub fn open(cluster: &Cluster) -> Vec<Fetch> {
     let Answer::Fetches(open) = cluster.query(0, &Query::Fetches) else { unreachable!() };
     open
 }
 
-fn answer(cluster: &mut Cluster, fetch: &Fetch, body: &str) {
+pub fn answer(cluster: &mut Cluster, fetch: &Fetch, body: &str) {
     let response = HttpResponse { status: 200, headers: Vec::new(), body: body.into() };
     let answer = encode(&HttpAnswer::Response(response));
     cluster

@@ -1,0 +1,182 @@
+//! A task that only waited while its kernel lost batches goes on, and one that may have gone on otherwise does not.
+
+use crank_kernel::{Command, Incident, KernelId, Remedy};
+use probe_actors::Step::{self, Add, Call, Count, Fetch, Join, Refuse, Send, Sleep, Undo, Within};
+
+use crate::cluster::{Cluster, Ticket};
+use crate::fate::Fate;
+use crate::fetches::{answer, open};
+use crate::network::Weather::Calm;
+use crate::puppets::stage;
+
+const MINUTE_MS: u64 = 60_000;
+
+/// Has `a` begin a script, and later lose a batch that has nothing to do with it. Gives what comes of it, and the counts.
+fn outlive_a_loss(outage_ms: u64, script: impl Fn([String; 3]) -> Vec<Step>) -> (Fate, [i64; 3]) {
+    let (mut cluster, ids) = stage(Calm, 0);
+    let ticket = cluster.begin(&ids[0], &script(ids.clone()));
+    cluster.pass_time(0);
+    cluster.pass_time(10);
+    let survives = cluster.batch(0);
+    cluster.tell(&ids[0], &[Send(ids[1].clone(), vec![Count])]);
+    cluster.drain();
+    cluster.time.0 += outage_ms;
+    cluster.lose(0, survives);
+    cluster.drain();
+    open(&cluster).iter().for_each(|fetch| answer(&mut cluster, fetch, ""));
+    (0..4).for_each(|_| cluster.pass_time(MINUTE_MS));
+    let fate = cluster.wait(ticket);
+    assert_eq!(cluster.incidents(0).len(), 0, "it was written off: {fate:?}");
+    cluster.assert_replays(5);
+    (fate, ids.map(|id| cluster.count(&id)))
+}
+
+fn slow(minutes: u64) -> Vec<Step> {
+    vec![Sleep(minutes * MINUTE_MS), Add(5), Count]
+}
+
+#[test]
+fn a_task_that_waits_for_several_calls_outlives_a_loss() {
+    let (fate, counts) =
+        outlive_a_loss(0, |[_, b, c]| vec![Join(vec![(b, slow(1)), (c, slow(2))]), Add(1)]);
+    assert_eq!((fate.result::<Vec<String>>(), counts), (vec!["5".into(); 2], [1, 5, 5]));
+}
+
+#[test]
+fn a_task_with_a_timeout_outlives_a_loss_whichever_comes_first() {
+    for (minutes, told) in [(1, "5"), (3, "Timeout")] {
+        let (fate, counts) =
+            outlive_a_loss(0, |[_, b, _]| vec![Within(100_000, b, slow(minutes)), Add(1)]);
+        assert!(fate.result::<Vec<String>>()[0].starts_with(told));
+        assert_eq!(counts, [1, 5, 0]);
+    }
+}
+
+#[test]
+fn a_task_that_has_timed_out_before_outlives_a_loss() {
+    let (_, counts) =
+        outlive_a_loss(0, |[_, b, c]| vec![Within(5, b, slow(2)), Call(c, slow(1)), Add(1)]);
+    assert_eq!(counts, [1, 5, 5]);
+}
+
+#[test]
+fn a_failed_task_that_waits_for_a_receipt_or_an_undo_outlives_a_loss() {
+    for (send_ms, undo_ms) in [(MINUTE_MS, 0), (0, MINUTE_MS)] {
+        let (fate, counts) = outlive_a_loss(0, |[_, b, _]| {
+            let undo = Undo(b.clone(), vec![Sleep(undo_ms), Add(-5)]);
+            vec![Send(b, vec![Sleep(send_ms), Add(5)]), undo, Sleep(1), Refuse]
+        });
+        fate.failure();
+        assert_eq!(counts, [0; 3]);
+    }
+}
+
+/// This is the known issue `waiting-task-written-off`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "it was written off")]
+fn a_task_that_waits_for_the_outside_outlives_a_loss() {
+    outlive_a_loss(0, |_| vec![Fetch("GET".into(), "http://outside/".into(), MINUTE_MS)]);
+}
+
+/// So is this.
+#[test]
+#[should_panic(expected = "it was written off")]
+fn a_task_whose_timeout_falls_due_during_the_outage_outlives_a_loss() {
+    outlive_a_loss(MINUTE_MS, |[_, b, _]| vec![Within(30_000, b, slow(2))]);
+}
+
+/// Has `b` call `a` with a timeout, and then `c`. Lost batches had the reply in time, and acknowledged it.
+fn lose_a_timely_reply(cluster: &mut Cluster, [a, b, c]: &[String; 3]) -> (Ticket, [usize; 2]) {
+    let script = [Within(MINUTE_MS, a.clone(), vec![Sleep(1_000)]), Call(c.clone(), slow(9))];
+    let ticket = cluster.begin(b, &[&[Add(1)], &script[..]].concat());
+    cluster.drain();
+    let survive = [0, 1].map(|kernel| cluster.batch(kernel));
+    cluster.pass_time(1_000);
+    cluster.lose(1, survive[1]);
+    (ticket, survive)
+}
+
+#[track_caller]
+fn assert_given_up(cluster: &mut Cluster, ticket: Ticket) {
+    assert!(cluster.wait(ticket).stall().message.starts_with("given up"));
+}
+
+#[test]
+fn a_task_does_not_time_out_while_lost_batches_may_have_had_its_reply() {
+    let (mut cluster, ids) = stage(Calm, 0);
+    let (ticket, _) = lose_a_timely_reply(&mut cluster, &ids);
+    cluster.run_until(|cluster| cluster.members[1].kernel.pressure().era.0 == 1);
+    cluster.run_until(|cluster| !cluster.members[1].kernel.pressure().reconciling);
+    // The roll call cannot end.
+    cluster.network.cut_off = Some(KernelId(0));
+    cluster.time.0 += MINUTE_MS;
+    assert_given_up(&mut cluster, ticket);
+}
+
+#[test]
+fn a_task_does_not_time_out_if_its_callee_has_lost_the_reply_too() {
+    let (mut cluster, ids) = stage(Calm, 0);
+    let (ticket, survive) = lose_a_timely_reply(&mut cluster, &ids);
+    cluster.lose(0, survive[0]);
+    cluster.time.0 -= 500;
+    cluster.pull(&format!("puppet/{}", ids[0]), Command::Pause);
+    cluster.drain();
+    cluster.time.0 += MINUTE_MS;
+    assert_given_up(&mut cluster, ticket);
+}
+
+#[test]
+fn a_task_whose_replies_only_lost_batches_had_goes_on_once_or_not_at_all() {
+    for is_acknowledged in [false, true] {
+        let (mut cluster, [a, b, c]) = stage(Calm, 0);
+        let calls = vec![(a.clone(), vec![Sleep(1_000)]), (a, vec![Sleep(1_000)])];
+        let ticket = cluster.begin(&b, &[Join(calls), Send(c.clone(), vec![Add(5)]), Sleep(500)]);
+        cluster.drain();
+        let survives = cluster.batch(1);
+        cluster.network.cut_off = (!is_acknowledged).then_some(KernelId(0));
+        cluster.time.0 += 1_000;
+        (0..30).for_each(|_| cluster.step());
+        assert_eq!(cluster.count(&c), 5);
+        cluster.lose(1, survives);
+        cluster.network.cut_off = None;
+        cluster.drain();
+        match is_acknowledged {
+            true => assert_given_up(&mut cluster, ticket),
+            false => _ = cluster.wait(ticket).bytes(),
+        }
+        assert_eq!(cluster.count(&c), 5);
+    }
+}
+
+/// Makes the message of an incident again. That must make the request whole, and close its incident at `c`.
+fn mend(mut cluster: Cluster, [_, b, c]: [String; 3], remedy: impl Fn(&Incident) -> Remedy) {
+    cluster.drain();
+    assert_eq!((cluster.count(&b), cluster.count(&c), cluster.incidents(2).len()), (0, 5, 1));
+    let incident = cluster.all_incidents().remove(0);
+    cluster.resolve(&incident, remedy(&incident));
+    cluster.drain();
+    assert_eq!((cluster.count(&b), cluster.count(&c), cluster.incidents(2).len()), (1, 5, 0));
+    cluster.assert_replays(5);
+}
+
+#[test]
+fn an_operator_who_makes_a_lost_call_again_does_not_repeat_what_it_had_passed_on() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let survives = cluster.batch(1);
+    cluster.tell(&a, &[Call(b.clone(), vec![Add(1), Call(c.clone(), vec![Add(5)])])]);
+    cluster.drain();
+    cluster.lose(1, survives);
+    mend(cluster, [a, b, c], |incident| Remedy::Call(incident.invocation.clone().unwrap()));
+}
+
+#[test]
+fn an_operator_who_retries_a_written_off_timer_does_not_repeat_what_it_had_passed_on() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let other = cluster.id_on(1, "puppet", "other");
+    let script = vec![Send(b.clone(), vec![Add(1)]), Send(c.clone(), vec![Add(5)])];
+    cluster.tell(&other, &[Step::After(1_000, script)]);
+    let survives = cluster.batch(1);
+    cluster.pass_time(1_000);
+    cluster.lose(1, survives);
+    mend(cluster, [a, b, c], |_| Remedy::Retry);
+}
