@@ -116,6 +116,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [removed-node-revives-replaced-disk](removed-node-revives-replaced-disk.md): A removed node could put a replaced disk back in its place.
 - [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
 - [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
+- [repair-repeats-lost-work](repair-repeats-lost-work.md): A repair after a vouch repeated what lost batches had passed on.
 - [repeats-exhaust-memory](repeats-exhaust-memory.md): Repeats of a key copied its whole result.
 - [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md): A replaced disk that was put back opened a kernel without its confirmed batches.
 - [requests-pile-up-behind-dead-kernel](requests-pile-up-behind-dead-kernel.md): Requests that reached a dead kernel by way of another were never refused.
@@ -204,7 +205,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [vouch-reuses-node-number](vouch-reuses-node-number.md): After a vouch for the control kernel, a node's number was given out again.
 - [vouch-settles-unpaid](vouch-settles-unpaid.md): After a vouch, a trade on a kernel that had lost nothing was settled and never paid.
 - [vouch-splits-brain](vouch-splits-brain.md): A vouch gave a kernel two leaders, and the empty one won.
-- [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
 - [what-if-says-same](what-if-says-same.md): `what-if` found no difference in a candidate that broke the recorded calls.
 - [wiped-founder-begins-again](wiped-founder-begins-again.md): A founder that was wiped began its kernel again, without a word.
 - [wiped-seed-believes-removed-node](wiped-seed-believes-removed-node.md): A seed with an empty disk took its map from a removed node.
@@ -221,3 +221,4 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.
+- [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -15,7 +15,9 @@ Every task that waited for a reply was given up, since lost batches might have h
 A task that waits for one reply from an actor, with no timeout, is spared (`kernel/src/write_off.rs`). If lost batches had acknowledged the reply, the roll call finds it gone, and the task is
 given up then, without running. Otherwise the reply comes, and whatever lost batches had done with it is [not done twice](unacknowledged-call-runs-again.md).
 
-A task with a timeout, with several open calls or with a call to the outside is still written off and listed. It could go on by another event than the one that lost batches had.
+So is a task with several open calls, with timeouts or sleeps that are not yet due, or that has failed and waits for its calls, receipts or undos. Each call that lost batches may have seen end
+is marked. While one is, the task is given up if it would go on by a timeout, by a sleep, or by one of several replies whose order matters. A mark is taken off when the roll call finds that call
+unanswered at a peer, which proves that no lost batch had its reply. That does not hold if a peer has lost batches too, so the marks then stay.
 
 ## Test
 
@@ -24,6 +26,17 @@ A task with a timeout, with several open calls or with a call to the outside is 
 `the_home_grants_nothing_to_a_task_that_was_written_off` relied on this bug to be rid of its task. It now loses the batch that began the task, and demands the same of the home. It also demands that
 a task that outlives the loss gets its hold.
 
+`kernel/lost_tasks` has joins, timeouts, late replies, receipts and undos. Five of its tests failed before those were spared. Two more demand that no task times out while lost batches may have had its reply.
+
+## Still open
+
+A task is written off and listed if it waits for the outside, or if its sleep or timeout fell due before the reopening. Two tests in `lost_tasks` show that, and are expected to fail.
+A marked call whose callee is on the reopened kernel stays marked until it is answered. In TypeScript, the order of the replies to `Promise.all` is always taken to matter.
+
+No safe fix was found. The tallies could name the requests that peers have heard of from lost batches, and all others could be spared. That was worked out and not built. Lost batches may have had another
+answer from outside, or have rung the timeout, and then have called the outside again. No kernel has a trace of that, so the surviving state is the same as if they had never touched the task.
+To go on could then refund what was shipped, with no incident.
+
 ## Cost
 
-A task has one more field. One whose reply is gone is listed only when the roll call has ended, so the count that a vouch prints leaves it out.
+Each open call has one more field, and so has the record of eras. A task whose reply is gone is listed only when the roll call has ended, so the count that a vouch prints leaves it out.
