@@ -21,3 +21,7 @@ An observed delivery says which alarms it cancelled, and whether each had rung. 
 ## Cost
 
 None.
+
+## Independent check
+
+The scout's handling of cancelled alarms was read, with a window that is opened afresh in between. Nothing was found. No variant was run.

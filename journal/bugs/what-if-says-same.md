@@ -24,3 +24,10 @@ In `upgrades`: `a_candidate_differs_where_it_forbids_a_call_or_a_view`, `a_candi
 ## Cost
 
 In the JSON of a difference, `cancelled` is a list of timers where it was a count.
+
+## Independent check
+
+A sibling was reproduced. Of a crank that failed, only the failure was compared, though its undos for a call that had just returned are sent all the same. So a candidate that left such an undo out passed,
+and would have stalled where the deployed module had failed cleanly. Those undos are now compared, after a panic too. `a_candidate_differs_where_it_fails_alike_but_leaves_out_an_undo` failed without that.
+
+By reading, an undo is compared by its call alone, and not by what it is attached to.

@@ -280,6 +280,11 @@ impl Undos {
         }
     }
 
+    /// Whether an undo of the crank under way is to another actor, a call to which has just returned.
+    pub fn may_outlast_failure(&self, undo: &Undo) -> bool {
+        self.just_returned.iter().any(|&(_, to)| to != Receiver::Own && undo.is_plain_to(to))
+    }
+
     /// Takes, of the undos of a crank that has failed, those that can only be for a call that had just returned.
     /// The others may be for something that is rolled back, so to send them could do harm.
     pub fn keep_after_failure(&mut self, crank: &mut Effects) {

@@ -151,6 +151,14 @@ fn a_candidate_differs_where_it_cancels_another_timer() {
 }
 
 #[test]
+fn a_candidate_differs_where_it_fails_alike_but_leaves_out_an_undo() {
+    let mut cluster = booked("note");
+    cluster.call("purse/p", "regret", &()).failure();
+    assert_eq!(differences(&cluster, b'p'), [""; 0]);
+    assert!(differences(&cluster, b'q').iter().any(|it| it.contains("no, after all")));
+}
+
+#[test]
 fn the_keys_of_a_retired_map_and_of_a_candidates_new_one_are_read() {
     let mut cluster = booked("note");
     cluster.deploy(&variant(b'q')).unwrap();

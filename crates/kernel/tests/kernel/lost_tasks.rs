@@ -1,13 +1,16 @@
 //! A task that only waited while its kernel lost batches goes on, and one that may have gone on otherwise does not.
 
-use crank_kernel::{Command, Incident, KernelId, Remedy};
+use crank_kernel::{Command, Finished, Incident, KernelId, Outcome, Remedy};
 use probe_actors::Step::{self, Add, Call, Count, Fetch, Join, Refuse, Send, Sleep, Undo, Within};
+use rand::RngExt;
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::fetches::{answer, open};
-use crate::network::Weather::Calm;
+use crate::lost_books::assert_free;
+use crate::network::Weather::{Calm, Stormy};
 use crate::puppets::stage;
+use crate::shops::{SHOP, order, run};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -179,4 +182,89 @@ fn an_operator_who_retries_a_written_off_timer_does_not_repeat_what_it_had_passe
     cluster.pass_time(1_000);
     cluster.lose(1, survives);
     mend(cluster, [a, b, c], |_| Remedy::Retry);
+}
+
+/// Each leg adds to a puppet of its own, so that its count says how often it was made.
+#[test]
+fn no_leg_of_any_kind_of_task_is_made_twice_or_belies_its_answer() {
+    for seed in 0..12 {
+        let (mut cluster, ids) = stage(Stormy, seed);
+        let (loser, mut survives, mut requests) = (seed as usize % 3, 0, Vec::new());
+        for turn in 0..16 {
+            if turn == 8 {
+                survives = cluster.batch(loser);
+                cluster.network.cut_off =
+                    (seed % 2 == 0).then_some(KernelId((seed + 1) as u32 % 3));
+            }
+            let legs = ["w", "x", "y", "z"].map(|stem| {
+                let kernel = cluster.random.random_range(0..3);
+                cluster.id_on(kernel, "puppet", &format!("leg{turn}{stem}"))
+            });
+            let (mut script, mut joined) = (Vec::new(), Vec::new());
+            for id in legs.clone() {
+                let add =
+                    vec![Sleep([1, 40, 150, 5_000][cluster.random.random_range(0..4)]), Add(1)];
+                match cluster.random.random_range(0..3) {
+                    0 => script.extend([Send(id.clone(), add), Undo(id, vec![Add(-1)]), Sleep(0)]),
+                    1 => script.extend([Call(id.clone(), add), Undo(id, vec![Add(-1)])]),
+                    _ => joined.push((id, add, vec![Add(-1)])),
+                }
+            }
+            script.insert(0, Step::Saga(joined));
+            script.extend(
+                cluster.random.random_bool(0.5).then_some([Sleep(0), Refuse]).into_iter().flatten(),
+            );
+            requests.push((cluster.begin(&ids[loser], &script), legs));
+            (0..20).for_each(|_| cluster.step());
+        }
+        requests.retain(|(ticket, _)| cluster.fate(*ticket).is_open());
+        cluster.lose(loser, survives);
+        cluster.network.cut_off = None;
+        (0..40).for_each(|_| cluster.pass_time(700));
+        let listed = format!("{:?}", cluster.all_incidents());
+        for (ticket, legs) in requests {
+            let wanted = match cluster.fate(ticket) {
+                Fate::Finished(Finished { outcome: Outcome::Returned(_), .. }) => Some(1),
+                Fate::Finished(Finished { outcome: Outcome::Failed(_), .. }) => Some(0),
+                _ => None,
+            };
+            for leg in legs {
+                let (count, is_listed) = (cluster.count(&leg), listed.contains(&leg));
+                let what =
+                    format!("seed {seed}: {leg} has {count}, and {:?}", cluster.fate(ticket));
+                assert!(count.abs() <= 1, "{what}");
+                assert!(wanted.is_none_or(|it| it == count) || is_listed, "{what}");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_hold_is_left_whenever_a_loss_meets_a_handler_that_regrets_it() {
+    let ways = [&["ask", "wait"][..], &["ask", "end"], &["hold", "wait"]];
+    for (steps, cut) in ways.into_iter().flat_map(|it| (1..9).map(move |cut| (it, cut))) {
+        for (is_home, lost) in [(false, 2), (false, 14), (true, 2), (true, 14)] {
+            let mut cluster = Cluster::new(2, &["shops"], Calm, 0);
+            cluster.call(SHOP, "open", &[("seats", 100)]).bytes();
+            run(&mut cluster, "split");
+            let away = 1 - cluster.home(&crate::cluster::actor(SHOP));
+            let till = format!("till/{}", cluster.id_on(away, "till", "t"));
+            let loser = if is_home { 1 - away } else { away };
+            cluster.start(&till, "regret", &(order("seats", -30, 0), steps));
+            (0..cut).for_each(|_| cluster.step());
+            let survives = cluster.batch(loser);
+            (0..lost).for_each(|_| cluster.step());
+            cluster.lose(loser, survives);
+            for _ in 0..2 {
+                (0..3).for_each(|_| cluster.pass_time(1_000));
+                cluster
+                    .all_incidents()
+                    .iter()
+                    .for_each(|it| _ = cluster.resolve(it, Remedy::Discard));
+            }
+            cluster.drain();
+            println!("{steps:?}, cut at {cut}, {lost} lost, home {is_home}");
+            assert_free(&mut cluster, 100);
+        }
+    }
 }

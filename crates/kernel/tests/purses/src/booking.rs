@@ -41,6 +41,15 @@ macro_rules! version {
                     bank.pay().await
                 }
 
+                /// Fails after a call, for which only the first version has an undo.
+                #[public]
+                async fn regret(ctx: Context<Self>) -> Result<()> {
+                    let bank = ctx.actor::<Purse>("bank");
+                    bank.order().await?;
+                    ($cancelled == 0).then(|| ctx.undo(bank.linger(0)));
+                    crankworks::bail!("no, after all")
+                }
+
                 #[internal($caller)]
                 fn pay() {}
 
