@@ -43,3 +43,6 @@ A task's record has changed, a message can name a new kind of waiter, and each m
 the task's own actor. The handlers were slow, failed, changed nothing or had undos of their own. All ended: 604 said `failed` and left nothing, and 296 stalled.
 
 By reading, a task that succeeds ends without its receipts, and one that comes later is dropped. The roll call and the writing off of lost batches were only read. Split actors were not tried.
+
+A second check let a kernel lose batches amid such tasks (`kernel/lost_tasks::no_leg_of_any_kind_of_task_is_made_twice_or_belies_its_answer`). No leg or undo was made twice, and each answer was true or listed.
+A failed task that waited for a receipt was [written off without need](waiting-task-written-off.md), which is mended.

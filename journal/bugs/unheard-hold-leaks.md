@@ -26,3 +26,8 @@ the yes is committed, with the row (`kernel/src/undo.rs`). A task that ends befo
 ## Cost
 
 A task that asks the home for a hold carries one more undo while it waits, and an incident may show it. That was not timed. No format changed, but fuel and hashes did.
+
+## Independent check
+
+A handler at a branch asked for a hold, and then failed or ended, before or after the home's yes. The home's kernel or the branch's lost its last batches at each of eight points. In all 96 cases every seat
+was free once the incidents were closed. Only Rust was tried. `kernel/lost_tasks::no_hold_is_left_whenever_a_loss_meets_a_handler_that_regrets_it` keeps 36 of them.

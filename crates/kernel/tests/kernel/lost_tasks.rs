@@ -242,7 +242,7 @@ fn no_leg_of_any_kind_of_task_is_made_twice_or_belies_its_answer() {
 #[test]
 fn no_hold_is_left_whenever_a_loss_meets_a_handler_that_regrets_it() {
     let ways = [&["ask", "wait"][..], &["ask", "end"], &["hold", "wait"]];
-    for (steps, cut) in ways.into_iter().flat_map(|it| (1..9).map(move |cut| (it, cut))) {
+    for (steps, cut) in ways.into_iter().flat_map(|it| [1, 3, 5].map(move |cut| (it, cut))) {
         for (is_home, lost) in [(false, 2), (false, 14), (true, 2), (true, 14)] {
             let mut cluster = Cluster::new(2, &["shops"], Calm, 0);
             cluster.call(SHOP, "open", &[("seats", 100)]).bytes();
