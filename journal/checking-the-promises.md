@@ -2,6 +2,7 @@
 
 [The independent check](../checks/promises/README.md) passed all its 47 rules on `72f2b53`, in which a review then reproduced over a hundred bugs. Its clients sent only plain
 trades, its keys never expired, and its firms never split. So its full run gained [four clusters and 13 rules](../checks/promises/README.md#the-hard-cases), written by people who wrote none of the fixes.
+It later gained two more clusters and four rules, for [faults that last](#faults-that-last).
 [PROMISES.md](../checks/promises/PROMISES.md) has the verdict for each promise.
 
 ## The runs
@@ -24,9 +25,19 @@ with 12 kernels, with an outside server that comes and goes, with deploys that a
 | `2be8676` | The storm, plain | It held |
 | `716ca97` | The full run, seed 545858 | 60 passed, 0 failed |
 | `716ca97` | The storm, in all nine forms | Eight held. **The one with two vouches had no verdict**: a resume was [wrongly refused](#the-refusal-on-716ca97) |
-| `716ca97` | The storm with two vouches again, with another seed | It held. The refusal is not fixed |
+| `716ca97` | The storm with two vouches again, with another seed | It held. The refusal was not yet fixed |
 
-No run of these commits saw a wrong answer or lost data. Fixes that came after `716ca97` were in none of them.
+The later runs were of builds by `cargo xtask build --quick`. All their clusters ran side by side on 16 of the cores, and the load was 40 to 450.
+
+| Commit | What | Result |
+|---|---|---|
+| `ba1b7af` | The full run, seed 338390 | 60 passed, 0 failed |
+| `de1bd30` | Seven of the eleven clusters, seed 321431 | **`damage` failed** in `three` and `five`: [a new bug](bugs/scrub-starved-by-checkpoints.md), now fixed. **`outages` failed** for `trades-pile-up`, whose fix came later. Ten more failed only for lack of the other clusters' evidence |
+| `bb79001` | `besieged` and `beset` | Stopped half way, to make room for the next run. No observation had been wrong, and the records were not judged |
+| `bb79001`, with the scrub's fix | The full run, seed 454188 | 64 passed, 0 failed |
+| The same | The storm, in all nine forms, the plain one on five nodes; and once more with two vouches | All ten held. It does not judge waits. The longest were 12 s, and 42 s in one run with vouches, which was not looked into. Repeats of known keys still got 429 |
+
+No run of these commits saw a wrong answer or lost data. Fixes that came after `bb79001`, but for the scrub's, were in none of them.
 
 ## The failure on a9fa1a2
 
@@ -44,7 +55,7 @@ All that a connection brings counts as being as old as its node's absences since
 Below that, they are dated too early, so a pause that came before them seems to have come after. `fresh-command-called-overtaken` forces this, and gets the same answer.
 That it was the cause in the storm is likely, but not shown.
 
-The refusal has no effect, but the operator must give the command again. **It is open, and no fix was tried.** To date such a command later could let one that really waited undo its successor.
+The refusal has no effect, but the operator must give the command again. It has [since been fixed](bugs/fresh-command-called-overtaken.md).
 
 ## The new rules can fail
 
@@ -62,6 +73,21 @@ Every full run plants lies in its own records, at least one for each rule. The h
 | `frozen-firms` | Failed: the firm spent while it was paused. A first form of its fault passed, since each trade was too large for the rights that a branch had |
 | `costly-floods` | **Passed.** It judges no time, so it does not see `hot-actor-starves-neighbours` |
 | `vouches` | **No bug of vouching failed it**, there or on `0967fa8`. Its gap falls at random, where their reproductions choose what is lost |
+
+## Faults that last
+
+The older faults were undone after a second or two, so work that stopped while a majority was up went unseen. In `besieged` and `beset` a fault stays until the work that it must not stop is done.
+These were also run on code from before each fix.
+
+| Rule | Before the fix |
+|---|---|
+| `dead-machines` | Failed on `ba1b7af`: a node that had restarted never became ready. Its other half, that an old disk beside a returning member stays silent, has failed only on a planted lie |
+| `detours` | Failed on `83860ff`, both for a leader that only its followers reached and for two new leaders. Two earlier forms of that second fault changed only one leader, and passed |
+| `outages` | Failed on `83860ff`: all 10,150 trades were saved, where 200 now are. Unrelated trades went on even there, so it does not see `healthy-kernel-refuses-all` |
+| `true-status` | Failed on `83860ff`: the follower went on saying `serving` |
+| `costly-floods` | Its new rush failed on `a59e829`: all 400 costly notices ran before 20,000 cheap calls had ended. On `83860ff` 76 did |
+
+The fault whose links flap was not tried on older code. It judges no time, so it would miss waits of a few seconds. No fault sets a flood of timers, or slows one entry for over two seconds on purpose.
 
 ## What this does not show
 
