@@ -474,7 +474,7 @@ Checked by someone who did not write the change.
 
 ## Work that a loss cuts in two
 
-These have not been checked independently.
+An independent check read these changes, and found each at least as strict. Its remarks follow the table.
 
 | Change | Why |
 |---|---|
@@ -521,3 +521,18 @@ This has not been checked independently.
 | Change | Why |
 |---|---|
 | The test of `old-task-carries-a-value` shows a swap with no `is_move` | Its copy before an await [is now followed](bugs/old-task-swaps-rows.md), and is a case of the test of moved rows. The fixture's `is_move` now also says no to fewer coins |
+The test of the home no longer has a task that survives and is given up, only one that is lost. The home must refuse both, and the task is gone in both. The three other tests that
+were expected to fail keep their steps and demands, and one now runs in both languages. The simulator's new check is skipped in a seed where messages were too old to be listed.
+
+That check also found a true answer that the simulator called false, at seed 60 of `--only majority-wipe`. The seller's leg had been made by a call's first run, and the second run only repeated its answer.
+The simulator now counts that first run as part of the trade, and still demands both legs once. This change has been checked by nobody but its author.
+
+## Jams and parked vats
+
+An independent check read these changes.
+
+| Change | Verdict |
+|---|---|
+| The simulator's operator no longer resumes parked vats, and leaves a low `runaway_backlog` in force | *Stricter.* Every client must still get its answer, now without that help |
+| The kernel tests replay with their cluster's own settings, where they took the defaults | *As strict.* A cluster with the defaults is replayed as before, and others can now be |
+| The planted bugs `leader-trusts-its-clock`, `no-stream-deduplication` and `write-off-counts-foreign-reply` were fitted to the new code | *The same bugs,* by reading |

@@ -84,6 +84,8 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [migration-fails-a-message](migration-fails-a-message.md): A message failed only because its rows had to be converted.
 - [missed-release-strands-state](missed-release-strands-state.md): A message ran on a module whose release the kernel had missed, and left state that nothing could read.
 - [new-kernel-on-full-disk](new-kernel-on-full-disk.md): A node that was given a kernel while its disk was full exited at every start.
+- [news-of-a-loss-is-lost](news-of-a-loss-is-lost.md): After vouches for two kernels, a call took effect twice and nothing was listed.
+- [news-of-a-loss-pushes-out-first-run](news-of-a-loss-pushes-out-first-run.md): The packet that told of a loss pushed out the message that it had to find.
 - [no-time-for-good](no-time-for-good.md): A leader forgot the time, cut no batch again, and said that it served.
 - [old-format-not-refused](old-format-not-refused.md): Data of an older format was taken for damaged, or false.
 - [old-task-moves-a-row](old-task-moves-a-row.md): A row that an old task moved lost the fields of the new version.

@@ -28,3 +28,7 @@ All failed without the fix. `a_vat_that_floods_itself_without_end_is_still_parke
 
 A lower quota no longer stops a vat that floods itself or a parked vat any sooner than the default does. A pause still does. Vats that have 2,000,000 messages waiting for each other stay parked,
 and listed, until an operator resumes them. No format changed, but results do.
+
+## Independent check
+
+Parking and waking were read, also for a vat that is paused and for a write-off, and no fault was found. No new case was run.

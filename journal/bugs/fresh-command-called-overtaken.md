@@ -25,3 +25,7 @@ Calls are dated as before, and a connection that has seen over a second of absen
 ## Cost
 
 None. For at most 1.5 s after a node wakes, a new command on an old connection can still be refused as `overtaken`. It cannot be told from one that was sent during the absence, which must be refused.
+
+## Independent check
+
+The change was read, and no fault was found. No new case was run.

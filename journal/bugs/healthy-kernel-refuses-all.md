@@ -28,3 +28,8 @@ The story `outages::calls_that_wait_for_a_dead_kernel_leave_room_at_the_door_and
 
 At a full door a slow call gets its 504 early. A repeat costs one more message from the leader: `Saved` can now come before `Finished`, which changes the protocol's meaning but not its encoding.
 For some seconds after a repeat, a leader hashes each call. A door still refuses while all of its calls are new ones of less than an election timeout's age.
+
+## Independent check
+
+By reading, a call that makes room is `refused` only if no try with a date was ever left unanswered, and `unknown` otherwise. A repeat waits only with a request whose
+bytes are all the same, and that this leader has itself released as saved. A new leader knows of none, and logs the repeat. No fault was found, and no new case was run.

@@ -31,3 +31,8 @@ A kernel keeps up to 4 MiB more, and a checkpoint may have to write all of that 
 A vouch can list some tens of thousands of incidents on each kernel, and one request may have several.
 
 Checkpoints have the new sections `Recent` and `RecentMarks`. The frame `Loss`, an incident and the record of eras have other fields.
+
+## Independent check
+
+Two kernels were made to lose batches in turn. If the second lost the batches that had heard of the first loss, [nothing was listed](news-of-a-loss-is-lost.md). That is fixed.
+By reading, what is too old to be kept always gets its incident, and a checkpoint gives back the kept parcels. The new tests restore one after every batch.

@@ -28,3 +28,7 @@ To let the recovery run in a paused vat was rejected. Its messages must not over
 
 Each read of a total takes one more ask, the new variant `UnheardLoss`. A type that splits has the new view `escrow_made`. A module that lacks it is still refused until it has recovered.
 Actors that have never split are no longer told of a loss.
+
+## Independent check
+
+The recount was read in the Rust SDK and the kernel, and no fault was found. No new case was run, and the TypeScript side was not read.

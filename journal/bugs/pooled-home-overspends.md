@@ -22,3 +22,7 @@ timers, and holds for branches as well. The SDKs have no part in it.
 ## Cost
 
 After a vouch, a pool runs nothing else until each of its actors that has split has had one crank. A lane can have a new kind of sender, so checkpoints changed.
+
+## Independent check
+
+The order of the lanes was read, and no fault was found. No new case was run.

@@ -29,3 +29,8 @@ In `kernel/outages`: `a_request_like_one_that_got_stuck_later_is_refused_however
 A message's origin has one more byte, and about 18 while its kernel knew of a jam. That changes the format of messages, tasks and incidents.
 A request that is like a stuck one is refused even if it would have gone elsewhere. After 32,768 different requests of one method have got stuck, that can be every call of the method
 by one principal at one kernel. The limit is passed by those, and by what was on its way.
+
+## Independent check
+
+By reading, a jam ends at all kernels also after a loss at either end: both forget what the other has said, and `Ended` always goes to all. No report is numbered while a kernel reconciles.
+One limit was seen and not run: if the kernel that has a jam goes down itself, its reports stand until it is back. Requests that are like a stuck one are refused for as long.

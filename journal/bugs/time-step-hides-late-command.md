@@ -22,3 +22,7 @@ That story, with steps in both directions. It failed without the fix, at a step 
 ## Cost
 
 A command that is under way during a step can be refused as `overtaken` by one that came before it, by no more than the step. A replica knows of no step from before its own start. No format changed.
+
+## Independent check
+
+By reading, the correction only ever makes a date earlier, so it can refuse a command but not let one through. No new case was run.

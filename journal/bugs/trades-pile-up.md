@@ -23,3 +23,7 @@ A request that locates an actor behind the jam, and sends to the kernel that has
 ## Cost
 
 Streams have a new frame, `Jam`, and checkpoints four new sections. A jam costs two frames to every kernel, and each message a look at its queue's length.
+
+## Independent check
+
+The reports were read together with [the trails](requests-pile-up-behind-dead-kernel.md), and no fault was found. No new case was run.

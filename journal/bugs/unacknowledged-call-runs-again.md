@@ -34,3 +34,8 @@ All were seen to fail with the fix taken out.
 
 While such an incident is open, each message that starts a method on its kernel costs a search. An incident has a new field, and a tally has two.
 Streams have the new frame `Taken`, with a number for each kernel. One goes with every 1 MiB of a stream, divided by the number of kernels. With hundreds of kernels that is up to a fifth more bytes.
+
+## Independent check
+
+Two ways were found to have a call run twice all the same, and both are fixed: [a second kernel loses the news of the loss](news-of-a-loss-is-lost.md), and
+[that news pushes out the first run](news-of-a-loss-pushes-out-first-run.md). By reading, a second run that differs from the first, or whose first run was forwarded, leaves an incident.

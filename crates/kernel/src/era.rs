@@ -75,6 +75,10 @@ pub(crate) struct Eras {
     pub orphans: BTreeMap<u64, u32>,
     /// What each peer is to be told, once all have given their tallies.
     pub losses: BTreeMap<KernelId, Loss>,
+    /// What each has been told, with the number of that frame. Its tally has these, should the peer lose them.
+    pub told: BTreeMap<KernelId, Vec<(u64, Loss)>>,
+    /// The peers' losses of which only lost batches had heard, until all have given their tallies.
+    pub missed: Vec<(KernelId, Loss)>,
     /// By peer, the number of the last frame that must not be acted on again, until that has come.
     pub spent: BTreeMap<KernelId, u64>,
     /// The highest number of a roll call that a tally has named.

@@ -79,6 +79,7 @@ impl State {
         waiting: &[Message],
         work: &mut Work,
     ) -> Result<(), Fault> {
+        self.mark_orphans(waiting.iter().filter(|it| it.is_from(peer, loss.batch)))?;
         let mut sent = self.mail.streams.sent_to(peer)?;
         let is_for_peer = |it: &&Message| self.mail.slots.owner(it.lane.to) == peer;
         sent.extend(self.mail.waiting().filter(is_for_peer).cloned());

@@ -47,6 +47,10 @@ impl Frame {
         }
     }
 
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Loss(_))
+    }
+
     pub fn checksum(&self) -> Option<u64> {
         match self {
             Self::Message(message) => Some(message.letter.checksum()),

@@ -33,7 +33,7 @@ pub(crate) struct Stretch {
     pub forgotten: Range<u64>,
 }
 
-/// Invariant: `bytes` is the weight of `parcels`, and is within the limit unless there is only one.
+/// Invariant: `bytes` is the weight of `parcels`, and is within the limit unless there is only one, or the last tells of a loss.
 struct Tail {
     parcels: VecDeque<Tracked<Parcel>>,
     bytes: u64,
@@ -78,9 +78,9 @@ impl Recent {
         Ok(Self { tails, parcels: Changes::new(Section::Recent) })
     }
 
-    /// Keeps the next parcel of a stream, in place of the oldest.
-    pub fn keep(&mut self, peer: KernelId, way: Way, parcel: Parcel) {
-        let room = self.room();
+    /// Keeps the next parcel of a stream, in place of the oldest. Those are spared if they are about to be searched.
+    pub fn keep(&mut self, peer: KernelId, way: Way, parcel: Parcel, tells_of_loss: bool) {
+        let room = if tells_of_loss { u64::MAX } else { self.room() };
         let tail = &mut self.tails[peer.0 as usize][way as usize];
         tail.bytes += weight(&parcel);
         while let Some(oldest) = tail.parcels.pop_front_if(|_| tail.bytes > room) {

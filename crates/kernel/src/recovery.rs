@@ -6,7 +6,7 @@
 //!
 //! 1. It asks every peer for a [`Tally`] of their two streams. From then on the peer ignores the packets
 //!    of earlier eras, so the tally stays true. The peer also names its releases, whose announcements
-//!    may have been lost.
+//!    may have been lost, and so may the news of its own losses.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
 //! 3. If there is no gap anywhere, no kernel ever saw the lost batches, and it goes on as if it had only
 //!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight,
@@ -33,6 +33,10 @@ const ASK_AGAIN_MS: u64 = 500;
 /// How many task numbers a reopening skips for each era that it moves on. Eras count seconds, and no
 /// kernel uses this many in a second, so the skip passes all that the lost batches gave out.
 const NUMBERS_PER_ERA: u64 = 1 << 30;
+
+/// A peer's answer: the era that asked, its tally, its releases, its last roll call, the branches that it has of this
+/// kernel's actors, and the losses that it has told of.
+type Account = (Era, Tally, Vec<(String, Release)>, u32, Vec<ActorId>, Vec<(u64, Loss)>);
 
 impl State {
     /// Begins a new era, unless it has begun already.
@@ -83,7 +87,6 @@ impl State {
             }
             news.releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             for (loss, waiting) in news.losses {
-                self.mark_orphans(waiting.iter().filter(|it| it.is_from(peer, loss.batch)))?;
                 self.list_lost_work(peer, loss, &waiting, work)?;
                 self.tell_parts_of_loss(at, work)?;
                 self.renew_limits(peer);
@@ -95,10 +98,11 @@ impl State {
             let mut tally = Vec::new();
             append(&mut tally, &(packet.era, self.mail.streams.tally(peer), self.apps.releases()));
             let branched = self.branched_on(peer, decode(&packet.messages))?;
-            append(&mut tally, &(self.eras.roll_number, branched));
+            let told = self.eras.told.get(&peer).map_or(&[][..], Vec::as_slice);
+            append(&mut tally, &(self.eras.roll_number, branched, told));
             work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
-        } else if let Some((era, tally, releases, roll_number, branched)) =
-            decode::<(Era, Tally, Vec<(String, Release)>, u32, Vec<ActorId>)>(&packet.messages)
+        } else if let Some((era, tally, releases, roll_number, branched, told)) =
+            decode::<Account>(&packet.messages)
             && era == self.eras.own
             && self.eras.is_reconciling()
             && self.eras.recovery().awaited.contains(&peer)
@@ -117,6 +121,8 @@ impl State {
             if loss.orphaned.contains(&tally.forgotten) {
                 self.note_spent(peer, &tally.taken);
             }
+            let missed = told.into_iter().filter(|(number, _)| loss.lost.contains(number));
+            self.eras.missed.extend(missed.map(|(_, theirs)| (peer, theirs)));
             self.eras.losses.entry(peer).or_default().widen(loss);
             releases.into_iter().for_each(|(app, it)| self.hear_of_release(app, it));
             self.eras.peers_roll_number = self.eras.peers_roll_number.max(roll_number);
@@ -162,10 +168,18 @@ impl State {
             self.eras.branched.clear();
             return Ok(());
         }
+        for (peer, loss) in mem::take(&mut self.eras.missed) {
+            let waiting = self.mail.queued_from(peer);
+            self.list_lost_work(peer, loss, &waiting, work)?;
+        }
         for peer in self.peers() {
             self.mail.forget_loads_of(peer);
             let loss = Loss { batch, ..losses.remove(&peer).unwrap_or_default() };
-            self.mail.streams.send(peer, Frame::Loss(Box::new(loss)));
+            self.mail.streams.send(peer, Frame::Loss(Box::new(loss.clone())));
+            if !loss.orphaned.is_empty() || !loss.lost.is_empty() {
+                let number = self.mail.streams.tally(peer).sent;
+                self.eras.told.entry(peer).or_default().push((number, loss));
+            }
             self.renew_limits(peer);
         }
         if was_seen {

@@ -154,7 +154,7 @@ impl Streams {
             let bytes = self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
             let (count, letter_bytes) = (frames.len() as u32, frames.iter().map(Frame::len).sum());
             let parcel = Parcel { last, count, letter_bytes, frames: Stored::new(bytes) };
-            self.recent.keep(peer, Way::In, parcel);
+            self.recent.keep(peer, Way::In, parcel, frames.iter().any(Frame::is_loss));
             let position = &mut self.streams[peer.0 as usize].position;
             let checksum = frames.iter().rev().find_map(Frame::checksum);
             position.last_received = checksum.unwrap_or(position.last_received);
@@ -263,7 +263,8 @@ impl Streams {
         self.unacknowledged -= ack - mem::replace(&mut position.acked, ack);
         while let Some(parcel) = parcels.pop_front_if(|parcel| parcel.last <= ack) {
             position.unacknowledged_bytes -= parcel.letter_bytes;
-            self.recent.keep(peer, Way::Out, self.parcels.remove(&(peer, parcel.last), parcel));
+            let parcel = self.parcels.remove(&(peer, parcel.last), parcel);
+            self.recent.keep(peer, Way::Out, parcel, false);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Work that a loss has cut in two is listed, and no part of it is done twice.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crank_kernel::{Command, Era, Incident, Input, KernelId, Outcome, Remedy};
 use probe_actors::Step::{self, Add, Call, Count, Forward, Put, Refuse, Send, Sleep, Undo};
@@ -174,11 +175,20 @@ fn a_call_is_not_run_again_if_what_it_had_passed_on_is_too_old_to_be_kept() {
     assert_eq!(cluster.count(&c), 105);
 }
 
-/// Each trade has a symbol of its own, of which its seller has ten.
 #[test]
 fn every_trade_is_whole_or_listed_and_no_leg_is_made_twice() {
+    trade_through_losses(0..36, false);
+}
+
+#[test]
+fn every_trade_is_whole_or_listed_after_two_kernels_have_lost_batches() {
+    trade_through_losses(0..4, true);
+}
+
+/// Each trade has a symbol of its own, of which its seller has ten.
+fn trade_through_losses(seeds: Range<u64>, has_second: bool) {
     const TRADES: usize = 24;
-    for seed in 0..36 {
+    for seed in seeds {
         let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
         let symbols = Vec::from_iter((0..TRADES).map(|trade| format!("S{trade:02}")));
         let holdings = BTreeMap::from_iter(symbols.iter().map(|symbol| (symbol, 10)));
@@ -201,7 +211,9 @@ fn every_trade_is_whole_or_listed_and_no_leg_is_made_twice() {
         cluster.drain();
 
         let (loser, mut survives, mut tickets) = (seed as usize % 3, 0, Vec::new());
+        let (second, mut marks) = ((loser + 1 + seed as usize / 6 % 2) % 3, Vec::new());
         for (turn, (name, ..)) in contracts.iter().enumerate() {
+            marks.push(cluster.batch(second));
             if turn == 6 {
                 survives = cluster.batch(loser);
             } else if turn == 12 {
@@ -213,6 +225,11 @@ fn every_trade_is_whole_or_listed_and_no_leg_is_made_twice() {
         let was_open = Vec::from_iter(tickets.iter().map(|it| cluster.fate(*it).is_open()));
         cluster.lose(loser, survives);
         cluster.network.cut_off = None;
+        if has_second {
+            (0..cluster.random.random_range(0..600)).for_each(|_| cluster.step());
+            let survives = marks[cluster.random.random_range(0..TRADES)];
+            cluster.lose(second, survives);
+        }
         (0..4).for_each(|_| cluster.pass_time(1_000));
 
         let listed = format!("{:?}", cluster.all_incidents());
@@ -229,9 +246,72 @@ fn every_trade_is_whole_or_listed_and_no_leg_is_made_twice() {
             let fate = cluster.fate(tickets[turn]);
             let has_returned =
                 matches!(fate, Fate::Finished(it) if matches!(it.outcome, Outcome::Returned(_)));
-            if was_open[turn] && has_returned && verdict(fate) == "settled" {
+            if !has_second && was_open[turn] && has_returned && verdict(fate) == "settled" {
                 assert!(legs == [1, -1] || is_listed, "{what}, and is settled");
             }
         }
     }
+}
+
+/// Kernel 2 has all but run out of room, and gets the second run in one packet with the news of the loss.
+#[test]
+fn a_first_run_is_not_forgotten_as_the_news_of_its_loss_comes_in() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let send = |add, bytes| Send(c.clone(), vec![Add(add), Put(1, "x".repeat(bytes))]);
+    let survives = cluster.batch(1);
+    cluster.network.cut_off = Some(KernelId(0));
+    let ticket = cluster.begin(&a, &[Call(b.clone(), vec![send(5, 100_000)])]);
+    (0..30).for_each(|_| cluster.step());
+    cluster.tell(&b, &vec![send(0, 180_000); 3]);
+    (0..30).for_each(|_| cluster.step());
+    cluster.lose(1, survives);
+    cluster.network.cut_off = None;
+    (0..3).for_each(|_| cluster.step());
+    cluster.network.cut_off = Some(KernelId(2));
+    cluster.wait(ticket).bytes();
+    cluster.network.cut_off = None;
+    cluster.drain();
+    assert_eq!(cluster.count(&c), 5);
+    cluster.assert_replays(1);
+}
+
+/// The first loss cuts a message in two, and the second takes the batches that had listed it.
+#[test]
+fn work_is_listed_again_by_a_kernel_that_has_lost_the_news_of_a_loss() {
+    for first in [0, 1] {
+        let (mut cluster, [a, b, _]) = stage(Calm, 0);
+        let (second, survives) = (1 - first, cluster.batch(first));
+        cluster.tell(&a, &[Send(b.clone(), vec![Add(5)])]);
+        cluster.drain();
+        let has_not_heard = cluster.batch(second);
+        cluster.lose(first, survives);
+        cluster.drain();
+        for era in 1..=2 {
+            assert_eq!(cluster.incidents(second).len(), 1);
+            cluster.lose(second, has_not_heard);
+            cluster.submit_to(second, Input::Command(Command::Reopen { era: Era(era) }));
+            cluster.drain();
+        }
+        assert_eq!(cluster.incidents(second).len(), 1, "kernel {first} was the first to lose");
+        cluster.assert_replays(1);
+    }
+}
+
+#[test]
+fn a_call_is_not_run_again_by_a_kernel_that_has_lost_the_news_of_a_loss() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    let (survives, name) = (cluster.batch(1), format!("puppet/{b}"));
+    cluster.network.cut_off = Some(KernelId(0));
+    let ticket = cluster.begin(&a, &[Call(b.clone(), vec![Call(c.clone(), vec![Add(5)])])]);
+    (0..60).for_each(|_| cluster.step());
+    let has_not_heard = cluster.batch(2);
+    cluster.lose(1, survives);
+    cluster.pull(&name, Command::Pause);
+    cluster.network.cut_off = None;
+    cluster.pass_time(1_000);
+    cluster.lose(2, has_not_heard);
+    cluster.pass_time(1_000);
+    cluster.pull(&name, Command::Resume);
+    cluster.wait(ticket).bytes();
+    assert_eq!((cluster.count(&c), cluster.all_incidents().len()), (5, 0));
 }

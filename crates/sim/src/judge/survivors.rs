@@ -124,6 +124,7 @@ impl Survivors {
         let (mut cranks, mut is_unharmed, mut next) = (vec![first], true, 0);
         while let Some(&crank) = cranks.get(next) {
             next += 1;
+            cranks.extend(self.first_run_of(crank));
             is_unharmed &=
                 self.reopened.get(&crank.id.kernel).is_none_or(|it| crank.id.batch >= *it);
             let successors = self.successors.get(&crank.id).into_iter().flatten();
@@ -140,6 +141,34 @@ impl Survivors {
             }
         }
         Course { cranks, is_unharmed }
+    }
+
+    /// If a crank has only repeated an answer, the one that gave it first, to a call from lost batches.
+    fn first_run_of(&self, repeat: &Delivery) -> Option<&Delivery> {
+        let (None, None, Content::Start(_), [answer]) =
+            (&repeat.handler, &repeat.failure, &repeat.content, &repeat.sends[..])
+        else {
+            return None;
+        };
+        let has_lost_cause = |crank: &Delivery| {
+            let Source::Delivery(source) = crank.source else { return false };
+            let mut sends = self.cranks.get(&source).into_iter().flat_map(|cause| &cause.sends);
+            // The second run's cause may have the name of the lost one.
+            crank.source == repeat.source
+                || !sends.any(|sent| sent.vat == crank.vat && sent.content == crank.content)
+        };
+        let has_answered = |crank: &Delivery| {
+            let mut course = self.course(crank, |_| true).cranks.into_iter();
+            course.any(|it| it.sends.iter().any(|sent| sent.content == answer.content))
+        };
+        self.cranks().find(|it| {
+            let is_same = it.vat == repeat.vat && it.content == repeat.content;
+            is_same
+                && it.id < repeat.id
+                && it.handler.is_some()
+                && has_lost_cause(it)
+                && has_answered(it)
+        })
     }
 }
 
