@@ -109,6 +109,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
 - [recalls-outlast-their-split](recalls-outlast-their-split.md): Refused changes left an actor unreadable for good.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
+- [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
 - [removed-node-comes-back](removed-node-comes-back.md): A removed node came back through a node that had missed its removal.
 - [removed-node-dismisses-all](removed-node-dismisses-all.md): A removed node could put any node out of its place for good.
@@ -198,6 +199,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [upgrade-narrows-map-keys](upgrade-narrows-map-keys.md): An upgrade could narrow a map's keys.
 - [upgrade-narrows-string](upgrade-narrows-string.md): An upgrade could narrow a string.
 - [views-stop-a-kernel](views-stop-a-kernel.md): One burst of costly reads stopped a kernel.
+- [vouch-drops-demoted-member](vouch-drops-demoted-member.md): A vouch voted out the survivor, if that had been demoted.
 - [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.
 - [vouch-gives-up-on-a-load](vouch-gives-up-on-a-load.md): `crank vouch` reported a failure while a checkpoint was still loading.
 - [vouch-half-applies-unharmed-trade](vouch-half-applies-unharmed-trade.md): A vouch broke a slow trade between two other kernels in half.
@@ -219,7 +221,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
 - [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
-- [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.

@@ -26,4 +26,4 @@ Requests are refused during an election that takes over 1.8 s from the leader's 
 ## Independent check
 
 The story was run with the followers or the leader paused or killed, at a member and at a node without a replica, and with the first call at nine times after the loss. It holds under steady calls.
-With few calls it [does not](refusal-late-after-resignation.md), which may explain the 2.4 s.
+With few calls it [did not](refusal-late-after-resignation.md), which may explain the 2.4 s.

@@ -10,11 +10,20 @@ Both followers were paused or killed. If the first call came 0.9 to 1.5 s later,
 
 The leader refuses what reaches it as it resigns, after 0.8 s. A door that has missed that moment searches for 1.4 s, and counts from when it needs a leader and has none.
 
-## Still open
+## Fix
 
-No fix has been tried. A replica that is asked who leads could say for how long it has known no leader, and the door could count that towards its search. It must not then refuse
-on the word of one follower that is cut off. No answer is wrong meanwhile: the call only waits longer to be refused.
+A replica that is asked who leads says for how long it has known no leader with a majority. A leader that resigned for lack of one counts from when its followers fell silent.
+The door gives up when the shortest of those times reaches 1.8 s, as it would have under steady calls (`node/src/routes.rs`).
+
+It still searches for half an election timeout first. So a leader has time to answer, also by a detour, and so have followers that heard from one lately. The word of a follower
+that is cut off is then outweighed. A replica that has had no leader since it started says nothing: that refused a read in the story `dead_and_restart`, just before the group opened.
 
 ## Test
 
-That story, which is expected to fail.
+That story, which was expected to fail until now. It now also leaves a follower alone, and calls at a member. `a_door_does_not_refuse_on_the_word_of_a_follower_that_is_cut_off` guards the other side.
+
+## Cost
+
+Peers have the new message `Leaderless`. A call is refused after 0.4 s, where it was 1.4 s, if all replicas that answer have long had no leader and no leader answers in that time.
+
+A node still needs those 0.4 s to learn of the loss, from its first call on. If no replica answers at all, it needs 1.4 s.

@@ -61,6 +61,9 @@ pub(crate) enum Body {
 
     /// From the leader of another kernel in `term`, to the supposed leader of this one in `receiver_term`.
     Stream { term: u64, receiver_term: u64, packet: Packet },
+
+    /// To one who has asked who leads, from a replica that has known no leader with a majority for so long.
+    Leaderless { for_ms: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -278,7 +281,7 @@ impl Body {
     pub fn may_detour(&self) -> bool {
         use Body::*;
         matches!(self, WhoLeads { .. } | Leading { .. } | Referral { .. } | NotLeading { .. })
-            || matches!(self, Forward(_) | Return { .. } | Stream { .. })
+            || matches!(self, Forward(_) | Return { .. } | Stream { .. } | Leaderless { .. })
     }
 }
 

@@ -333,6 +333,10 @@ impl Node {
             Body::WhoLeads { since, pass_on, asked_ms } => {
                 let Some(replica) = self.replicas.get(&kernel) else { return };
                 replica.refer(&mut self.cx, (from, back), since);
+                if let Some(span) = replica.leaderless_for(&self.cx) {
+                    let for_ms = span.as_millis() as u64;
+                    self.cx.send_by(back, from, kernel, Body::Leaderless { for_ms });
+                }
                 if let Some(term) = replica.leading() {
                     self.cx.send_by(back, from, kernel, Body::Leading { term, asked_ms });
                 } else if let Some((to, _)) = replica.leader().filter(|_| pass_on && from != me)
@@ -346,6 +350,9 @@ impl Node {
             Body::Leading { term, asked_ms } => {
                 self.cx.routes.answered(kernel, Leader { node: from, term }, back, now);
                 self.cx.routes.close_question(kernel, back, asked_ms);
+            }
+            Body::Leaderless { for_ms } => {
+                self.cx.routes.leaderless(kernel, Duration::from_millis(for_ms), now)
             }
             Body::Referral { members, committed } => {
                 self.cx.routes.referred(kernel, members);

@@ -59,6 +59,8 @@ struct Route {
     wanted: Instant,
     /// Since when it has had one, and has not heard from a leader.
     unanswered_since: Option<Instant>,
+    /// When all the replicas that have answered that search will have been without a leader for too long.
+    overdue_at: Option<Instant>,
     next_ask: Instant,
     last_ask: Instant,
     /// The latest members heard of, and the last leader, whose term may be over.
@@ -124,9 +126,22 @@ impl Routes {
 
     /// Whether the search for a leader has taken longer than an election should. With the half of a timeout for
     /// which a leader counts as live, and one tick, this must stay within the two seconds in which refusals begin.
+    ///
+    /// A search that began late ends when the replicas have been as long without a leader. It still leaves a leader time
+    /// to answer, also by a detour, since those replicas may only be cut off.
     pub fn is_hopeless(&self, kernel: KernelId, now: Instant) -> bool {
-        let since = self.routes[kernel.0 as usize].unanswered_since;
-        since.is_some_and(|since| now - since > self.timing.election * 7 / 4)
+        let Route { unanswered_since, overdue_at, .. } = self.routes[kernel.0 as usize];
+        let quarters = if overdue_at.is_some_and(|at| now >= at) { 2 } else { 7 };
+        unanswered_since.is_some_and(|since| now - since > self.timing.election * quarters / 4)
+    }
+
+    /// A replica has known no leader for so long.
+    pub fn leaderless(&mut self, kernel: KernelId, span: Duration, now: Instant) {
+        let overdue_at = now + (self.timing.election * 9 / 4).saturating_sub(span);
+        let route = &mut self.routes[kernel.0 as usize];
+        if route.unanswered_since.is_some() {
+            route.overdue_at = route.overdue_at.max(Some(overdue_at));
+        }
     }
 
     /// Keeps a route fresh, or searches for it, for the next while.
@@ -154,7 +169,7 @@ impl Routes {
         }
         let awaited = route.unanswered_since.take().is_some();
         let known = route.leader.replace((leader, now)).map(|(known, _)| known);
-        route.least_term = leader.term;
+        (route.least_term, route.overdue_at) = (leader.term, None);
         route.last_leader = Some(leader.node);
         if known != Some(leader) || way != route.way {
             self.take_way(kernel, way);
@@ -278,6 +293,7 @@ impl Routes {
             if now - route.wanted > self.timing.election * 2 {
                 (route.unanswered_since, route.asked_since, route.open_question) =
                     (None, None, None);
+                route.overdue_at = None;
                 continue;
             }
             if route.next_ask <= now {

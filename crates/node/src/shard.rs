@@ -56,9 +56,10 @@ impl Shards {
     pub fn of_message(&self, message: &Message) -> Option<usize> {
         match message.body {
             _ if message.is_in_transit() => Some(self.of_kernel(message.kernel)),
-            Body::Leading { .. } | Body::NotLeading { .. } | Body::Referral { .. } => {
-                (self.count == 1).then_some(0)
-            }
+            Body::Leading { .. }
+            | Body::NotLeading { .. }
+            | Body::Referral { .. }
+            | Body::Leaderless { .. } => (self.count == 1).then_some(0),
             // It may be for an earlier run of the node, which had more shards.
             Body::Return { slip, .. } => Some(slip.shard % self.count),
             _ => Some(self.of_kernel(message.kernel)),

@@ -72,13 +72,13 @@ impl Vouch {
 
         let latest = furthest_tip(heard, Testimony::tip).members;
         let Tip { last, members } = furthest_tip(sources(), Testimony::tip);
-        let presumed = if latest.is_known() { &latest.voters } else { &self.wanted.members };
+        let presumed = if latest.is_known() { latest.seats() } else { self.wanted.members.clone() };
         let is_named = members.is_known() && last != Position::default();
         let is_orphaned = is_named && are_gone(&members, &self.removed);
         let members = match (is_named, is_orphaned) {
             (_, true) => Members::founders(&self.wanted.members).into(),
             (true, _) => members,
-            _ => Members::founders(presumed).into(),
+            _ => Members::founders(&presumed).into(),
         };
         let era = heard.iter().filter_map(|(_, it)| it.vouched).max().unwrap_or_default();
         let has_reopened =

@@ -1,5 +1,7 @@
 //! What a replica does while another leads: says what it computed, and hears what was agreed.
 
+use std::time::Duration;
+
 use crank_kernel::BatchIndex;
 
 use super::Replica;
@@ -101,6 +103,14 @@ impl Replica {
     /// Whether its kernel has much to run before it has run all that is committed.
     pub(super) fn is_behind(&self) -> bool {
         self.gate.ran().0 + KEEPING_UP < self.consensus.committed().0
+    }
+
+    /// For how long it has known no leader with a majority, if that is longer than a late heartbeat explains.
+    /// One that has known none since it started says nothing, since its group may be about to open.
+    pub fn leaderless_for(&self, cx: &Context) -> Option<Duration> {
+        let is_member = self.lead.is_none() && !self.is_retired() && !self.is_left_out();
+        self.office.last_leader()?;
+        Some(self.office.vacancy(cx)).filter(|it| is_member && *it > cx.config.timing.heartbeat * 2)
     }
 
     /// Why no leader can count on this follower, and what mends that. Whatever a leader last told it is then out of date.

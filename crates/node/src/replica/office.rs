@@ -18,6 +18,8 @@ pub struct Office {
     /// The last leader heard from, and when. Before any, when the replica started.
     last_leader: Option<NodeId>,
     heard: Instant,
+    /// If that leader was this replica, for how long it had had no majority by then.
+    alone_for: Duration,
     campaign_at: Instant,
     /// Campaigns since then.
     campaigns: u32,
@@ -26,8 +28,15 @@ pub struct Office {
 impl Office {
     pub fn new(cx: &Context, members: &Members) -> Self {
         let (me, now, group) = (cx.config.me, cx.now.steady, Vec::new());
-        let mut office =
-            Self { me, group, last_leader: None, heard: now, campaign_at: now, campaigns: 0 };
+        let mut office = Self {
+            me,
+            group,
+            last_leader: None,
+            heard: now,
+            alone_for: Duration::ZERO,
+            campaign_at: now,
+            campaigns: 0,
+        };
         office.seat(members);
         office
     }
@@ -52,7 +61,18 @@ impl Office {
     /// A leader has spoken, or this replica still leads.
     pub fn heard(&mut self, cx: &mut Context, leader: NodeId) {
         (self.last_leader, self.heard, self.campaigns) = (Some(leader), cx.now.steady, 0);
+        self.alone_for = Duration::ZERO;
         self.wait(cx, cx.config.timing.election);
+    }
+
+    /// This replica has just resigned, since its followers have fallen silent.
+    pub fn was_deserted(&mut self, cx: &Context) {
+        self.alone_for = cx.config.timing.election + cx.config.timing.heartbeat;
+    }
+
+    /// How long it has been since there was a leader with a majority.
+    pub fn vacancy(&self, cx: &Context) -> Duration {
+        self.silence(cx) + self.alone_for
     }
 
     /// There is known to be no leader.

@@ -233,15 +233,43 @@ fn refusals_begin_within_two_seconds_of_losing_the_majority() {
 
 /// The leader refuses only at the moment when it resigns, and the door's search for another begins after that.
 #[test]
-#[should_panic(expected = "the first refusal came after")]
 fn refusals_begin_within_two_seconds_also_if_no_call_meets_the_leaders_resignation() {
-    let mut stage = Stage::with_a_door(&tidewater(), 900_000);
-    stage.standing(DOOR);
-    [2, 3].into_iter().for_each(|node| stage.world.pause(NodeId(node), false));
-    let lost = stage.world.now();
-    stage.ignore_answers(ms(1_100));
-    let reply = stage.ask(DOOR, KERNEL, open("firm/a"));
-    assert!(matches!(reply, Reply::Refused(_)), "{reply:?}");
-    let waited = stage.world.now() - lost;
-    assert!(waited <= ms(2_000), "the first refusal came after {waited:?}");
+    let app = tidewater();
+    let pairs = [(1, DOOR), (1, Node(NodeId(1))), (2, DOOR), (2, Node(NodeId(2)))];
+    for (survivor, door) in pairs {
+        for call_ms in [1_100, 1_450] {
+            let mut stage = Stage::with_a_door(&app, 900_000);
+            stage.standing(door);
+            let others = (1..=3).filter(|&it| it != survivor);
+            others.for_each(|node| stage.world.pause(NodeId(node), false));
+            let lost = stage.world.now();
+            stage.ignore_answers(ms(call_ms));
+            let reply = stage.ask(door, KERNEL, open("firm/a"));
+            assert!(matches!(reply, Reply::Refused(_)), "{reply:?}");
+            let waited = stage.world.now() - lost;
+            let what = format!("node {survivor} is left, and node {} is called", door.0);
+            assert!(waited <= ms(2_000), "the first refusal came after {waited:?}: {what}");
+        }
+    }
+}
+
+/// Node 3 has long had no leader. The others have one, which is silent only for a moment.
+#[test]
+fn a_door_does_not_refuse_on_the_word_of_a_follower_that_is_cut_off() {
+    let app = tidewater();
+    for (door, pause_ms) in [(DOOR, 0), (DOOR, 650), (Node(NodeId(3)), 0)] {
+        let mut stage = Stage::with_a_door(&app, 900_000);
+        let cut = [(3, 1), (1, 3), (3, 2), (2, 3)].map(|(from, to)| (NodeId(from), NodeId(to)));
+        let links = if door.0 == DOOR.0 { &cut[..] } else { &cut[..2] };
+        stage.world.cut(&links.iter().copied().collect());
+        stage.ignore_answers(ms(5_000));
+        stage.world.pause(MEMBER.0, false);
+        stage.world.ask(door.0, KERNEL, open("firm/a"), PATIENCE);
+        let until = stage.world.now() + ms(pause_ms);
+        let mut replies = Vec::from_iter(std::iter::from_fn(|| stage.world.advance(until)));
+        stage.world.resume(MEMBER.0);
+        replies.extend(std::iter::from_fn(|| stage.world.advance(until + PATIENCE)));
+        let replies = Vec::from_iter(replies.into_iter().filter_map(|(_, reply)| reply));
+        assert!(matches!(replies[..], [Reply::Finished(_)]), "{replies:?} at node {}", door.0);
+    }
 }
