@@ -536,3 +536,9 @@ An independent check read these changes.
 | The simulator's operator no longer resumes parked vats, and leaves a low `runaway_backlog` in force | *Stricter.* Every client must still get its answer, now without that help |
 | The kernel tests replay with their cluster's own settings, where they took the defaults | *As strict.* A cluster with the defaults is replayed as before, and others can now be |
 | The planted bugs `leader-trusts-its-clock`, `no-stream-deduplication` and `write-off-counts-foreign-reply` were fitted to the new code | *The same bugs,* by reading |
+
+## A repeated call's first run
+
+**The simulator's judge after a vouch** called a true `settled` false at seed 60 of `majority-wipe`. *The judge was wrong* (read, not run). The seller's leg had been made by a call's first run,
+whose answer the second run only repeated, and the judge did not count that run towards the trade. It now counts an earlier crank only if that had the same vat and content, had a lost cause,
+and gave the very answer that was repeated. That adds cranks to a trade and excuses none, so a leg that is made twice still shows.

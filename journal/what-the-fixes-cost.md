@@ -54,5 +54,5 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 | Results | The order of cranks and alarms, the prices of loads and of floating point, which vats are parked, and which deploys are refused |
 | Guests | The ask `UnheardLoss`, the direction `Moved`, the view `escrow_made`, and the escrow's `probe` and `ready`. The ABI's number is the same, but build every app again to get the fixes |
 | Disks and the shared store | The file `halt`, the folder `held-up`, and the standing `removing` in the map |
-| Peers | Relayed messages; readings of clocks; referrals, verdicts and testimonies; `Deny` between archives; the status of nodes and replicas |
+| Peers | Relayed messages; `Leaderless`; readings of clocks; referrals, verdicts and testimonies; `Deny` between archives; the status of nodes and replicas |
 | HTTP | `stuck_streams` in `/v1/cluster`; the standing `removing`; `POST /v1/nodes/N/remove` takes a node that holds replicas |
