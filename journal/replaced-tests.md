@@ -542,3 +542,9 @@ An independent check read these changes.
 **The simulator's judge after a vouch** called a true `settled` false at seed 60 of `majority-wipe`. *The judge was wrong* (read, not run). The seller's leg had been made by a call's first run,
 whose answer the second run only repeated, and the judge did not count that run towards the trade. It now counts an earlier crank only if that had the same vat and content, had a lost cause,
 and gave the very answer that was repeated. That adds cranks to a trade and excuses none, so a leg that is made twice still shows.
+
+## The compile bomb
+
+Both tests of `compile_bombs` failed once [the optimiser was off](bugs/slow-instructions-outlast-fuel.md). Their module had been a bomb for the optimiser alone, and now compiles within the limit of time.
+The new one is a long chain of conversions: 12 such functions took 11 s and 1.3 GB, and it has 20. The limit of memory went from 300 MB to 600 MB, since the test first deploys Tidewater under that limit.
+Tidewater passed at 250 MB in one try and needed 350 MB in another, and needed 300 MB before the optimiser was off. What the tests demand is unchanged.

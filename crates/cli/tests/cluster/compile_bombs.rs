@@ -5,17 +5,12 @@ use crank_client::api::Outcome;
 
 use crate::stage::{open_firm_on, problem, setup};
 
-/// Well within every count. The optimiser computes the chain again for each side branch that uses it.
+/// Within every count. Each of these conversions compiles to a dozen instructions, so it takes over a gigabyte.
 fn bomb() -> Vec<u8> {
-    let link = "(local.set $sum (i32.mul (i32.xor (local.get $sum) (local.get $seed)) (local.get $sum)))
-                (if (i32.load (local.get $seed)) (then (i32.store (local.get $seed) (local.get $sum))))";
-    let function = format!(
-        "(func (param $seed i32) (result i32) (local $sum i32)
-           (local.set $sum (i32.load (i32.const 8))) {} (i32.const 0))",
-        link.repeat(2_000)
-    );
+    let chain = "f32.convert_i32_s i32.trunc_f32_u ".repeat(60_000);
+    let function = format!("(func (param i32) (result i32) local.get 0 {chain})");
     let exports = r#"(memory (export "memory") 1) (export "crank_run" (func 0))"#;
-    let text = format!("(module {exports} {})", function.repeat(12));
+    let text = format!("(module {exports} {})", function.repeat(20));
     wat::parse_str(text).unwrap()
 }
 
@@ -31,7 +26,7 @@ fn is_refused(limit: [&str; 2]) {
 
 #[test]
 fn one_that_takes_too_much_memory_is_refused() {
-    is_refused(["--compile-bytes", "300000000"]);
+    is_refused(["--compile-bytes", "600000000"]);
 }
 
 #[test]
