@@ -27,3 +27,7 @@ That story, which was expected to fail until now. It now also leaves a follower 
 Peers have the new message `Leaderless`. A call is refused after 0.4 s, where it was 1.4 s, if all replicas that answer have long had no leader and no leader answers in that time.
 
 A node still needs those 0.4 s to learn of the loss, from its first call on. If no replica answers at all, it needs 1.4 s.
+
+## Independent check
+
+By reading, a call that may have been saved is still never refused. A door that has given up accepts a leader of an older term, now after 0.4 s too, so a call that it sends there may end as `unknown`.

@@ -22,3 +22,7 @@ That story, unchanged. It was seen to fail without the fix. It meets this case b
 ## Cost
 
 None.
+
+## Independent check
+
+By reading, no second leader and no loss was found. The floor and the checkpoint do not depend on the presumed members.

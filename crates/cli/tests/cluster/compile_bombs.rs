@@ -14,22 +14,23 @@ fn bomb() -> Vec<u8> {
     wat::parse_str(text).unwrap()
 }
 
-fn is_refused(limit: [&str; 2]) {
-    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(limit).start().unwrap();
+fn is_refused(limits: &[&str], named: &str) {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(limits).start().unwrap();
     let before = cluster.wait_until_serving().unwrap().kernels[0].replicas[0].committed;
     let response = cluster.http(1, (Method::POST, "/v1/apps"), &[], bomb()).unwrap();
     let problem = problem(&response, 400, Outcome::Refused);
-    assert!(problem.detail.contains("did not compile within"), "{problem:?}");
+    assert!(problem.detail.contains(&format!("did not compile within {named}")), "{problem:?}");
     assert_eq!(cluster.describe().unwrap().kernels[0].replicas[0].committed, before);
     open_firm_on(&cluster, 0);
 }
 
 #[test]
 fn one_that_takes_too_much_memory_is_refused() {
-    is_refused(["--compile-bytes", "600000000"]);
+    is_refused(&["--compile-bytes", "600000000"], "572 MiB");
 }
 
 #[test]
 fn one_that_takes_too_long_is_refused() {
-    is_refused(["--compile-seconds", "5"]);
+    // With the usual memory it would run out of that first.
+    is_refused(&["--compile-seconds", "5", "--compile-bytes", "17179869184"], "16384 MiB and 5 s");
 }
