@@ -546,10 +546,11 @@ and gave the very answer that was repeated. That adds cranks to a trade and excu
 ## The compile bomb
 
 Both tests of `compile_bombs` failed once [the optimiser was off](bugs/slow-instructions-outlast-fuel.md). Their module had been a bomb for the optimiser alone, and now compiles within the limit of time.
-The new one is a long chain of conversions: 12 such functions took 11 s and 1.3 GB, and it has 20. The limit of memory went from 300 MB to 600 MB, since the test first deploys Tidewater under that limit.
+The new one is a long chain of conversions: 12 such functions took 11 s and 1.3 GB, and it has 28. The limit of memory went from 300 MB to 600 MB, since the test first deploys Tidewater under that limit.
 Tidewater passed at 250 MB in one try and needed 350 MB in another, and needed 300 MB before the optimiser was off.
 
 *The first replacement was too loose* (run). The new bomb ran out of the default memory before its five seconds, so nothing tested the limit of time. That test now allows 16 GiB, under which the check saw
-the bomb end at five seconds, and each test demands that the refusal names its limit. The check did not see the tests in that last form.
+the bomb end at five seconds, and each test demands that the refusal names its limit. It also warned that Tidewater takes over three of those five seconds on a busy machine, so the limit is now eight.
+The check did not see the tests in that last form.
 
 The same check read two other changes. The cases of two bits make the tests of `flips` stricter. The former expected failure of `old-task-carries-a-value` now passes with the same demands.

@@ -10,7 +10,7 @@ fn bomb() -> Vec<u8> {
     let chain = "f32.convert_i32_s i32.trunc_f32_u ".repeat(60_000);
     let function = format!("(func (param i32) (result i32) local.get 0 {chain})");
     let exports = r#"(memory (export "memory") 1) (export "crank_run" (func 0))"#;
-    let text = format!("(module {exports} {})", function.repeat(20));
+    let text = format!("(module {exports} {})", function.repeat(28));
     wat::parse_str(text).unwrap()
 }
 
@@ -32,5 +32,5 @@ fn one_that_takes_too_much_memory_is_refused() {
 #[test]
 fn one_that_takes_too_long_is_refused() {
     // With the usual memory it would run out of that first.
-    is_refused(&["--compile-seconds", "5", "--compile-bytes", "17179869184"], "16384 MiB and 5 s");
+    is_refused(&["--compile-seconds", "8", "--compile-bytes", "17179869184"], "16384 MiB and 8 s");
 }
