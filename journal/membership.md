@@ -74,7 +74,7 @@ second group. It now says only what it knows.
 Three bugs were planted. A joint step that counts one half fell at seed 23, and a restarted replica that trusts its own
 list at seed 444, though there as a replica that never catches up and not as a lost commit. Dismissing a replica before the
 members hold its history was **not** found in a search of 90 seconds. We believed that promotion,
-which demands nearly as much, hid it. In fact the judge did not demand that rule. [Now it does](replaced-tests.md), and that bug falls at seed 141.
+which demands nearly as much, hid it. In fact the judge did not demand that rule. [Now it does](replaced-tests-early.md), and that bug falls at seed 141.
 
 The model's first failures were its own: its healing stopped at the first seat that was no member, and its scripted
 openings lost appends to introductions, so that a broken rule went unnoticed. An opening now asserts that each change is due.

@@ -50,5 +50,5 @@ of the fuel, too little ever to catch up at that machine's round trip. See [floo
 **The mark was changed once.** `met` first also required that no attempt end unknown. But the benchmark's clients give up after 3 s,
 so a retry sent just before then is counted as unknown however fast the cluster is: 2,400 and 7,100 were in the first two runs above.
 The count is still on the last line. Telling those from attempts that were left waiting needs the age of each, which the generator does not keep.
-An independent check found that too loose, and the first mark is back: see [replaced-tests.md](replaced-tests.md#the-benchmarks).
+An independent check found that too loose, and the first mark is back: see [replaced-tests-early.md](replaced-tests-early.md#the-benchmarks).
 Under it, at least those two runs are misses.

@@ -30,7 +30,7 @@ failed, in one run: a firm counted 10,064 notices of 10,001, and Tidewater's che
 The wrong guess was about which tests would. The two that kill a sender's leader with 8,000 messages certainly
 unacknowledged both passed. A new leader asks where the receiver stands, and the question goes through the receiver's log
 behind the old leader's packets, so in those two no repeat reached the kernel. They guard the takeover, not the dropping of
-repeats. A third test now has the network keep a dead leader's packets for later: see [replaced-tests.md](replaced-tests.md).
+repeats. A third test now has the network keep a dead leader's packets for later: see [replaced-tests-early.md](replaced-tests-early.md).
 
 Two first drafts were wrong:
 

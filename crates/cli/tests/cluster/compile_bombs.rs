@@ -26,7 +26,8 @@ fn is_refused(limits: &[&str], named: &str) {
 
 #[test]
 fn one_that_takes_too_much_memory_is_refused() {
-    is_refused(&["--compile-bytes", "600000000"], "572 MiB");
+    // In the usual time it may run out of that too, and a refusal does not say which it was.
+    is_refused(&["--compile-bytes", "600000000", "--compile-seconds", "3600"], "572 MiB");
 }
 
 #[test]
