@@ -1,16 +1,36 @@
 //! Keeps a door that was cut off from passing on what it admitted with a token that had been revoked.
 //!
 //! The node knows nothing of tokens. It is only told a number that rises with every revocation that its door
-//! heeds. A call carries the number from when it was admitted, and a leader refuses one whose number is below
+//! heeds. An operation carries the number from when it was admitted, and a leader refuses one whose number is below
 //! what the leader had some seconds ago. The client tries again, and is then judged anew.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Instant;
+use crank_kernel::Query;
+
+use crate::{Instant, Operation};
 
 /// Doors that are in touch hear of a revocation well within this, so their calls are not refused.
 const GRACE: Duration = Duration::from_secs(5);
+
+/// Whether an operation changes a kernel or shows an actor's data for a client. A node's own must get through, since it
+/// learns of revocations by them.
+pub fn rests_on_a_token(operation: &Operation) -> bool {
+    match operation {
+        Operation::Call(..) | Operation::Directive(_) => true,
+        Operation::Command(_) => false,
+        Operation::Read(query, _) => matches!(
+            query,
+            Query::View { .. }
+                | Query::Request(..)
+                | Query::Actor(..)
+                | Query::Events(_)
+                | Query::DeadLetters { .. }
+                | Query::Stalled { .. }
+        ),
+    }
+}
 
 #[derive(Default)]
 pub struct Revocations {

@@ -15,6 +15,7 @@ use super::lead::Lead;
 use crate::context::Context;
 use crate::date::Date;
 use crate::message::{Forward, Response};
+use crate::revocations::rests_on_a_token;
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
 use crate::{Freshness, Instant, NodeId, Operation, Remark, Reply, Until};
 
@@ -80,8 +81,9 @@ impl Replica {
             {
                 Response::TooOld(time)
             }
-            (Some(term), Operation::Call(..) | Operation::Directive(_))
+            (Some(term), operation)
                 if term == self.register.term
+                    && rests_on_a_token(&operation)
                     && cx.revocations.are_missed_by(forward.revocation, cx.now.steady) =>
             {
                 let detail = "this node had not heard of a revocation; retry, or use another";
