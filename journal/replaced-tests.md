@@ -277,3 +277,9 @@ the bomb is ended at eight seconds, and compiles if it is given longer. *The tes
 with no limit on memory. It now allows an hour, in which the bomb compiles unless its memory runs out. That one flag has been checked only by its author.
 
 The same check read two other changes. The cases of two bits make the tests of `flips` stricter. The former expected failure of `old-task-carries-a-value` now passes with the same demands.
+
+## The pause for a copy of a disk
+
+`checks/promises` pauses a node to copy its disk, and went on to the next fault at once. On a busy machine the copy took over three seconds, and the node was demoted. The next fault then cut off
+a minority beside [a member that did not count yet](bugs/dead-plus-restart.md#a-member-that-has-just-come-back), and `goes-on` failed in two clusters. *The test was wrong:* each fault is meant to begin with a healthy cluster,
+and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older. This has been checked only by its author.

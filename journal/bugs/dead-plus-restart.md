@@ -43,6 +43,13 @@ restarts some of the survivors, on spoilt disks too, and demands that they work 
 - A demotion and a promotion each take two batches and a checkpoint.
 - `Members` has a new field, in batches, labels and messages. A follower's `Testimony` lists the peers that it hears.
 
+## A member that has just come back
+
+A full run of `checks/promises` met the first of these costs twice. A node was paused for three seconds and demoted, and others were cut off within a second of its return. Most of the group ran and could talk, and waited.
+
+No fix can keep both. Say that 3 is demoted, and 1 and 3 commit without 2. Then 2, and 1 on a copy of its disk from before, see just what they would after a restart beside a dead 3.
+They must go on in that case, and would lose the commit in this one. So 3 may count only once 2 has stored its promotion.
+
 ## Independent check
 
 - Two voters that were restored from copies made during a demotion [overlooked a third that was merely slow](restored-voters-overlook-the-third.md). That is fixed.

@@ -16,7 +16,16 @@ def _copy(stage, node):
     stage.cluster.pause(node)
     shutil.copytree(stage.cluster.disk(node), copy)
     stage.cluster.resume(node)
+    _await_return(stage, node)
     return copy
+
+
+def _await_return(stage, node):
+    """A long pause is a fault too, and gets a node demoted. The next may begin once it has heard of that, and says that it serves."""
+    stage.goes_on(stage.nodes)
+    seen = dict(stage.traffic.batch_seen)
+    is_back = lambda replicas: replicas and all(each["state"] == "serving" and each["batch"] >= seen.get(kernel, 0) for kernel, each in replicas.items())
+    stage.wait("recovers", f"node {node} serves again after its pause", lambda: is_back(stage.client.replicas(node)))
 
 
 def _replace(stage, node, copy=None):

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use crank_kernel::{Code, Problem};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::{Request, Version};
@@ -38,7 +39,8 @@ pub async fn read(mut body: Body, limit: usize, deadline: Instant) -> Result<Vec
         _ if length > limit => Err(ApiError::too_large("the body", limit)),
         Ok(Ok(())) => Ok(bytes),
         Ok(Err(error)) => Err(ApiError::bad_request(format!("the body broke off: {error}"))),
-        Err(_) => Err(ApiError::bad_request("the body did not arrive in time")),
+        // It may be this node that was paused, so the request need not be at fault.
+        Err(_) => Err(Problem::new(Code::Timeout, "the body did not arrive in time").into()),
     }
 }
 
@@ -115,4 +117,11 @@ pub fn chunk_holding(bytes: Bytes, places: impl Send + 'static) -> Bytes {
     }
 
     Bytes::from_owner(Chunk { bytes, _places: places })
+}
+
+#[tokio::test]
+async fn a_body_that_is_late_may_be_sent_again() {
+    let never = Body::from_stream(futures_util::stream::pending::<std::io::Result<Bytes>>());
+    let error = read(never, JSON_BYTES_MAX, Instant::now()).await.unwrap_err();
+    assert_eq!(error.status(), hyper::StatusCode::SERVICE_UNAVAILABLE);
 }

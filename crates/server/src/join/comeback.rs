@@ -43,7 +43,7 @@ impl Membership {
         let (me, address) = (self.me, self.profile.peer.clone());
         tracing::warn!("{}; this one waits for a peer to dial it", describe(me, &successor));
         let witnesses =
-            trust.map(|trust| trust.witnesses_of(me, &self.control(settings), settings));
+            trust.map(|trust| Arc::new(trust.witnesses_of(me, &self.control(settings), settings)));
         let hear = async |tcp| {
             let opened =
                 within(HANDSHAKE_LIMIT, handshake::open(trust.map(Arc::as_ref), tcp)).await;

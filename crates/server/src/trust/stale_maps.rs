@@ -1,6 +1,6 @@
 //! Tests of a node that has missed a removal, and meets the thief of the removed node's disk before anybody else.
 
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener, TcpStream};
 
 use crank_control::{Charter, Fact, Map, Member as Entry, Profile, Standing};
 use crank_kernel::{Code, KernelId};
@@ -82,6 +82,30 @@ impl Cluster {
         Node { member: Member::start(NodeId(node), map, port, Some(Arc::clone(&trust))), trust }
     }
 
+    /// Whoever dials that node waits for longer than a round of questions before anything passes.
+    fn slow_down(&mut self, node: u64) {
+        let back = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = back.local_addr().unwrap();
+        let front = self.ports[node as usize - 1].replace(back).unwrap();
+        let carry = move |near: TcpStream| {
+            std::thread::sleep(Duration::from_millis(1500));
+            let far = TcpStream::connect(address)?;
+            let pump = |mut from: &TcpStream, mut to: &TcpStream| {
+                let _ = std::io::copy(&mut from, &mut to);
+                to.shutdown(Shutdown::Both)
+            };
+            std::thread::scope(|scope| {
+                scope.spawn(|| pump(&near, &far));
+                pump(&far, &near)
+            })
+        };
+        std::thread::spawn(move || {
+            for near in front.incoming().flatten() {
+                std::thread::spawn(move || carry(near));
+            }
+        });
+    }
+
     fn trust(&self, node: u64) -> Arc<Trust> {
         let keys = self.folder.path().join("keys");
         let beside = if node == STALE { &keys } else { self.folder.path() };
@@ -148,6 +172,14 @@ fn a_removed_node_is_not_heard_by_one_that_missed_the_removal_however_late_the_o
     assert!((0..50).any(|_| stale.confirms()));
     assert!(!thief.is_heard_by(STALE));
     assert_eq!(stale.map(), cluster.current);
+}
+
+#[test]
+fn nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow() {
+    let mut cluster = Cluster::new();
+    (1..=STALE).for_each(|node| cluster.slow_down(node));
+    let nodes = [1, 2, 3, 4, STALE].map(|node| cluster.start(node, cluster.old.clone()));
+    wait_until(|| nodes[0].is_heard_by(2));
 }
 
 #[test]

@@ -30,6 +30,8 @@ use crate::peer::{PeerError, Socket, connect, is_removed};
 
 /// For one round of questions. Two fit in the time that a peer gives a handshake.
 const PATIENCE: Duration = Duration::from_millis(1200);
+/// For a round that no handshake waits for. A question takes three round trips, and this allows for links on which a handshake only just ends.
+const LONG_PATIENCE: Duration = Duration::from_secs(9);
 /// How long testimony serves for peers. News of a removal takes about as long to spread.
 const FRESH: Duration = Duration::from_secs(2);
 /// How long a peer is believed without asking again. It may be expelled while this node is paused or cut off.
@@ -68,6 +70,8 @@ pub struct Witnesses {
     /// Locked while a round is under way, so that all who wait share the next.
     latest: tokio::sync::Mutex<Option<Round>>,
     processes: Mutex<BTreeMap<NodeId, Process>>,
+    /// The peers about which a long round is under way.
+    unadmitted: Mutex<BTreeSet<NodeId>>,
 }
 
 struct Round {
@@ -104,7 +108,8 @@ impl Witnesses {
         settings: Settings,
         tls: Arc<ClientConfig>,
     ) -> Self {
-        Self { me, control, settings, tls, latest: Default::default(), processes: Mutex::default() }
+        let (latest, processes, unadmitted) = Default::default();
+        Self { me, control, settings, tls, latest, processes, unadmitted }
     }
 
     pub fn map(&self) -> Arc<Map> {
@@ -144,7 +149,7 @@ impl Witnesses {
     }
 
     /// Whether to hear the process at the other end of a connection, which has proved to be this peer.
-    pub async fn admit(&self, peer: NodeId, secret: u64, is_issuer: bool) -> bool {
+    pub async fn admit(self: &Arc<Self>, peer: NodeId, secret: u64, is_issuer: bool) -> bool {
         if is_removed(&self.map(), peer) {
             return false;
         }
@@ -154,12 +159,29 @@ impl Witnesses {
         let mut vouched = None;
         if !is_issuer {
             let Some(testimony) = self.find(|it, map| it.admits(map, peer)).await else {
+                tokio::spawn(Arc::clone(self).admit_late(peer, secret));
                 return false;
             };
             vouched = testimony.confirms(&self.map(), None).then(Moment::now);
         }
         self.processes.lock().insert(peer, Process { secret, is_issuer, vouched });
         true
+    }
+
+    /// Asks about a process again, and waits for slow answers too. If they speak for it, its next call is taken.
+    async fn admit_late(self: Arc<Self>, peer: NodeId, secret: u64) {
+        if !self.unadmitted.lock().insert(peer) {
+            return;
+        }
+        let known = |all: &BTreeMap<NodeId, Process>| all.get(&peer).map(|it| it.secret);
+        let (before, began) = (known(&self.processes.lock()), Moment::now());
+        let testimony = self.ask_around(Instant::now() + LONG_PATIENCE).await;
+        let (map, mut processes) = (self.map(), self.processes.lock());
+        if testimony.admits(&map, peer) && known(&processes) == before {
+            let vouched = testimony.confirms(&map, None).then_some(began);
+            processes.insert(peer, Process { secret, is_issuer: false, vouched });
+        }
+        self.unadmitted.lock().remove(&peer);
     }
 
     /// Whether a peer is [believed](Self::believe) without asking anybody.

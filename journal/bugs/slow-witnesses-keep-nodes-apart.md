@@ -1,0 +1,29 @@
+# The nodes of a secure cluster never met over slow links
+
+Reproduction: `slow-witnesses-keep-nodes-apart`
+
+## How it showed
+
+In a full run of `checks/promises` at a load of 250, two secure clusters stopped after their nodes had restarted, one for six minutes. Their links went through starved proxies.
+Nodes logged "no other node has confirmed that it is still a member". The open clusters beside them went on.
+With 0.33 s of delay each way on every link, a secure cluster of five that restarted did the same.
+
+## Cause
+
+Before a node hears a new process of a peer, it [asks others](../../docs/security.md#old-maps) about it. Each question has a connection of its own, and so takes three round trips.
+A round of questions ended after 1.2 s and dropped all that were open. If every answer took longer, none was ever heard, however often the node asked, and whatever its election timeout.
+
+## Fix
+
+When a handshake fails for lack of a witness, the node asks about that process once more in the background, and waits nine seconds. That covers any link on which a handshake can end at all.
+The same rule judges the answers. If they speak for the process, its next call is taken. No handshake, token or request waits for the long round.
+
+## Test
+
+`nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow`. It was seen to fail without the fix.
+
+## Cost
+
+One more round of questions at a time for each peer that is not admitted. A witness's word may be nine seconds old when it admits a process, where it was two.
+
+While links stay that slow, no token is made, and a node takes news of the map only from holders of the authority's key. Those still need a round of 1.2 s.
