@@ -20,6 +20,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [courier-stops-silently](courier-stops-silently.md): Nodes stopped archiving in silence when the store had lost a segment.
 - [crank-call-says-refused-but-settled](crank-call-says-refused-but-settled.md): `crank call --key` called a settled trade refused.
 - [cursor-after-restore](cursor-after-restore.md): A cursor from before a restore skipped new events.
+- [cut-off-door-reads-with-revoked-token](cut-off-door-reads-with-revoked-token.md): A revoked token read through a node that had missed the revocation.
 - [cut-off-follower-says-serving](cut-off-follower-says-serving.md): A follower that was cut off said `serving`, however far behind it was.
 - [damaged-tail-ignored](damaged-tail-ignored.md): An export took a damaged tail for none.
 - [data-folder-stays-open](data-folder-stays-open.md): A node that was made secure later kept an open data folder.
@@ -66,6 +67,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [kept-results-exhaust-memory](kept-results-exhaust-memory.md): Kept results had no bound.
 - [kept-versions-slow-deploys](kept-versions-slow-deploys.md): With many large versions that had to be kept, each deploy stopped a kernel for seconds.
 - [last-issuer-drains-away](last-issuer-drains-away.md): The last seed with the authority's key was removed.
+- [late-body-called-bad](late-body-called-bad.md): A sound request was called bad because its node had been paused.
 - [late-command-undoes-later-one](late-command-undoes-later-one.md): A command that had waited undid a later one.
 - [late-install-drops-next-module](late-install-drops-next-module.md): A late install dropped the module that waited for its release.
 - [late-letter-dropped-with-flood](late-letter-dropped-with-flood.md): A dead letter that came amid a flood from many senders was dropped.
@@ -152,6 +154,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [shrink-keeps-dead-node](shrink-keeps-dead-node.md): A smaller group kept a dead replica and dropped a live one.
 - [slow-instructions-outlast-fuel](slow-instructions-outlast-fuel.md): Cache misses and the optimiser made one crank's fuel last for minutes.
 - [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
+- [slow-witnesses-keep-nodes-apart](slow-witnesses-keep-nodes-apart.md): The nodes of a secure cluster never met over slow links.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.

@@ -5,7 +5,8 @@ Reproduction: `cut-off-door-reads-with-revoked-token`
 ## How it showed
 
 [A leader refused calls](suspended-node-honours-revoked-token.md) that a node had admitted without knowing of a revocation, but it answered that node's reads.
-So a read that waited at a node through a cut got the present state once the cut had ended, long after its token was revoked.
+With real processes, a node that reached only a kernel's leader showed a token a value that was written eight seconds after its revocation, while its calls got 503.
+In two more tries the node had heard of the revocation, and answered 401.
 
 ## Cause
 
