@@ -11,6 +11,7 @@
 //! gets past it. That is for the workloads' own checks to find.
 
 mod absentee;
+mod archives;
 mod attempts;
 mod combined;
 mod commands;
@@ -23,15 +24,14 @@ mod outbound;
 mod replay;
 mod replicas;
 mod survivors;
+mod too_old;
 mod twin;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Code, FetchKey, Hash, Input, KernelId, Key, Problem};
-use crank_node::archive::{Order, Report};
 use crank_node::{Event, Instant, Members, NodeId, Operation, ReplicaState, Reply, Ticket, Write};
 use crank_storage::segment::Span;
 
@@ -161,24 +161,6 @@ impl Judge {
         self.contact.started(node, steady);
         self.memory.started(node);
         self.referrals.retain(|&(referred, _), _| referred != node);
-    }
-
-    /// A replica is about to delete its data. A group without it must hold all that it ever has, and all
-    /// that came before that group.
-    pub fn retired(&mut self, node: NodeId, kernel: KernelId) {
-        self.replicas.may_unhalt(node, kernel);
-        if self.adjourned {
-            return;
-        }
-        let docket = self.docket(kernel);
-        let held = docket.histories.get(&node).copied().unwrap_or_default();
-        let has_taken_over =
-            |members: &Members| ledger::is_quorum(members, |peer| docket.has(peer, members.since));
-        assert!(
-            docket.holders(held).any(|members| !members.contains(node) && has_taken_over(members)),
-            "n{node} deletes kernel {kernel}'s history up to {held}, with others up to {:?}",
-            docket.histories,
-        );
     }
 
     /// A node is about to handle an event.
@@ -363,64 +345,6 @@ impl Judge {
         self.docket(kernel).claim(batch, Claim { at: now, by: node, statement });
     }
 
-    /// A node has given its archive an order.
-    pub fn ordered(&mut self, at: Duration, by: NodeId, kernel: KernelId, order: &Order) {
-        if self.adjourned {
-            return;
-        }
-        let docket = self.docket(kernel);
-        match order {
-            Order::Seal { batches, .. } => {
-                for recorded in batches {
-                    let statement = Statement::Recorded(recorded.clone());
-                    docket.claim(recorded.index, Claim { at, by, statement });
-                }
-            }
-            Order::Keep(batch) => {
-                let root = docket.sealed.get(&(by, *batch));
-                let statement = Statement::Root(*root.expect("only what was sealed is kept"));
-                docket.claim(*batch, Claim { at, by, statement });
-            }
-            Order::Load { .. }
-            | Order::LookBeyond(_)
-            | Order::Halt(_)
-            | Order::Repair
-            | Order::Stored { .. }
-            | Order::Preserve(_)
-            | Order::Peer(..)
-            | Order::Peers(_)
-            | Order::Erase
-            | Order::Tick => {}
-        }
-    }
-
-    /// An archive has made a report.
-    pub fn reported(&mut self, at: Duration, by: NodeId, kernel: KernelId, report: &Report) {
-        if self.adjourned {
-            return;
-        }
-        if let Report::Loaded { .. } = report {
-            self.memory.loaded(by, kernel);
-        }
-        let docket = self.docket(kernel);
-        match report {
-            Report::Sealed(checkpoint) => {
-                docket.sealed.insert((by, checkpoint.batch), checkpoint.root);
-            }
-            Report::Loaded { kernel, checkpoint } => {
-                for statement in [Statement::Root(checkpoint.root), Statement::Hash(kernel.hash())]
-                {
-                    docket.claim(checkpoint.batch, Claim { at, by, statement });
-                }
-            }
-            Report::History(through) => {
-                let most = docket.histories.entry(by).or_default();
-                *most = (*most).max(*through);
-            }
-            _ => {}
-        }
-    }
-
     /// Checks what a machine's replicas say of themselves.
     pub fn inspect(&mut self, at: Duration, machine: &Machine, probes: &mut Probes) {
         for status in machine.statuses() {
@@ -479,21 +403,6 @@ impl Judge {
 }
 
 impl Docket {
-    /// The groups, from that of a batch on, in which a majority has had it in its history.
-    fn holders(&self, batch: BatchIndex) -> impl Iterator<Item = &Arc<Members>> {
-        let pinned = self.ledger.pinned().get((batch.0 as usize).saturating_sub(1));
-        let since = pinned.map(|proposal| proposal.members.since);
-        let holds = move |node| self.has(node, batch);
-        self.ledger
-            .named()
-            .iter()
-            .filter(move |it| Some(it.since) >= since && ledger::is_quorum(it, holds))
-    }
-
-    fn has(&self, node: NodeId, batch: BatchIndex) -> bool {
-        self.histories.get(&node).copied().unwrap_or_default() >= batch
-    }
-
     fn claim(&mut self, batch: BatchIndex, claim: Claim) {
         self.ledger.pin(batch, &claim);
         self.claims.entry(batch).or_default().push(claim);

@@ -9,6 +9,7 @@ use crank_kernel::{
 
 use crank_node::archive::Recorded;
 
+use super::too_old::{Departures, Stretch};
 use crate::{App, Shape};
 
 /// Every crank that survives on any kernel, and the incidents that are open in the end.
@@ -22,6 +23,8 @@ pub struct Survivors {
     stalled: Vec<Incident>,
     /// Those that an operator has dealt with.
     closed: Vec<Incident>,
+    /// What those of either kind stand for that name no message.
+    too_old: Vec<Stretch>,
 }
 
 /// The cranks that one request has caused.
@@ -36,6 +39,8 @@ impl Survivors {
     /// Replays one more kernel's whole history.
     pub(crate) fn add(&mut self, id: KernelId, history: &[Recorded], app: &App, shape: &Shape) {
         let mut kernel = Kernel::new(id, shape.settings.clone(), app.sandbox.clone());
+        let (mut departures, earlier) =
+            (Departures::default(), (self.stalled.len(), self.closed.len()));
         let mut keep = |crank: Delivery| {
             if let (Source::Delivery(source), false) = (crank.source, crank.is_held_back) {
                 self.successors.entry(source).or_default().push(crank.id);
@@ -52,7 +57,14 @@ impl Survivors {
                     self.closed.extend(page.into_iter().find(|it| it.number == *incident));
                 }
             }
-            kernel.run_observed(&batch, &mut keep).expect("a lone kernel has no faults");
+            let outputs =
+                kernel.run_observed(&batch, &mut keep).expect("a lone kernel has no faults");
+            outputs.packets.iter().for_each(|packet| departures.note(packet));
+            for input in &batch.inputs {
+                if let Input::Packet(packet) = input {
+                    departures.note(packet);
+                }
+            }
         }
         if let Ok(Answer::Recoveries(all)) = kernel.query(&Query::Recoveries) {
             self.reopened.extend(all.last().map(|last| (id, last.batch)));
@@ -64,6 +76,8 @@ impl Survivors {
             after = last.number;
             self.stalled.extend(page);
         }
+        let own = self.stalled[earlier.0..].iter().chain(&self.closed[earlier.1..]);
+        self.too_old.extend(own.filter_map(|incident| departures.stretch_of(id, incident)));
     }
 
     /// All of them, kernel by kernel.
@@ -79,6 +93,20 @@ impl Survivors {
     /// Every stalled task that an operator could have seen, or still can.
     pub fn listed(&self) -> impl Iterator<Item = &Incident> {
         self.stalled.iter().chain(&self.closed)
+    }
+
+    /// Whether a crank has sent or taken a message that a loss has cut in two, and that an incident names only by its number.
+    pub fn is_listed_by_number(&self, crank: &Delivery) -> bool {
+        self.too_old.iter().filter(|it| it.witness == crank.id.kernel).any(|stretch| {
+            if stretch.is_outward {
+                let sent = crank.sends.iter().filter(|sent| sent.kernel == stretch.loser);
+                let taken = self.successors.get(&crank.id).into_iter().flatten();
+                let taken = taken.filter(|it| it.kernel == stretch.loser);
+                return crank.id.batch <= stretch.left_by && taken.count() < sent.count();
+            }
+            matches!(crank.source, Source::Delivery(it)
+                if it.kernel == stretch.loser && (stretch.lost..=stretch.left_by).contains(&it.batch))
+        })
     }
 
     /// Sorts the cranks that `matters` accepts into what is left of each request. A crank belongs with the one that

@@ -51,13 +51,11 @@ pub fn check_answers(survivors: &Survivors) {
     }
 }
 
-/// Whatever is left of a trade must have made both legs once, or neither, unless an incident names one of its calls.
+/// Whatever is left of a trade must have made both legs once, or neither, unless an incident names one of its messages.
 pub fn check_legs(survivors: &Survivors) {
-    // An incident for messages that are too old to be named stands for any.
-    if survivors.listed().any(|it| it.failure.message.contains("too old to be listed")) {
-        return;
-    }
-    let listed = Vec::from_iter(survivors.listed().filter_map(|it| it.invocation.as_ref()));
+    // One that only points to the outside says nothing of the books.
+    let listed = survivors.listed().filter(|it| !it.failure.message.starts_with("this goes on"));
+    let listed = Vec::from_iter(listed.filter_map(|it| it.invocation.as_ref()));
     for cranks in survivors.remains(|call| !is_bookkeeping(call) && call.method != "open") {
         let legs = changes(cranks.iter().copied());
         let sum = |asset: usize| legs.values().fold(0, |sum, leg| leg[asset].wrapping_add(sum));
@@ -71,7 +69,9 @@ pub fn check_legs(survivors: &Survivors) {
         let is_known = |call| listed.contains(&call) || is_message(call, "abandon");
         let path = Vec::from_iter(cranks.iter().map(|it| (it.id, it.source, &it.content)));
         assert!(
-            [CASH, SHARES].map(sum) == [0, 0] || calls.any(is_known),
+            [CASH, SHARES].map(sum) == [0, 0]
+                || calls.any(is_known)
+                || cranks.iter().any(|it| survivors.is_listed_by_number(it)),
             "a trade is left with the legs {legs:?}, and no incident: {path:?}"
         );
     }

@@ -3,16 +3,19 @@
 //! They are as awkward as the contract allows. They send to any node, repeat a key while its first
 //! use is still under way, reuse one for something else, poll, and sometimes just walk away.
 
+mod job;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, Finished, KernelId, Key, Outcome, Problem, Query, Request,
+    ActorId, Answer, BatchIndex, Code, Finished, Key, Outcome, Problem, Query, Request,
     RequestState,
 };
-use crank_node::{Combined, Freshness, NodeId, Operation, Reply, Ticket, Until};
+use crank_node::{Combined, Freshness, Operation, Reply, Ticket, Until};
 use serde_json::Value;
 
+use self::job::{Job, Purpose};
 use crate::agenda::Agenda;
 use crate::judge::Replay;
 use crate::operator::{Operator, directive};
@@ -24,9 +27,6 @@ use crate::workload::{decode, encode};
 use crate::{
     Action, Aftermath, Call, Chance, Ended, Fault, Faults, Reading, Times, Workload, World,
 };
-
-/// How long the operator waits for each answer.
-const OPERATOR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How often the operator tries a node that is full.
 const OPERATOR_ATTEMPTS: u32 = 20;
@@ -60,30 +60,6 @@ enum Errand {
     /// Ask a workload what to do.
     Begin,
     Send(Job),
-}
-
-#[derive(Clone)]
-struct Job {
-    purpose: Purpose,
-    kernel: KernelId,
-    operation: Operation,
-    /// Whether it is sent again until it has an answer.
-    persistent: bool,
-    attempts: u32,
-    /// The workload and its view, if this is a read of one.
-    view: Option<(usize, Box<Call>)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Work,
-    Rollout,
-    /// It is the [`Operator`]'s, who gives up on any other refusal than that of a full node.
-    Operator,
-    /// It must be refused.
-    Oversized,
-    /// Its result is wanted at once.
-    Check,
 }
 
 impl Clients {
@@ -433,55 +409,5 @@ impl Clients {
 
     fn text_key(&mut self) -> Key {
         Key::Text(format!("{:x}", self.chance.between(0..=u64::MAX)))
-    }
-
-    /// Some clients know the leader, some still believe in one that was deposed, and the rest knock
-    /// anywhere.
-    fn any_node(&mut self, world: &World, kernel: KernelId) -> NodeId {
-        let leader = match self.chance.between(1..=4) {
-            1 => world.leader(kernel),
-            2 => world.claimants(kernel).first().copied(),
-            _ => None,
-        };
-        leader.unwrap_or_else(|| NodeId(self.chance.between(1..=world.shape.nodes)))
-    }
-
-    fn send(&mut self, world: &mut World, job: Job) {
-        let is_informed = job.purpose == Purpose::Operator && self.chance.one_in(2);
-        let leader = is_informed.then(|| world.leader(job.kernel)).flatten();
-        let node = leader.unwrap_or_else(|| self.any_node(world, job.kernel));
-        self.send_to(world, node, job);
-    }
-
-    fn send_to(&mut self, world: &mut World, node: NodeId, mut job: Job) {
-        job.attempts += 1;
-        let patience = match job.purpose {
-            Purpose::Operator => OPERATOR_PATIENCE,
-            _ => self.chance.time(ms(20), ms(4_000)),
-        };
-        match world.ask(node, job.kernel, job.operation.clone(), patience) {
-            Some(ticket) => {
-                self.timeouts.add(world.now() + patience + ms(1_000), ticket);
-                self.sent.insert(ticket, job);
-            }
-            None => self.retry(world, job),
-        }
-    }
-
-    fn retry(&mut self, world: &World, job: Job) {
-        if job.persistent {
-            let wait = self.chance.within(ms(20 << job.attempts.min(6)));
-            self.agenda.add(world.now() + wait, Errand::Send(job));
-        }
-    }
-}
-
-impl Job {
-    fn new(kernel: KernelId, operation: Operation) -> Self {
-        Self { persistent: true, ..Self::once(Purpose::Work, kernel, operation) }
-    }
-
-    fn once(purpose: Purpose, kernel: KernelId, operation: Operation) -> Self {
-        Self { purpose, kernel, operation, persistent: false, attempts: 0, view: None }
     }
 }
