@@ -31,7 +31,7 @@ survivor had everything, as it often has, the books stay whole under load.
 gets a deadline, as an ordinary alarm that carries a `stalled` reply. It needs no new state, and a true reply that comes first wins.
 
 **Counts are not enough.** The survivor may be a deposed leader whose log ends in batches that were never committed. It has then sent
-other messages under numbers that the peer holds, and the counts may agree. Each stream keeps the checksum of its last message for this.
+other messages under numbers that the peer holds, and the counts may agree. The peer names the checksums of its last frames for this.
 
 **A node that was left out.** raft-rs answers "I have it" for anything below its commit index without looking, so such a node would have
 been counted as holding the new log. It could rebuild itself, but its disk may be the only copy of what was given up, so it halts instead.

@@ -283,3 +283,12 @@ The same check read two other changes. The cases of two bits make the tests of `
 `checks/promises` pauses a node to copy its disk, and went on to the next fault at once. On a busy machine the copy took over three seconds, and the node was demoted. The next fault then cut off
 a minority beside [a member that did not count yet](bugs/dead-plus-restart.md#a-member-that-has-just-come-back), and `goes-on` failed in two clusters. *The test was wrong:* each fault is meant to begin with a healthy cluster,
 and that node did not say `serving`. The check now waits until it does, and fails `recovers` if it never does. No limit or rule has changed, and the copy is only older. This has been checked only by its author.
+## The write-off by request
+
+No independent check has read these changes yet.
+
+| Change | Why |
+|---|---|
+| `lost_tasks::a_task_that_waits_for_the_outside_outlives_a_loss` was expected to fail, and demanded no incident. `lost_nothing::a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches_did` replaces it | [No kernel can meet that demand](bugs/waiting-task-written-off.md#what-no-fix-can-reach) and also list a task that lost batches ran on. The new test demands the usual answer, and exactly one incident, in both pasts |
+| `lost_books::write_off_a_hold` has the peer lose a batch too | It relied on the bug to have an untouched task written off. Its tests demand the same as before |
+| The simulator's `check_legs` skipped a whole seed if any incident was for messages too old to be listed | It now excuses only a trade with a message that was cut in two, on that stream, and that had left by the last number which the incident names |

@@ -188,6 +188,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call took effect a second time.
+- [uncommitted-message-dropped](uncommitted-message-dropped.md): After a vouch, a payment left its sender and reached nobody, with no incident.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
 - [undo-overtakes-slow-message](undo-overtakes-slow-message.md): An undo overtook its one-way message.
 - [undo-taken-for-wrong-call](undo-taken-for-wrong-call.md): An undo was taken for another effect's.

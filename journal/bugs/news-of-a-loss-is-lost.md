@@ -27,3 +27,8 @@ without the fix. `every_trade_is_whole_or_listed_after_two_kernels_have_lost_bat
 
 The record of eras has two more fields, and the answer to a reopened kernel has one. Each vouch adds some tens of bytes for each peer, for good.
 An incident that an operator had closed in the lost batches is listed again.
+
+## Independent check
+
+The other orders were read: the second loss before the news is acknowledged, during the first kernel's reconciling, at both kernels at once, and at the teller again. No way was found to have a call run twice unlisted.
+`lost_work::no_leg_is_made_twice_unlisted_through_three_losses_at_any_moment` tries such orders at random, and compares each kernel with a restored one as it goes. A restore from an export in the middle was not tried.

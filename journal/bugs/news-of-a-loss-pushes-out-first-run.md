@@ -23,3 +23,8 @@ A packet that tells of a loss pushes out nothing (`kernel/src/recent.rs`). The n
 ## Cost
 
 A stream's share can be passed by that packet. No format changed.
+
+## Independent check
+
+It was read what else can come between a tally and the news. Only a log that ends in uncommitted batches has messages there, and a second run among them leaves the first run's incident open.
+That reading found [another bug of such a log](uncommitted-message-dropped.md).

@@ -23,3 +23,8 @@ The incident of a message that was lost or written off keeps its lineage. The fi
 ## Cost
 
 An incident has a new field. A request can still have several incidents. A repair that makes another call, or that comes after the other incident was mended or closed, runs in full.
+
+## Independent check
+
+These were read, and not run. A repair whose own batch is lost has the same lineage when it is made again, and is recognised. A repair cannot overtake the news of the loss, since both go by the same stream.
+If the first repair fails, the next has a new lineage and runs in full, while the other incident stays open to say so. That was left: with the old lineage it would call the outside under the key of a call that the failed repair had undone.

@@ -8,16 +8,19 @@ A buyer waited for a paused seller. The buyer's kernel lost a batch that had not
 
 ## Cause
 
-Every task that waited for a reply was given up, since lost batches might have had that reply and gone on.
+Once any peer had seen a lost batch, everything in flight was given up, since lost batches might have gone on with it. Nobody asked which requests the peer had seen.
 
 ## Fix
 
-A task that waits for one reply from an actor, with no timeout, is spared (`kernel/src/write_off.rs`). If lost batches had acknowledged the reply, the roll call finds it gone, and the task is
-given up then, without running. Otherwise the reply comes, and whatever lost batches had done with it is [not done twice](unacknowledged-call-runs-again.md).
+The first two fixes spared tasks that only waited for actors. That left tasks that waited for the outside, overdue sleeps, timeouts and timers, races, and every queued message.
 
-So is a task with several open calls, with timeouts or sleeps that are not yet due, or that has failed and waits for its calls, receipts or undos. Each call that lost batches may have seen end
-is marked. While one is, the task is given up if it would go on by a timeout, by a sleep, or by one of several replies whose order matters. A mark is taken off when the roll call finds that call
-unanswered at a peer, which proves that no lost batch had its reply. That does not hold if a peer has lost batches too, so the marks then stay.
+The write-off now goes by request. Each tally names the requests for which lost batches sent that peer something, and the calls that it may have answered to them (`kernel/src/evidence.rs`).
+The reopened kernel follows its queued messages, overdue alarms, open calls to the outside and those answers up through the waiting tasks. That is all that lost batches can have moved
+(`kernel/src/doubt.rs`). It replaces the marks that the roll call took off, so nothing depends on when that ends or on where a callee is.
+
+- A request of which a peer has a trace is written off as before (`kernel/src/write_off.rs`). Its tasks that only wait for actors are still spared, and what they send again is [not done twice](unacknowledged-call-runs-again.md).
+- Any other goes on. All that lost batches did with it on any kernel is gone with them.
+- It is also listed, once, if it may have been moved and then calls the outside, or goes on by an event that lost batches may have seen otherwise. That holds too where no peer saw a lost batch. Nothing was listed there before.
 
 ## Test
 
@@ -28,15 +31,31 @@ a task that outlives the loss gets its hold.
 
 `kernel/lost_tasks` has joins, timeouts, late replies, receipts and undos. Five of its tests failed before those were spared. Two more demand that no task times out while lost batches may have had its reply.
 
+`kernel/lost_nothing` has sleeps, timers, queued messages, timeouts with a callee on the same kernel or without an end of the roll call, calls to the outside, and a second loss. Seven of its tests were seen to fail without the fix.
+The overdue timeout's test in `lost_tasks` was expected to fail, and now passes unchanged. [Two tests were changed](../replaced-tests.md#the-write-off-by-request).
+
+## What no fix can reach
+
+**The incident of a request that may not have been touched.** Take a task that waits for the outside. In one past the lost batches never touched it. In another they logged a timeout for its call, and
+the task asked the outside for a refund. They sent no peer anything for it, so every surviving byte is the same in both, and the kernel must act alike in both. The first past demands that the task ends as usual, and the
+second that it is listed. So it does both. The same holds for a task that calls the outside after an overdue sleep.
+
+**Calls to the outside that only lost batches made.** If the request then goes on by the only event that they can have had, and calls nobody, or if it began in them, nothing is listed. Nor is a message listed that a peer
+delivers again, since it looks like one that was sent during the outage. What it asks of the outside again has the same key.
+
 ## Still open
 
-A task is written off and listed if it waits for the outside, or if its sleep or timeout fell due before the reopening. Two tests in `lost_tasks` show that, and are expected to fail.
-A marked call whose callee is on the reopened kernel stays marked until it is answered. In TypeScript, the order of the replies to `Promise.all` is always taken to matter.
-
-No safe fix was found. The tallies could name the requests that peers have heard of from lost batches, and all others could be spared. That was worked out and not built. Lost batches may have had another
-answer from outside, or have rung the timeout, and then have called the outside again. No kernel has a trace of that, so the surviving state is the same as if they had never touched the task.
-To go on could then refund what was shipped, with no incident.
+If a peer has forgotten messages from the lost batches, or has lost them itself, no kernel's state names their requests. Whatever was ready to run before the last of them left is then written off
+and listed, though it may be untouched. That takes lost batches which sent one peer over 2 MiB, divided by the number of kernels, or messages of over 6,000 requests, or a loss at both ends. To go on could make a leg twice. The peer's history
+has the forgotten messages, but a node would have to read them and feed them back in, which was not built. A test in `lost_nothing` shows it, and is expected to fail.
 
 ## Cost
 
-Each open call has one more field, and so has the record of eras. A task whose reply is gone is listed only when the roll call has ended, so the count that a vouch prints leaves it out.
+Each open call has two marks. The record of eras has the evidence, and the requests in doubt for as long as they have work. A reopened kernel's question has its stream positions, and a tally has up to some hundreds of KiB
+more. The frame `Taken` has a time. A stream's position no longer has a checksum, and the marks of the recent messages have two more fields. A call to the outside costs one search in a map that is usually empty.
+
+A vouch that lost nothing can now list requests that were calling the outside. A task whose reply is gone is listed only when the roll call has ended, so the count that a vouch prints leaves it out.
+
+## Independent check
+
+The first two fixes were read, and the siblings above were reproduced: queued messages, overdue timers, and the unlisted task where no peer had seen a lost batch. Nobody else has attacked the write-off by request.

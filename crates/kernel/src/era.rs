@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::doubt::Doubt;
+use crate::evidence::{Evidence, Testimony};
 use crate::lost_work::Loss;
 use crate::roll_call::RollCall;
+use crate::usage::Account;
 use crate::{ActorId, BatchIndex, Code, KernelId, Problem, Time};
 
 /// The stretch of a kernel's life between two reopenings. The first is 0.
@@ -50,11 +53,10 @@ pub(crate) struct Tally {
     pub sent: u64,
     pub acked: u64,
     pub received: u64,
-    /// The checksum of the last message received.
-    pub last_received: u64,
     /// The number of the last frame received that it no longer keeps, and how far the sender had taken in each stream by then.
     pub forgotten: u64,
     pub taken: Box<[u64]>,
+    pub testimony: Testimony,
 }
 
 /// What a kernel knows of its own reopenings and of its peers'.
@@ -73,6 +75,10 @@ pub(crate) struct Eras {
     pub branched: BTreeSet<ActorId>,
     /// How many messages wait here that are to be given up since lost batches had a part in them, by their checksums.
     pub orphans: BTreeMap<u64, u32>,
+    /// What the tallies have shown of the lost batches, until all have come.
+    pub evidence: Evidence,
+    /// The requests that lost batches may have gone on with, while they have work here.
+    pub doubts: BTreeMap<Account, Doubt>,
     /// What each peer is to be told, once all have given their tallies.
     pub losses: BTreeMap<KernelId, Loss>,
     /// What each has been told, with the number of that frame. Its tally has these, should the peer lose them.

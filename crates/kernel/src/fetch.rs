@@ -157,6 +157,7 @@ impl Crank<'_> {
         waiter: Waiter,
         task: &Task,
     ) -> Result<(), Fault> {
+        self.list_call_in_doubt(task)?;
         fetch.key = self.state.fetches.unused(fetch.key);
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));

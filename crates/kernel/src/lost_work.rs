@@ -80,12 +80,12 @@ impl State {
         work: &mut Work,
     ) -> Result<(), Fault> {
         self.mark_orphans(waiting.iter().filter(|it| it.is_from(peer, loss.batch)))?;
-        let mut sent = self.mail.streams.sent_to(peer)?;
+        let mut sent = self.mail.streams.sent_to(peer, 0)?;
         let is_for_peer = |it: &&Message| self.mail.slots.owner(it.lane.to) == peer;
         sent.extend(self.mail.waiting().filter(is_for_peer).cloned());
         let recent = &mut self.mail.streams.recent;
-        let lost = recent.take(peer, Way::Out, loss.lost)?;
-        let orphaned = recent.take(peer, Way::In, loss.orphaned)?;
+        let lost = recent.list_once(peer, Way::Out, loss.lost)?;
+        let orphaned = recent.list_once(peer, Way::In, loss.orphaned)?;
 
         let mut replies = replies_in(&orphaned.messages)?;
         self.list_lost(peer, &lost.messages, &mut replies, work)?;
@@ -251,7 +251,7 @@ impl State {
             }
     }
 
-    fn is_escrows(&self, start: &Start<'_>) -> bool {
+    pub fn is_escrows(&self, start: &Start<'_>) -> bool {
         start.envelope.method == ESCROW && self.has_escrow(start.envelope.to)
     }
 

@@ -9,6 +9,7 @@ use crate::jams::{Jam, Report};
 use crate::limits::Limits;
 use crate::lost_work::Loss;
 use crate::message::Message;
+use crate::recent::Progress;
 use crate::roll_call::Roll;
 use crate::stored::Stored;
 use crate::{Fault, KernelId, PACKET_BYTES_MAX, Pause, Release};
@@ -33,8 +34,8 @@ pub(crate) enum Frame {
     Limits(Box<Limits>),
     /// A step of the roll call that follows a loss.
     Roll(Box<Roll>),
-    /// How many frames the sender has taken in from each kernel. See [`recent`](crate::recent).
-    Taken(Box<[u64]>),
+    /// How far the sender has come. See [`recent`](crate::recent).
+    Taken(Box<Progress>),
     /// News of messages that pile up at the sender.
     Jam(Jam, Report),
 }
@@ -51,11 +52,13 @@ impl Frame {
         matches!(self, Self::Loss(_))
     }
 
-    pub fn checksum(&self) -> Option<u64> {
-        match self {
-            Self::Message(message) => Some(message.letter.checksum()),
-            _ => None,
-        }
+    pub fn message(&self) -> Option<&Message> {
+        if let Self::Message(message) = self { Some(message) } else { None }
+    }
+
+    /// It is 0 for all but messages.
+    pub fn checksum(&self) -> u64 {
+        self.message().map_or(0, |message| message.letter.checksum())
     }
 }
 
@@ -100,20 +103,6 @@ impl Parcel {
             (frame, rest) = take(rest).expect("its checksum is right");
             (number, frame)
         }))
-    }
-
-    /// Its messages from the given number on.
-    pub fn messages_from(&self, first: u64) -> Result<impl Iterator<Item = Message>, Fault> {
-        Ok(self.open()?.filter_map(move |frame| match frame {
-            (number, Frame::Message(message)) if number >= first => Some(message),
-            _ => None,
-        }))
-    }
-
-    /// The same bytes as a parcel that ends before the given number, unless that is empty.
-    pub fn before(&self, number: u64) -> Option<Self> {
-        let count = number.checked_sub(self.first()).filter(|count| *count > 0)? as u32;
-        Some(Self { last: number - 1, count, ..self.clone() })
     }
 
     pub fn first(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The last messages that a kernel has exchanged with each peer, kept in case that peer loses batches.
 //!
-//! Nobody reads them otherwise. [`lost_work`](crate::lost_work) finds in them what the lost batches did.
+//! Nobody reads them otherwise. They are the [evidence](crate::evidence) that the peer goes by, and
+//! [`lost_work`](crate::lost_work) finds in them what the lost batches did.
 //!
 //! A message that is forgotten can no longer be recognised if it comes again. So before a peer can have forgotten
 //! anything, it is told how far this kernel has [taken in](Frame::Taken) all its streams. Should that
@@ -16,7 +17,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::message::Message;
 use crate::parcel::{Frame, Parcel};
 use crate::rules::{RECENT_BYTES_MAX, RECENT_ENTRY_BYTES};
-use crate::{Fault, KernelId};
+use crate::{Fault, KernelId, Time};
 
 /// One of the two streams between this kernel and a peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +34,14 @@ pub(crate) struct Stretch {
     pub forgotten: Range<u64>,
 }
 
+/// How far a kernel has come.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub time: Time,
+    /// How many frames it has taken in from each kernel.
+    pub taken: Box<[u64]>,
+}
+
 /// Invariant: `bytes` is the weight of `parcels`, and is within the limit unless there is only one, or the last tells of a loss.
 struct Tail {
     parcels: VecDeque<Tracked<Parcel>>,
@@ -44,8 +53,12 @@ struct Tail {
 struct Marks {
     /// The number of the last frame that was dropped for lack of room.
     forgotten: u64,
-    /// Inwards: what the peer has last said that it has taken in.
-    taken: Box<[u64]>,
+    /// The stretches that a loss has had listed, as far as they are kept.
+    listed: Vec<Range<u64>>,
+    /// Inwards: the number of the last frame that only this kernel's own lost batches had.
+    skipped: u64,
+    /// Inwards: what the peer has last said of itself.
+    progress: Progress,
     /// Outwards: the weight of the parcels that have left since this kernel last said so.
     untold_bytes: u64,
 }
@@ -105,55 +118,71 @@ impl Recent {
         is_due
     }
 
-    pub fn hear_taken(&mut self, peer: KernelId, taken: &[u64]) {
-        self.tails[peer.0 as usize][Way::In as usize].marks.taken = taken.into();
+    pub fn hear_progress(&mut self, peer: KernelId, progress: Progress) {
+        self.tails[peer.0 as usize][Way::In as usize].marks.progress = progress;
     }
 
-    /// The number of a peer's last frame that is forgotten, and how far it had taken in its streams by then at most.
-    pub fn forgotten_of(&self, peer: KernelId) -> (u64, Box<[u64]>) {
-        let Marks { forgotten, taken, .. } = &*self.tails[peer.0 as usize][Way::In as usize].marks;
-        (*forgotten, taken.clone())
+    /// Notes that a peer's frames up to this number will never come.
+    pub fn skip(&mut self, peer: KernelId, last: u64) {
+        self.tails[peer.0 as usize][Way::In as usize].marks.skipped = last;
+    }
+
+    pub fn last_forgotten(&self, peer: KernelId, way: Way) -> u64 {
+        self.tails[peer.0 as usize][way as usize].marks.forgotten
+    }
+
+    /// How far a peer had come at most, when it sent the last frame that is forgotten.
+    pub fn progress_of(&self, peer: KernelId) -> &Progress {
+        &self.tails[peer.0 as usize][Way::In as usize].marks.progress
+    }
+
+    /// The number of a peer's last frame that is not here, and a time by which that had left.
+    pub fn missing_from(&self, peer: KernelId) -> (u64, Time) {
+        let marks = &self.tails[peer.0 as usize][Way::In as usize].marks;
+        match marks.skipped > marks.forgotten {
+            true => (marks.skipped, Time(u64::MAX)),
+            false => (marks.forgotten, marks.progress.time),
+        }
     }
 
     fn room(&self) -> u64 {
         RECENT_BYTES_MAX / (2 * self.tails.len() as u64)
     }
 
-    /// The messages that were sent to a peer and are still kept, oldest first.
-    pub fn sent_to(&self, peer: KernelId) -> Result<Vec<Message>, Fault> {
-        let mut messages = Vec::new();
-        for parcel in &self.tails[peer.0 as usize][Way::Out as usize].parcels {
-            messages.extend(parcel.messages_from(0)?);
-        }
-        Ok(messages)
+    /// The frames after the given number that are still kept, oldest first.
+    pub fn frames(&self, peer: KernelId, way: Way, after: u64) -> Result<Vec<(u64, Frame)>, Fault> {
+        frames_after(self.tails[peer.0 as usize][way as usize].parcels.iter(), after)
     }
 
-    /// Takes out the messages with these numbers, so that no further loss finds them again. No parcel goes beyond the last.
-    pub fn take(
+    /// Gives the messages with these numbers, but for those that an earlier loss has had listed.
+    pub fn list_once(
         &mut self,
         peer: KernelId,
         way: Way,
         numbers: Range<u64>,
     ) -> Result<Stretch, Fault> {
-        let tail = &mut self.tails[peer.0 as usize][way as usize];
-        let forgotten = numbers.start..numbers.end.min(tail.marks.forgotten + 1);
-        let mut messages = Vec::new();
-        for tracked in std::mem::take(&mut tail.parcels) {
-            if !numbers.contains(&tracked.last) {
-                tail.parcels.push_back(tracked);
-                continue;
-            }
-            let parcel = self.parcels.remove(&(peer, way, tracked.last), tracked);
-            messages.extend(parcel.messages_from(numbers.start)?);
-            match parcel.before(numbers.start) {
-                Some(rest) => {
-                    tail.parcels.push_back(self.parcels.insert((peer, way, rest.last), rest));
-                }
-                None => tail.bytes -= weight(&parcel),
-            }
-        }
+        let frames = self.frames(peer, way, numbers.start.saturating_sub(1))?;
+        let marks = &mut *self.tails[peer.0 as usize][way as usize].marks;
+        let is_new = |at| numbers.contains(at) && !marks.listed.iter().any(|it| it.contains(at));
+        let frames = frames.iter().filter(|(number, _)| is_new(number));
+        let messages = frames.filter_map(|(_, frame)| frame.message().cloned()).collect();
+        let forgotten = numbers.start..numbers.end.min(marks.forgotten + 1);
+        marks.listed.push(numbers);
+        marks.listed.retain(|it| !it.is_empty() && it.end > marks.forgotten + 1);
         Ok(Stretch { messages, forgotten })
     }
+}
+
+/// The frames of some parcels, after the given number.
+pub(crate) fn frames_after<'a>(
+    parcels: impl Iterator<Item = &'a Tracked<Parcel>>,
+    after: u64,
+) -> Result<Vec<(u64, Frame)>, Fault> {
+    let mut frames = Vec::new();
+    for parcel in parcels.filter(|parcel| parcel.last > after) {
+        frames.extend(parcel.open()?.filter(|(number, _)| *number > after));
+    }
+    Ok(frames)
 }
 
 fn weight(parcel: &Parcel) -> u64 {

@@ -8,8 +8,8 @@
 //!    of earlier eras, so the tally stays true. The peer also names its releases, whose announcements
 //!    may have been lost, and so may the news of its own losses.
 //! 2. It moves its own numbers past whatever the peer has seen, and notes the [`Gap`](crate::Gap).
-//! 3. If there is no gap anywhere, no kernel ever saw the lost batches, and it goes on as if it had only
-//!    been slow. Otherwise [`write_off`](crate::write_off) deals with what was in flight,
+//! 3. It works out what the lost batches [may have gone on with](crate::doubt). If there is no gap anywhere, no kernel ever saw
+//!    them, and it goes on as if it had only been slow. Otherwise it [gives up](crate::write_off) what they may have passed on,
 //!    a [roll call](crate::roll_call) finds the calls that are gone, and the peers list the [work that was cut in two](crate::lost_work).
 //!
 //! Only the reopened kernel changes its numbers, so any number of kernels can do this at once.
@@ -23,9 +23,10 @@ use crate::era::{Era, Recovery, Tally};
 use crate::lost_splits::BRANCHED_MAX;
 use crate::lost_work::Loss;
 use crate::parcel::Frame;
+use crate::recent::Way;
 use crate::state::State;
 use crate::work::Work;
-use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, Time};
+use crate::{ActorId, Attempt, Fault, KernelId, Packet, Release, StreamPosition, Time};
 
 /// How long a peer has to answer before it is asked again.
 const ASK_AGAIN_MS: u64 = 500;
@@ -33,6 +34,9 @@ const ASK_AGAIN_MS: u64 = 500;
 /// How many task numbers a reopening skips for each era that it moves on. Eras count seconds, and no
 /// kernel uses this many in a second, so the skip passes all that the lost batches gave out.
 const NUMBERS_PER_ERA: u64 = 1 << 30;
+
+/// What a reopened kernel says as it asks: where its streams with the peer stand, and the last branched actor that it has been told of.
+type Question = (StreamPosition, Option<ActorId>);
 
 /// A peer's answer: the era that asked, its tally, its releases, its last roll call, the branches that it has of this
 /// kernel's actors, and the losses that it has told of.
@@ -47,7 +51,7 @@ impl State {
         let (batch, time) = (self.head.batch, self.head.time);
         if !self.eras.is_reconciling() {
             // Inputs ahead of this one may have numbered messages, which must not be left half sent.
-            work.packets.extend(self.mail.flush()?);
+            work.packets.extend(self.mail.flush(time)?);
             let (awaited, gaps) = Default::default();
             self.eras.recoveries.push(Recovery { batch, time, awaited, gaps, written_off: 0 });
         }
@@ -95,9 +99,10 @@ impl State {
             let messages = news.messages.into_iter().filter(|_| listens).map(|(_, it)| it);
             self.hear_roll_call((peer, messages.collect(), news.rolls), at, work)?;
         } else if packet.probe {
+            let Some((theirs, after)) = decode::<Question>(&packet.messages) else { return Ok(()) };
             let mut tally = Vec::new();
-            append(&mut tally, &(packet.era, self.mail.streams.tally(peer), self.apps.releases()));
-            let branched = self.branched_on(peer, decode(&packet.messages))?;
+            append(&mut tally, &(packet.era, self.tally(peer, theirs)?, self.apps.releases()));
+            let branched = self.branched_on(peer, after)?;
             let told = self.eras.told.get(&peer).map_or(&[][..], Vec::as_slice);
             append(&mut tally, &(self.eras.roll_number, branched, told));
             work.packets.push(Packet { messages: tally.into(), ..self.tally_packet(peer) });
@@ -110,16 +115,14 @@ impl State {
         {
             let last = branched.get(BRANCHED_MAX - 1).cloned();
             self.eras.branched.extend(branched);
-            if let Some(last) = last {
-                let mut after = Vec::new();
-                append(&mut after, &last);
-                let (probe, messages) = (true, after.into());
-                work.packets.push(Packet { probe, messages, ..self.tally_packet(peer) });
+            if last.is_some() {
+                work.packets.push(self.question(peer, last));
                 return Ok(());
             }
-            let (gap, loss) = self.mail.streams.reconcile(peer, &tally)?;
-            if loss.orphaned.contains(&tally.forgotten) {
-                self.note_spent(peer, &tally.taken);
+            let (forgotten, taken) = (tally.forgotten, tally.taken.clone());
+            let (gap, loss) = self.mail.streams.reconcile(peer, tally, &mut self.eras.evidence)?;
+            if loss.orphaned.contains(&forgotten) {
+                self.note_spent(peer, &taken);
             }
             let missed = told.into_iter().filter(|(number, _)| loss.lost.contains(number));
             self.eras.missed.extend(missed.map(|(_, theirs)| (peer, theirs)));
@@ -141,7 +144,7 @@ impl State {
         }
         self.eras.ask_at = Some(Time(self.head.time.0.saturating_add(ASK_AGAIN_MS)));
         let awaited = self.eras.recovery().awaited.clone().into_iter();
-        awaited.map(|peer| Packet { probe: true, ..self.tally_packet(peer) }).collect()
+        awaited.map(|peer| self.question(peer, None)).collect()
     }
 
     /// Marks packets as being of this era and batch.
@@ -164,7 +167,12 @@ impl State {
         let was_seen = gaps.iter().any(|gap| gap.orphaned > 0);
         gaps.iter_mut().for_each(|gap| gap.in_doubt *= u64::from(was_seen));
         gaps.retain(|gap| (gap.lost, gap.orphaned, gap.in_doubt) != (0, 0, 0));
-        if gaps.is_empty() {
+        let has_gaps = !gaps.is_empty();
+        let mut evidence = mem::take(&mut self.eras.evidence);
+        // A peer that has lost batches too may have answered in those.
+        evidence.lacks_answers |= self.eras.peer_reopened_in >= batch;
+        let passed_on = self.doubt(&evidence)?;
+        if !has_gaps {
             self.eras.branched.clear();
             return Ok(());
         }
@@ -177,14 +185,15 @@ impl State {
             let loss = Loss { batch, ..losses.remove(&peer).unwrap_or_default() };
             self.mail.streams.send(peer, Frame::Loss(Box::new(loss.clone())));
             if !loss.orphaned.is_empty() || !loss.lost.is_empty() {
-                let number = self.mail.streams.tally(peer).sent;
+                let number = self.mail.streams.position_with(peer).sent;
                 self.eras.told.entry(peer).or_default().push((number, loss));
             }
             self.renew_limits(peer);
         }
         if was_seen {
             self.eras.keys_lost_until = self.eras.recovery().time;
-            self.eras.recovery().written_off = self.write_off(work)?;
+            self.eras.recovery().written_off =
+                self.write_off(&passed_on, evidence.displaced, work)?;
         }
         self.remind_homes(at, work);
         self.tell_parts_of_loss(at, work)?;
@@ -196,6 +205,27 @@ impl State {
     pub fn peers(&self) -> impl Iterator<Item = KernelId> + use<> {
         let (me, kernels) = (self.id, self.mail.slots.kernels);
         (0..kernels).map(KernelId).filter(move |&peer| peer != me && me.0 < kernels)
+    }
+
+    fn question(&self, peer: KernelId, after: Option<ActorId>) -> Packet {
+        let mut question = Vec::new();
+        append(&mut question, &(self.mail.streams.position_with(peer), after));
+        Packet { probe: true, messages: question.into(), ..self.tally_packet(peer) }
+    }
+
+    fn tally(&self, peer: KernelId, theirs: StreamPosition) -> Result<Tally, Fault> {
+        let StreamPosition { sent, acked, received, .. } = self.mail.streams.position_with(peer);
+        let recent = &self.mail.streams.recent;
+        let (forgotten, taken) =
+            (recent.last_forgotten(peer, Way::In), recent.progress_of(peer).taken.clone());
+        Ok(Tally {
+            sent,
+            acked,
+            received,
+            forgotten,
+            taken,
+            testimony: self.testify(peer, theirs)?,
+        })
     }
 
     fn tally_packet(&self, peer: KernelId) -> Packet {

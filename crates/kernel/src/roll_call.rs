@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use crate::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::parcel::Frame;
 use crate::state::State;
-use crate::task::Wait;
 use crate::work::Work;
 use crate::{Attempt, Fault, KernelId, Source};
 
@@ -63,13 +62,8 @@ impl State {
         missing.extend(self.keys.running().map(|key| (Waiter::Client(key), any_vat)));
         missing.extend(self.incidents.open_repairs());
         let mut handles = self.fetches.handles()?;
-        for (&id, task) in self.tasks.sorted() {
-            let waiters = task.calls.iter().filter_map(|call| match call.wait {
-                Wait::Sleep => None,
-                Wait::Reply | Wait::LateReply => Some(Waiter::Task(id, call.id)),
-                Wait::Receipt => Some(Waiter::Receipt(id, call.id)),
-            });
-            missing.extend(waiters.map(|waiter| (waiter, task.start.lane.to)));
+        for (_, task) in self.tasks.sorted() {
+            missing.extend(task.waiters().map(|waiter| (waiter, task.start.lane.to)));
             handles.extend(task.handle);
         }
         for message in self.mail.waiting() {
@@ -114,7 +108,6 @@ impl State {
                 Roll::Found { waiters, is_last, .. } => {
                     waiters.iter().for_each(|waiter| _ = call.missing.remove(waiter));
                     call.unfinished.retain(|&other| other != peer || !is_last);
-                    waiters.into_iter().for_each(|waiter| self.note_unanswered(waiter));
                 }
             }
             let is_over = |it: &mut RollCall| it.unbegun.is_empty() && it.unfinished.is_empty();
@@ -166,7 +159,7 @@ impl State {
     }
 }
 
-fn handle_in(message: &Message) -> Result<Option<Handle>, Fault> {
+pub(crate) fn handle_in(message: &Message) -> Result<Option<Handle>, Fault> {
     Ok(match message.open()?.body {
         Body::Start(Start { manner: Manner::Call(handle), .. }) => Some(handle),
         Body::Reply(waiter, _) => Some(Handle { vat: message.lane.to, waiter }),

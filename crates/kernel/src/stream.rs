@@ -25,7 +25,7 @@ use crate::recent::{Recent, Way};
 use crate::rules::FORMAT;
 use crate::slots::Slots;
 use crate::stored::Stored;
-use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
+use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
 
 /// The frames of a packet, which are mostly one or two.
 type Frames = SmallVec<[Frame; 2]>;
@@ -36,8 +36,6 @@ struct Position {
     acked: u64,
     received: u64,
     unacknowledged_bytes: u64,
-    /// The checksum of the last message received.
-    last_received: u64,
 }
 
 /// What the batch under way owes a peer.
@@ -155,10 +153,7 @@ impl Streams {
             let (count, letter_bytes) = (frames.len() as u32, frames.iter().map(Frame::len).sum());
             let parcel = Parcel { last, count, letter_bytes, frames: Stored::new(bytes) };
             self.recent.keep(peer, Way::In, parcel, frames.iter().any(Frame::is_loss));
-            let position = &mut self.streams[peer.0 as usize].position;
-            let checksum = frames.iter().rev().find_map(Frame::checksum);
-            position.last_received = checksum.unwrap_or(position.last_received);
-            position.received = last;
+            self.streams[peer.0 as usize].position.received = last;
         }
         self.acknowledge(peer, packet.ack);
         let owed = self.owed(peer);
@@ -178,10 +173,10 @@ impl Streams {
     }
 
     /// The packets that end a batch.
-    pub fn flush(&mut self) -> Result<Vec<Packet>, Fault> {
+    pub fn flush(&mut self, time: Time) -> Result<Vec<Packet>, Fault> {
         let scratch = &mut Vec::with_capacity(1024);
         self.outgoing.sort_by_key(|(peer, _)| *peer);
-        self.tell_taken();
+        self.tell_taken(time);
         let (mut creditors, outgoing) =
             (mem::take(&mut self.creditors), mem::take(&mut self.outgoing));
         creditors.sort_unstable();
@@ -227,11 +222,13 @@ impl Streams {
     }
 
     pub fn positions(&self) -> Vec<StreamPosition> {
-        let positions = (0..self.slots.kernels).map(KernelId).map(|peer| {
-            let Position { sent, acked, received, .. } = *self.position(peer);
-            StreamPosition { peer, sent, acked, received }
-        });
+        let positions = (0..self.slots.kernels).map(|peer| self.position_with(KernelId(peer)));
         positions.filter(|position| position.sent > 0 || position.received > 0).collect()
+    }
+
+    pub fn position_with(&self, peer: KernelId) -> StreamPosition {
+        let Position { sent, acked, received, .. } = *self.position(peer);
+        StreamPosition { peer, sent, acked, received }
     }
 
     pub fn unacknowledged(&self) -> u64 {
@@ -318,7 +315,7 @@ impl Streams {
         let message = match frame {
             Frame::Load(vat, _) => return self.slots.owner(*vat) == peer,
             Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) | Frame::Jam(..) => return true,
-            Frame::Taken(taken) => return taken.len() == self.streams.len(),
+            Frame::Taken(progress) => return progress.taken.len() == self.streams.len(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,

@@ -1,11 +1,11 @@
-//! What becomes of work that was in flight when batches were lost.
+//! What becomes of work that lost batches may have passed on to other kernels already.
 //!
-//! Nobody can say whether it was carried out. To run it might apply it twice, and to wait for it might
-//! take for ever. So it is ended the way that any half-done work is: as stalled, where it can be seen.
+//! To run it might apply it twice, and to wait for it might take for ever. So it is ended the way that any half-done work
+//! is: as stalled, where it can be seen. That goes by request, and the work of all other requests [goes on](crate::doubt).
 //!
 //! A task that waits only for actors, and for times that are still to come, is spared. Lost batches can have gone on with it
 //! only by a reply. If that comes again, [their work is not done twice](crate::lost_work). The task is given up later if the
-//! reply is gone, or if it would go on by another event. That doubt ends once the roll call finds the call unanswered at a peer.
+//! reply is gone, or if it would go on by another event.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,39 +13,45 @@ use std::sync::Arc;
 use crank_abi::{Failure, FailureKind, VatId};
 
 use crate::crank::Crank;
-use crate::id::TaskId;
 use crate::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::state::State;
-use crate::task::{OpenCall, Phase, Task, Wait};
-use crate::undo::Receiver;
+use crate::task::{Phase, Task};
+use crate::usage::Account;
 use crate::work::Work;
-use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem, Recovery, Time};
+use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
 
 impl State {
-    /// Gives up all that lost batches may have gone on with: every queued message, and every task and timer but those
-    /// that only wait for an actor or for a later time. Runs no guest code. Returns how many there were.
-    pub fn write_off(&mut self, work: &mut Work) -> Result<u64, Fault> {
-        let now = self.head.time;
-        let mut messages = self.mail.drain();
-        while let Some(&due) = self.alarms.first().filter(|due| due.0 <= now) {
-            messages.extend(self.alarms.remove(&due));
-        }
-
-        let mut answered = BTreeSet::new();
-        for message in &messages {
+    /// Gives up the `displaced` messages, and all that waits for the given requests, but for tasks and timers that only wait for an
+    /// actor or for a later time. Runs no guest code. Returns how many there were.
+    pub fn write_off(
+        &mut self,
+        requests: &BTreeSet<Account>,
+        displaced: Vec<Message>,
+        work: &mut Work,
+    ) -> Result<u64, Fault> {
+        let (mut messages, mut answered) = (displaced, BTreeSet::new());
+        for message in self.mail.drain() {
             if let Body::Reply(Waiter::Task(task, _), _) = message.open()?.body {
                 answered.insert(task);
             }
+            match self.is_written_off(&message, requests)? {
+                true => messages.push(message),
+                false => self.mail.post(message),
+            }
         }
-        let tasks = self.tasks.sorted().map(|(&id, task)| (id, task.only_waits(now)));
-        let mut awake = Vec::new();
-        for (id, only_waits) in Vec::from_iter(tasks) {
-            match only_waits && !answered.contains(&id) {
-                true => self.change_task(id, Task::doubt_calls),
-                false => awake.push(id),
+        let overdue = self.alarms.range(..).take_while(|(due, _)| due.0 <= self.head.time);
+        for (due, alarm) in Vec::from_iter(overdue.map(|(due, alarm)| (*due, alarm.clone()))) {
+            if self.is_written_off(&alarm, requests)? {
+                messages.extend(self.alarms.remove(&due));
             }
         }
 
+        let is_awake = |task: &Task| {
+            let has_rung = task.calls.iter().any(|call| call.past.may_have_timed_out);
+            requests.contains(&task.origin.account) && (has_rung || answered.contains(&task.id))
+        };
+        let awake = self.tasks.sorted().filter(|(_, task)| is_awake(task)).map(|(&id, _)| id);
+        let awake = Vec::from_iter(awake);
         let mut count = awake.len() as u64;
         for id in awake {
             let mut task = Arc::unwrap_or_clone(self.tasks.remove(&id).expect("just found"));
@@ -59,22 +65,12 @@ impl State {
         Ok(count)
     }
 
-    /// Takes note that a peer has a call, and has not answered it. One that has lost batches too may have answered in those.
-    pub fn note_unanswered(&mut self, waiter: Waiter) {
-        let (Waiter::Task(id, call) | Waiter::Receipt(id, call)) = waiter else { return };
-        let is_alone = |own: &Recovery| self.eras.peer_reopened_in < own.batch;
-        if self.eras.recoveries.last().is_some_and(is_alone)
-            && let Some(task) = self.tasks.get(&id)
-            && let Some(place) = task.find_call(call).filter(|&at| task.calls[at].may_have_ended)
-        {
-            self.change_task(id, |task| task.calls[place].may_have_ended = false);
-        }
-    }
-
-    fn change_task(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
-        let mut task = self.tasks.remove(&id).expect("it is in the table");
-        change(Arc::make_mut(&mut task));
-        self.tasks.insert(task);
+    /// The escrow's recovery replaces its own messages and timers, and a client that is not admitted yet must ask again.
+    fn is_written_off(&self, it: &Message, requests: &BTreeSet<Account>) -> Result<bool, Fault> {
+        let Body::Start(start) = it.open()?.body else { return Ok(false) };
+        Ok(requests.contains(&start.origin.account)
+            || matches!(start.manner, Manner::Request(..))
+            || (self.is_escrows(&start) && !matches!(start.manner, Manner::Call(_))))
     }
 
     /// Notes the calls that wait here from a peer's lost batches, and the replies that tell of effects in them. To act
@@ -131,44 +127,6 @@ impl State {
     pub fn crank_without_guest<'k>(&'k mut self, vat: VatId, work: &'k mut Work) -> Crank<'k> {
         let id = DeliveryId { kernel: self.id, batch: self.head.batch, position: 0 };
         Crank { state: self, work, id, vat, fuel: 0, is_held_back: false, trace: None }
-    }
-}
-
-impl Task {
-    /// Whether nothing but an actor's reply can have moved it on before now.
-    fn only_waits(&self, now: Time) -> bool {
-        let only_waits = |call: &OpenCall| match call.wait {
-            Wait::Sleep => call.alarm.is_some_and(|due| due.0 > now),
-            Wait::Receipt => true,
-            Wait::Reply | Wait::LateReply => {
-                call.to != Receiver::Outside && call.alarm.is_none_or(|due| due.0 > now)
-            }
-        };
-        matches!(self.phase, Phase::Undoing(..)) || self.calls.iter().all(only_waits)
-    }
-
-    /// Marks the calls whose replies would have had it run its handler or send its undos.
-    fn doubt_calls(&mut self) {
-        let is_draining = matches!(self.phase, Phase::Draining(_));
-        for call in &mut self.calls {
-            call.may_have_ended |= is_draining || call.wait == Wait::Reply;
-        }
-    }
-
-    /// Whether lost batches may have had another reply to a call that has just ended, or replies in an order that matters.
-    pub fn may_have_gone_on_otherwise(&self, ended: OpenCall, verdict: &Verdict<'_>) -> bool {
-        // A message that is written off has the second for its receipt.
-        let has_stalled = matches!(
-            verdict,
-            Verdict::Stalled(_) | Verdict::Failed(Failure { kind: FailureKind::Stalled, .. })
-        );
-        if ended.may_have_ended && has_stalled {
-            return true;
-        }
-        let mut awaited = self.calls.iter().filter(|call| call.wait.is_awaited());
-        ended.wait == Wait::Reply
-            && (ended.may_have_ended || awaited.clone().any(|call| call.may_have_ended))
-            && awaited.any(|call| call.party != ended.party)
     }
 }
 

@@ -55,7 +55,7 @@ fn deliver(mail: &mut Mail) -> Option<Message> {
 /// Passes packets back and forth until both kernels are silent.
 fn exchange([a, b]: &mut [Mail; 2]) {
     loop {
-        let packets = [a.flush().unwrap(), b.flush().unwrap()];
+        let packets = [a.flush(Time(0)).unwrap(), b.flush(Time(0)).unwrap()];
         if packets.iter().all(Vec::is_empty) {
             return;
         }
@@ -91,7 +91,7 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
             assert_eq!(got, message(from, to, *number));
             *number += 1;
         }
-        network.extend(mine.flush().unwrap());
+        network.extend(mine.flush(Time(0)).unwrap());
         if random.random_bool(0.2) {
             network.extend(mine.streams.pack(peer, 0).unwrap());
         }
@@ -108,16 +108,16 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
 fn an_ack_is_not_acked_but_a_probe_and_a_gap_are_answered() {
     let [mut a, mut b] = pair();
     a.post(message(0, 1, 0));
-    b.receive(&a.flush().unwrap()[0], &mut Needs::default(), false);
-    let ack = b.flush().unwrap().remove(0);
+    b.receive(&a.flush(Time(0)).unwrap()[0], &mut Needs::default(), false);
+    let ack = b.flush(Time(0)).unwrap().remove(0);
     assert_eq!((ack.ack, ack.count, ack.resend), (1, 0, false));
     a.receive(&ack, &mut Needs::default(), false);
-    assert_eq!((a.flush().unwrap(), a.streams.unacknowledged()), (vec![], 0));
+    assert_eq!((a.flush(Time(0)).unwrap(), a.streams.unacknowledged()), (vec![], 0));
 
     a.receive(&Packet { probe: true, ..ack.clone() }, &mut Needs::default(), false);
-    assert!(matches!(a.flush().unwrap()[..], [Packet { first: 2, resend: false, .. }]));
+    assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { first: 2, resend: false, .. }]));
     a.receive(&Packet { first: 2, ..ack }, &mut Needs::default(), false);
-    assert!(matches!(a.flush().unwrap()[..], [Packet { ack: 0, resend: true, .. }]));
+    assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { ack: 0, resend: true, .. }]));
 }
 
 #[test]
@@ -141,9 +141,9 @@ fn a_flood_waits_at_its_sender_and_closes_the_door_to_its_vat_alone() {
 fn a_flood_leaves_room_in_the_window_for_others() {
     let [mut a, mut b] = pair();
     send(&mut a, 0, 1, 2000);
-    let mut packets = a.flush().unwrap();
+    let mut packets = a.flush(Time(0)).unwrap();
     a.post(message(2, 3, 0));
-    packets.extend(a.flush().unwrap());
+    packets.extend(a.flush(Time(0)).unwrap());
     packets.iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default(), false));
     assert_eq!(b.run_queue.backlog(VatId(3)), 1);
 }
@@ -177,7 +177,7 @@ fn the_door_does_not_depend_on_whether_an_empty_outbox_exists() {
     };
     let (mut steady, mut shadow) = (restore(&mut Saved::default()), Shadow::default());
     (0..5).for_each(|number| steady.post(message(0, 1, number)));
-    steady.flush().unwrap();
+    steady.flush(Time(0)).unwrap();
     // As news of one of the peer's vats does.
     steady.queue(KernelId(1)).resume(VatId(3));
     shadow.follow(&mut steady);
@@ -257,7 +257,7 @@ fn a_higher_quota_wakes_a_parked_vat() {
 fn windows_and_packets_are_bounded_in_bytes() {
     let [mut a, _] = pair();
     (0..15).for_each(|number| a.post(sized(0, 1, number, 200 << 10)));
-    let packets = a.flush().unwrap();
+    let packets = a.flush(Time(0)).unwrap();
     // So many bytes have a `Taken` before them, which is a frame too.
     assert_eq!(Vec::from_iter(packets.iter().map(|packet| packet.count)), [1 + 2, 1]);
 }
@@ -269,8 +269,8 @@ fn no_packet_panics_a_kernel() {
         let [mut a, mut b] = pair();
         send(&mut a, 0, 1, 3);
         send(&mut b, 1, 0, 30);
-        let packet = a.flush().unwrap().remove(0);
-        b.flush().unwrap();
+        let packet = a.flush(Time(0)).unwrap().remove(0);
+        b.flush(Time(0)).unwrap();
         for _ in 0..4 {
             let mut packet = packet.clone();
             let mut bytes = packet.messages.to_vec();
@@ -291,6 +291,6 @@ fn no_packet_panics_a_kernel() {
         while let Some(message) = deliver(&mut b) {
             message.open().expect("only letters that open are taken in");
         }
-        b.flush().unwrap();
+        b.flush(Time(0)).unwrap();
     }
 }

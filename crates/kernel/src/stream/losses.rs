@@ -1,19 +1,22 @@
 //! What the streams do for the day when a kernel [gives up batches](crate::recovery).
 
-use super::{Position, Stream, Streams};
+use std::collections::BTreeMap;
+
+use super::{Position, Streams};
 use crate::era::Tally;
+use crate::evidence::Evidence;
 use crate::lost_work::Loss;
 use crate::message::Message;
 use crate::parcel::Frame;
-use crate::{Fault, Gap, KernelId};
+use crate::recent::{Progress, Way, frames_after};
+use crate::{Fault, Gap, KernelId, Time};
 
 impl Streams {
-    /// The messages to a peer that are still at hand, acknowledged or not.
-    pub fn sent_to(&self, peer: KernelId) -> Result<Vec<Message>, Fault> {
-        let mut messages = self.recent.sent_to(peer)?;
-        for parcel in &self.streams[peer.0 as usize].parcels {
-            messages.extend(parcel.messages_from(0)?);
-        }
+    /// The messages to a peer after the given number that are still at hand, acknowledged or not.
+    pub fn sent_to(&self, peer: KernelId, after: u64) -> Result<Vec<Message>, Fault> {
+        let mut frames = self.recent.frames(peer, Way::Out, after)?;
+        frames.extend(frames_after(self.streams[peer.0 as usize].parcels.iter(), after)?);
+        let mut messages = Vec::from_iter(frames.iter().filter_map(|it| it.1.message().cloned()));
         messages.extend(self.outgoing.iter().filter_map(|outgoing| match outgoing {
             (to, Frame::Message(message)) if *to == peer => Some(message.clone()),
             _ => None,
@@ -21,21 +24,24 @@ impl Streams {
         Ok(messages)
     }
 
-    pub fn tally(&self, peer: KernelId) -> Tally {
-        let Position { sent, acked, received, last_received, .. } = *self.position(peer);
-        let (forgotten, taken) = self.recent.forgotten_of(peer);
-        Tally { sent, acked, received, last_received, forgotten, taken }
-    }
-
-    /// Moves both streams past all that a peer has seen of lost batches. Nothing may be owed to it.
-    pub fn reconcile(&mut self, peer: KernelId, theirs: &Tally) -> Result<(Gap, Loss), Fault> {
+    /// Moves both streams past all that a peer has seen of lost batches, and notes what that shows. Nothing may be owed to it.
+    pub fn reconcile(
+        &mut self,
+        peer: KernelId,
+        theirs: Tally,
+        evidence: &mut Evidence,
+    ) -> Result<(Gap, Loss), Fault> {
         let Position { sent, acked, received, .. } = *self.position(peer);
-        // The log that survived may end on a branch that was never committed. The peer then has other
-        // messages under these numbers, and none of them can be vouched for.
-        let ours = self.checksum_through(peer, theirs.received)?;
-        let branched = theirs.received <= sent && ours.is_some_and(|it| it != theirs.last_received);
-        let orphaned = theirs.received.saturating_sub(if branched { acked } else { sent });
+        let mut ours = frames_after(self.streams[peer.0 as usize].parcels.iter(), acked)?;
+        ours.retain(|(number, _)| *number <= theirs.received);
+        let displaced = &ours[agreed(&ours, &theirs.testimony.checksums)..];
+        evidence.displaced.extend(displaced.iter().filter_map(|it| it.1.message().cloned()));
+        let orphaned = theirs.received.saturating_sub(sent) + displaced.len() as u64;
+        evidence.add(theirs.testimony, theirs.received + 1 - orphaned);
         let lost = theirs.acked.saturating_sub(received);
+        if lost > 0 {
+            self.recent.skip(peer, theirs.acked);
+        }
 
         self.acknowledge(peer, theirs.received.min(sent));
         let position = &mut self.streams[peer.0 as usize].position;
@@ -51,28 +57,24 @@ impl Streams {
     }
 
     /// Puts a [`Frame::Taken`] before the batch's frames for each peer that is due one. They must be sorted, and stay so.
-    pub(super) fn tell_taken(&mut self) {
+    pub(super) fn tell_taken(&mut self, time: Time) {
         let by_peer = self.outgoing.chunk_by(|one, other| one.0 == other.0);
         let due = by_peer.filter(|all| self.recent.must_tell(all[0].0, all.iter().map(|it| &it.1)));
         for peer in Vec::from_iter(due.map(|all| all[0].0)) {
             let place = self.outgoing.partition_point(|(to, _)| *to < peer);
-            self.send(
-                peer,
-                Frame::Taken(self.streams.iter().map(|it| it.position.received).collect()),
-            );
+            let taken = self.streams.iter().map(|it| it.position.received).collect();
+            self.send(peer, Frame::Taken(Box::new(Progress { time, taken })));
             self.outgoing[place..].rotate_right(1);
         }
     }
+}
 
-    /// The checksum of the last unacknowledged message up to the given number.
-    fn checksum_through(&self, peer: KernelId, through: u64) -> Result<Option<u64>, Fault> {
-        let (Stream { position, parcels, .. }, mut checksum) =
-            (&self.streams[peer.0 as usize], None);
-        for parcel in parcels {
-            for (number, frame) in parcel.open()?.take_while(|(number, _)| *number <= through) {
-                checksum = frame.checksum().filter(|_| number > position.acked).or(checksum);
-            }
-        }
-        Ok(checksum)
-    }
+/// How many of our unacknowledged frames a peer has. The log that survived may end in batches that were never committed, and the
+/// peer then has other frames under their numbers. Those that it does not name count only if the next that it names is the same.
+fn agreed(ours: &[(u64, Frame)], theirs: &BTreeMap<u64, u64>) -> usize {
+    let is_same = |(number, frame): &(u64, Frame)| Some(*theirs.get(number)? == frame.checksum());
+    let Some(other) = ours.iter().position(|it| is_same(it) == Some(false)) else {
+        return ours.len();
+    };
+    ours[..other].iter().rposition(|it| is_same(it).is_some()).map_or(0, |last| last + 1)
 }

@@ -175,14 +175,17 @@ fn no_home_that_has_forgotten_its_split_shows_a_wrong_total_however_many_there_a
     }
 }
 
-/// Has a task at the home or at a branch written off while it holds 90 of 100 seats.
+/// Has a task at the home or at a branch written off while it holds 90 of 100 seats. Its sleep is overdue, and the
+/// only peer has itself lost what the lost batches had sent.
 fn write_off_a_hold(cluster: &mut Cluster, holder: &str) {
     let kernel = cluster.home(&actor(holder));
     cluster.start(holder, "reserve", &booking(-90, 5_000));
     (0..2).for_each(|_| cluster.pass_time(1_000));
-    let survives = cluster.batch(kernel);
+    let (survives, peer_survives) = (cluster.batch(kernel), cluster.batch(1 - kernel));
     let till = format!("till/{}", cluster.id_on(kernel, "till", "harmless"));
     cluster.call(&till, "visit_home", &cluster.id_on(1 - kernel, "shop", "never-opened")).failure();
+    cluster.lose(1 - kernel, peer_survives);
+    cluster.drain();
     cluster.time.0 += 5_000;
     cluster.lose(kernel, survives);
     cluster.drain();

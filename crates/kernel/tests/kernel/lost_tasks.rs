@@ -1,12 +1,11 @@
 //! A task that only waited while its kernel lost batches goes on, and one that may have gone on otherwise does not.
 
 use crank_kernel::{Command, Finished, Incident, KernelId, Outcome, Remedy};
-use probe_actors::Step::{self, Add, Call, Count, Fetch, Join, Refuse, Send, Sleep, Undo, Within};
+use probe_actors::Step::{self, Add, Call, Count, Join, Refuse, Send, Sleep, Undo, Within};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
-use crate::fetches::{answer, open};
 use crate::lost_books::assert_free;
 use crate::network::Weather::{Calm, Stormy};
 use crate::puppets::stage;
@@ -26,7 +25,6 @@ fn outlive_a_loss(outage_ms: u64, script: impl Fn([String; 3]) -> Vec<Step>) -> 
     cluster.time.0 += outage_ms;
     cluster.lose(0, survives);
     cluster.drain();
-    open(&cluster).iter().for_each(|fetch| answer(&mut cluster, fetch, ""));
     (0..4).for_each(|_| cluster.pass_time(MINUTE_MS));
     let fate = cluster.wait(ticket);
     assert_eq!(cluster.incidents(0).len(), 0, "it was written off: {fate:?}");
@@ -74,16 +72,7 @@ fn a_failed_task_that_waits_for_a_receipt_or_an_undo_outlives_a_loss() {
     }
 }
 
-/// This is the known issue `waiting-task-written-off`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "it was written off")]
-fn a_task_that_waits_for_the_outside_outlives_a_loss() {
-    outlive_a_loss(0, |_| vec![Fetch("GET".into(), "http://outside/".into(), MINUTE_MS)]);
-}
-
-/// So is this.
-#[test]
-#[should_panic(expected = "it was written off")]
 fn a_task_whose_timeout_falls_due_during_the_outage_outlives_a_loss() {
     outlive_a_loss(MINUTE_MS, |[_, b, _]| vec![Within(30_000, b, slow(2))]);
 }

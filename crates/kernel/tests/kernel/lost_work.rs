@@ -315,3 +315,38 @@ fn a_call_is_not_run_again_by_a_kernel_that_has_lost_the_news_of_a_loss() {
     cluster.wait(ticket).bytes();
     assert_eq!((cluster.count(&c), cluster.all_incidents().len()), (5, 0));
 }
+
+/// Each leg adds to a puppet of its own, and is passed on by way of two kernels after a sleep or a timeout.
+#[test]
+fn no_leg_is_made_twice_unlisted_through_three_losses_at_any_moment() {
+    for seed in 0..12 {
+        let (mut cluster, ids) = stage(Stormy, seed);
+        let (mut marks, mut legs, mut era) = (Vec::new(), Vec::new(), 0);
+        for turn in 0..24 {
+            marks.push([0, 1, 2].map(|kernel| cluster.batch(kernel)));
+            let [from, via, to, pause] =
+                [3, 3, 3, 200].map(|it| cluster.random.random_range(0..it));
+            let leg = cluster.id_on(to, "puppet", &format!("leg{turn}x"));
+            let onward = vec![Sleep(pause as u64), Call(leg.clone(), vec![Add(1)])];
+            let wait = Step::Within(100, ids[to].clone(), vec![Sleep(pause as u64)]);
+            cluster.begin(&ids[from], &[wait, Call(ids[via].clone(), onward)]);
+            legs.push(leg);
+            (0..cluster.random.random_range(0..60)).for_each(|_| cluster.step());
+            if turn >= 12 && era < 3 && cluster.random.random_bool(0.5) {
+                let loser = cluster.random.random_range(0..3);
+                let survives = marks[cluster.random.random_range(6..=turn)][loser];
+                marks.iter_mut().for_each(|mark| mark[loser] = mark[loser].min(survives));
+                cluster.forget_after(loser, survives);
+                era += 1;
+                cluster.submit_to(loser, Input::Command(Command::Reopen { era: Era(era) }));
+                cluster.run_until(|it| it.members[loser].kernel.pressure().era == Era(era));
+            }
+        }
+        (0..4).for_each(|_| cluster.pass_time(1_000));
+        let listed = format!("{:?}", cluster.all_incidents());
+        for leg in legs {
+            let count = cluster.count(&leg);
+            assert!(count <= 1 || listed.contains(&leg), "seed {seed}: {leg} has {count}");
+        }
+    }
+}

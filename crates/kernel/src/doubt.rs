@@ -1,0 +1,214 @@
+//! What lost batches may have gone on with, and what becomes of it.
+//!
+//! They can have moved work that was queued, or that waited for an alarm which is now due, for the outside, or for a reply
+//! that a peer has sent. They can then have answered its callers, and so on. Nothing else is in doubt.
+//!
+//! If a peer has a [trace](crate::evidence) of such a request from them, it is [written off](crate::write_off). Otherwise all
+//! that they did with it is gone, so it goes on. But their calls to the outside leave no trace on any kernel. So the request
+//! is also listed, once, if it calls the outside, or if it goes on by an event that they may have seen otherwise.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crank_abi::{CallId, Failure, FailureKind};
+use serde::{Deserialize, Serialize};
+
+use crate::crank::Crank;
+use crate::evidence::Evidence;
+use crate::id::TaskId;
+use crate::message::{Body, Handle, Manner, Verdict, Waiter};
+use crate::state::State;
+use crate::task::{OpenCall, Phase, Task, Wait};
+use crate::usage::Account;
+use crate::{Fault, Incident, Time};
+
+/// How often the requests that have no more work here are forgotten.
+const BATCHES_PER_SWEEP: u64 = 1024;
+
+/// What lost batches may have seen of an open call or sleep.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Past {
+    may_have_ended: bool,
+    /// A sleep counts, and so does a call to the outside, which may have had any answer.
+    pub may_have_timed_out: bool,
+}
+
+/// What is known of a request that lost batches may have gone on with.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    /// Another kernel may have had a message of it from them.
+    is_passed_on: bool,
+    is_listed: bool,
+}
+
+/// All that lost batches may have moved by some time.
+#[derive(Default)]
+struct Reach {
+    /// The requests, each with the calls of it that they may have answered.
+    requests: BTreeMap<Account, Vec<Handle>>,
+    calls: BTreeMap<TaskId, BTreeMap<CallId, Past>>,
+}
+
+impl State {
+    /// Marks what lost batches may have moved, and gives the requests of it that they may have passed on to a peer.
+    pub fn doubt(&mut self, evidence: &Evidence) -> Result<BTreeSet<Account>, Fault> {
+        let now = self.head.time;
+        let Reach { requests, calls } = self.reach(evidence, now)?;
+        let mut passed_on = BTreeSet::new();
+        if let Some(until) = evidence.unnamed_until {
+            passed_on.extend(self.reach(evidence, until.min(now))?.requests.into_keys());
+        }
+        for (account, handles) in requests {
+            if evidence.has_trace_of(account, &handles) {
+                passed_on.insert(account);
+            }
+            let doubt = self.eras.doubts.entry(account).or_default();
+            let is_passed_on = doubt.is_passed_on || passed_on.contains(&account);
+            *doubt = Doubt { is_passed_on, is_listed: false };
+        }
+        for (id, pasts) in calls {
+            let mut task = self.tasks.remove(&id).expect("it was reached");
+            Arc::make_mut(&mut task).mark(&pasts);
+            self.tasks.insert(task);
+        }
+        Ok(passed_on)
+    }
+
+    fn reach(&self, evidence: &Evidence, until: Time) -> Result<Reach, Fault> {
+        let mut reach = Reach::default();
+        let ended = |it: Handle| (it.waiter, Past { may_have_ended: true, ..Past::default() });
+        let timed_out = Past { may_have_timed_out: true, ..Past::default() };
+        let mut events = Vec::new();
+        let overdue = self.alarms.range(..).take_while(|(due, _)| due.0 <= until).map(|it| it.1);
+        for message in self.mail.waiting().chain(overdue).chain(&evidence.displaced) {
+            match message.open()?.body {
+                Body::Start(start) => {
+                    let handles = reach.requests.entry(start.origin.account).or_default();
+                    if let Manner::Call(handle) = start.manner {
+                        handles.push(handle);
+                        events.push(ended(handle));
+                    }
+                }
+                Body::Reply(waiter, _) => {
+                    events.push(ended(Handle { vat: message.lane.to, waiter }))
+                }
+                Body::Wake(task, call) => events.push((Waiter::Task(task, call), timed_out)),
+            }
+        }
+        for handle in self.fetches.handles()? {
+            events.extend([ended(handle), (handle.waiter, timed_out)]);
+        }
+        for (_, task) in self.tasks.sorted() {
+            let handles = task.waiters().map(|waiter| Handle { vat: task.start.lane.to, waiter });
+            events.extend(handles.filter(|it| evidence.may_have_answered(*it)).map(ended));
+        }
+
+        while let Some((waiter, more)) = events.pop() {
+            let (Waiter::Task(id, call) | Waiter::Receipt(id, call)) = waiter else { continue };
+            let Some(task) = self.tasks.get(&id).filter(|it| it.find_call(call).is_some()) else {
+                continue;
+            };
+            if !reach.calls.contains_key(&id) {
+                reach.requests.entry(task.origin.account).or_default().extend(task.handle);
+                events.extend(task.handle.map(ended));
+            }
+            reach.calls.entry(id).or_default().entry(call).or_default().add(more);
+        }
+        Ok(reach)
+    }
+
+    pub fn drop_spare_doubts(&mut self) -> Result<(), Fault> {
+        if self.eras.doubts.is_empty() || !self.head.batch.0.is_multiple_of(BATCHES_PER_SWEEP) {
+            return Ok(());
+        }
+        let mut busy = BTreeSet::new();
+        for message in self.mail.waiting() {
+            if let Body::Start(start) = message.open()?.body {
+                busy.insert(start.origin.account);
+            }
+        }
+        let is_spare =
+            |it: &&Account| !busy.contains(*it) && self.held_for((**it).into()).request == 0;
+        for account in Vec::from_iter(self.eras.doubts.keys().filter(is_spare).copied()) {
+            self.eras.doubts.remove(&account);
+        }
+        Ok(())
+    }
+}
+
+impl Past {
+    fn add(&mut self, more: Self) {
+        self.may_have_ended |= more.may_have_ended;
+        self.may_have_timed_out |= more.may_have_timed_out;
+    }
+}
+
+impl Task {
+    /// Marks the calls whose ends would have had it run its handler or send its undos.
+    fn mark(&mut self, pasts: &BTreeMap<CallId, Past>) {
+        let is_draining = matches!(self.phase, Phase::Draining(_));
+        for call in self.calls.iter_mut().filter(|call| is_draining || call.wait.is_awaited()) {
+            call.past.add(pasts.get(&call.id).copied().unwrap_or_default());
+        }
+    }
+
+    /// Whether lost batches may have had a reply before the alarm that now rings for the call at this place.
+    pub fn may_have_had_a_reply_instead(&mut self, place: usize) -> bool {
+        self.calls[place].past.may_have_timed_out = false;
+        self.calls.iter().any(|call| call.past.may_have_ended)
+    }
+
+    /// Whether lost batches may have had another end of a call that has just ended, or events in an order that matters.
+    pub fn may_have_gone_on_otherwise(&self, ended: OpenCall, verdict: &Verdict<'_>) -> bool {
+        // A message that is written off has the second for its receipt.
+        let has_stalled = matches!(
+            verdict,
+            Verdict::Stalled(_) | Verdict::Failed(Failure { kind: FailureKind::Stalled, .. })
+        );
+        if ended.past.may_have_timed_out || (ended.past.may_have_ended && has_stalled) {
+            return true;
+        }
+        let is_marked = |it: &OpenCall| it.past.may_have_ended || it.past.may_have_timed_out;
+        let mut awaited = self.calls.iter().filter(|call| call.wait.is_awaited());
+        ended.wait == Wait::Reply
+            && awaited.clone().any(is_marked)
+            && awaited.any(|call| call.party != ended.party)
+    }
+}
+
+impl Crank<'_> {
+    /// Deals with a task that is about to go on in a way that lost batches may not have. Says whether it was given up.
+    #[cold]
+    pub fn stop_or_list(&mut self, task: &mut Task) -> Result<bool, Fault> {
+        let is_passed_on =
+            self.state.eras.doubts.get(&task.origin.account).is_some_and(|it| it.is_passed_on);
+        match is_passed_on {
+            true => self.give_up(task)?,
+            false => self
+                .list_doubt(task, "it has gone on by an event that they may have seen otherwise")?,
+        }
+        Ok(is_passed_on)
+    }
+
+    pub fn list_call_in_doubt(&mut self, task: &Task) -> Result<(), Fault> {
+        self.list_doubt(task, "it has called the outside since")
+    }
+
+    /// Makes an incident that only asks an operator to look, and has no part in how the task ends.
+    fn list_doubt(&mut self, task: &Task, why: &str) -> Result<(), Fault> {
+        let account = task.origin.account;
+        if self.state.eras.doubts.get(&account).is_none_or(|doubt| doubt.is_listed) {
+            return Ok(());
+        }
+        self.state.eras.doubts.entry(account).or_default().is_listed = true;
+        let words = format!(
+            "this goes on, but lost batches may have run it too, and {why}; \
+             if it can call the outside, look there for what they did"
+        );
+        let incident = self.incident(Some(task), Failure::new(FailureKind::Stalled, words))?;
+        let (request, holds, undos, failed_undos, undos_written_for) = Default::default();
+        let bare = Incident { request, holds, undos, failed_undos, undos_written_for, ..incident };
+        self.state.incidents.add_stalled(bare);
+        Ok(())
+    }
+}

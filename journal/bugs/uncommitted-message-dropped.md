@@ -1,0 +1,30 @@
+# After a vouch, a payment left its sender and reached nobody, with no incident
+
+Reproduction: none with real nodes. The test below shows it. An independent check of [waiting-task-written-off](waiting-task-written-off.md) found it.
+
+## How it showed
+
+The surviving log was a deposed leader's, and ended in a batch that was never committed. That batch took 100 from one actor and sent it to another kernel. The lost batches had sent that kernel other
+messages under the same numbers. After the vouch the 100 was gone, and only those other messages were listed.
+
+## Cause
+
+The reopened kernel took its own message for delivered, since the peer had its number. It compared only the checksum of the peer's last message, and so saw no fork at all if the peer had more messages than
+it had sent. Where it did see one, it reported the peer's messages and dropped its own.
+
+## Fix
+
+A tally has the checksums of the frames whose acks do not survive (`kernel/src/evidence.rs`). The reopened kernel finds the first that differs (`kernel/src/stream/losses.rs`). From there on the peer's messages
+are orphans, and its own are written off, so that an operator can retry them. Its replies are sent again.
+
+## Test
+
+`kernel/lost_nothing::a_message_is_listed_if_a_peer_has_another_under_its_number`. It was seen to fail without the fix.
+
+## Still open
+
+By reading: if the peer has forgotten or lost all the frames in question, the fork is not seen. Forgotten ones have the incident for messages that are too old to be listed.
+
+## Cost
+
+A tally has the checksums in place of one, and a stream's position has none.
