@@ -292,3 +292,13 @@ No independent check has read these changes yet.
 | `lost_tasks::a_task_that_waits_for_the_outside_outlives_a_loss` was expected to fail, and demanded no incident. `lost_nothing::a_task_that_waits_for_the_outside_goes_on_and_is_listed_whatever_lost_batches_did` replaces it | [No kernel can meet that demand](bugs/waiting-task-written-off.md#what-no-fix-can-reach) and also list a task that lost batches ran on. The new test demands the usual answer, and exactly one incident, in both pasts |
 | `lost_books::write_off_a_hold` has the peer lose a batch too | It relied on the bug to have an untouched task written off. Its tests demand the same as before |
 | The simulator's `check_legs` skipped a whole seed if any incident was for messages too old to be listed | It now excuses only a trade with a message that was cut in two, on that stream, and that had left by the last number which the incident names |
+## Voters that restart together beside a demoted member
+
+These demanded that such voters go on, which [loses batches](bugs/restored-voters-overlook-the-third.md) if their disks are old copies. The one who made the change wrote this list.
+
+| Change | Why it is as strict |
+|---|---|
+| In the story `dead_and_restart`, the two restart one after the other | The restart of both is now `demoted_and_power_cut`, which demands the wait, its reason, and every call once an empty node has come |
+| The simulator's siege starts an empty node in the victim's place, if most of one of its groups have restarted together | The same nodes restart, and the same work is demanded. In every other case the victim stays away |
+| The model demands progress without a demoted member only while most voters have not restarted | It used to excuse blank and damaged disks, and no longer does |
+| The model looks for the harm of a smaller majority in a scenario in which the demoted member is heard | The old scenario now waits for that member, and so loses nothing even then. It is still searched with every rule in place |

@@ -24,6 +24,7 @@ In the worst run at that peak, 1,317 attempts were refused and 1,131 ended as `u
 ## Availability
 
 - While one of three replicas is [demoted](bugs/dead-plus-restart.md), the other two are both needed.
+- If most replicas of a group restart together beside a dead one, they [wait for it](bugs/restored-voters-overlook-the-third.md), or for an empty node in its place. They did so before there were demotions too.
 - A hot actor [does not split by itself](bugs/splits-during-outage.md) while any kernel is down.
 - A request that is [like one that is stuck](bugs/requests-pile-up-behind-dead-kernel.md) behind a dead kernel is refused, even if it would have gone elsewhere.
 - A method whose calls keep leaving [dead letters](bugs/late-letter-dropped-with-flood.md) is refused until an operator closes some.

@@ -28,4 +28,7 @@ Peer protocol: `Verdict::is_unheard`, and `stuck_streams` in a replica's status,
 ## Independent check
 
 `demotions::once_a_member_that_was_away_says_that_it_serves_the_group_can_spare_another` looks every 0.1 ms after a pause and after a cut, and kills another node at the first `serving`. The kernel went on each time.
-By reading, a machine that wakes with its steady clock stopped still says `serving` until it has heard a peer.
+
+A machine that woke with its steady clock stopped still said `serving` for two seconds, though it had been demoted. A node now notes when its wall clock leaps ahead of the steady one. Its replicas are then
+`catching_up` until a leader or a follower has answered something that they said since. The story `woken_status` showed `Serving` without that. A wall clock that is set forward costs the same round trip.
+A machine that has lost the time on both clocks cannot know that it slept.

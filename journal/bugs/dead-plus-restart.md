@@ -13,13 +13,13 @@ A replica that starts may have an old disk, so it must hear witnesses who overla
 ## Fix
 
 The leader [demotes](../../docs/recovery.md#a-member-that-is-away) a voter that no member has heard for three election timeouts, through a joint step. A replica that starts
-then need not hear it. The model check was extended first, and found no harm. It does find a lost commit if the joint step is left out, or if five become three.
+beside voters that run then need not hear it. The model check was extended first, and found no harm. It does find a lost commit if the joint step is left out, or if five become three.
 
 - **It is promoted when it is heard, not when it has caught up.** A voter that is behind is what the group had before, and every moment of waiting is one in which the other two are both needed.
 - **Followers say whom they hear.** Otherwise one cut link would demote a healthy member, and the leader's death would then stop the two that can talk.
 - **It keeps its seat** (`Members::demoted`). As a plain learner it would have kept its group from being settled, so that the steward would not have healed it. It would also have held up
   every move, and an audit would have learnt a group of two.
-- **It is still asked where a disk is known to be bad**, unless running voters speak for that disk. The first version did not ask. One blank disk and one copy from during a demotion
+- **It is still asked** unless running voters speak for the disk. The first version did not ask. One blank disk and one copy from during a demotion
   then went on by themselves, though the third was blank too, which had always kept a kernel shut.
 - **It does not say `serving` until it is promoted**, since operators take that as leave to stop the next node, and so does a forced removal.
 
@@ -27,7 +27,7 @@ Where a group still waits, its replicas' reasons and the refusal name the remedy
 
 ## What no fix can reach
 
-A restart before the demotion is committed, a power cut from which one member never returns, and two restarts together in a group of five that has two dead. The survivors cannot
+A restart before the demotion is committed, a restart of most replicas together beside a dead one, as after a power cut, and two restarts together in a group of five that has two dead. The survivors cannot
 tell these from a past in which the absent and disks that were since rolled back committed more. In the last case a second demotion would shrink the majority to two.
 
 ## Test
@@ -39,7 +39,6 @@ restarts some of the survivors, on spoilt disks too, and demands that they work 
 
 - While one of three is demoted, the other two are both needed. If one of them dies before the third is back and promoted, the group waits for it, or for an empty node in its place. A vouch needs that too.
   Before, it went on if the third had only been paused or cut off.
-- If both voters are rolled back to copies from during a demotion, the third member saves them only if it answers [within three election timeouts](restored-voters-overlook-the-third.md). That is a majority of bad disks.
 - A demotion and a promotion each take two batches and a checkpoint.
 - `Members` has a new field, in batches, labels and messages. A follower's `Testimony` lists the peers that it hears.
 

@@ -31,3 +31,5 @@ A node still needs those 0.4 s to learn of the loss, from its first call on. If 
 ## Independent check
 
 By reading, a call that may have been saved is still never refused. A door that has given up accepts a leader of an older term, now after 0.4 s too, so a call that it sends there may end as `unknown`.
+
+A second reading found nothing more. The word of a replica counts only during a search, and is forgotten when a leader is heard or the search ends. Of several, the one that had a leader last counts.

@@ -23,3 +23,8 @@ So a removed node can neither give its own name nor leave it out.
 ## Cost
 
 A look at the map for each name in a relayed message.
+
+## Independent check
+
+By reading, a removed node is named in every detour that a relay takes from it, also where a follower passes a question on, and what replicas say to each other is never relayed.
+Replies of the control kernel were untested on a detour. `stale_maps` now shows that a node neither takes one through a relay that it does not believe, nor passes one on from such a peer. Nothing was found.

@@ -9,24 +9,30 @@ A reply in the name of the control kernel reached a stale node from a peer that 
 ## Cause
 
 News from a survey needed belief, but the answer to a read of the registry did not, and a door sends that read to whoever says that it leads.
+The map also follows the log of a node's own replica of that kernel, and that replica took Raft's messages from any peer that the node heard.
 
 ## Fix
 
-A reply of the control kernel is held back until its sender is believed, and dropped otherwise.
+A reply of the control kernel is held back until its sender is believed, and dropped otherwise. Every node on a detour does the same. What replicas of that kernel say to each other is dropped unless
+the sender's process has been believed at some time. That takes the authority's key, or a majority of that kernel's nodes, without which it could not serve anyway.
 
 ## Test
 
-`a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed`. With the fix taken out, that failed.
+`a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed` and `a_replica_of_the_control_kernel_hears_raft_only_from_a_peer_that_has_been_believed`. Each failed without its rule.
+Two more tests send the reply through a relay, and found nothing.
 
 ## Cost
 
 In a secure cluster whose control leader lacks the authority's key, a change of the map through another node may wait for a round of questions. That takes 1.2 seconds if a replica of the control kernel is silent.
+Two replicas of that kernel without the key hear each other after a restart only once each has reached most of the nodes on which its map wants the kernel.
 
-## Still open
+## What no fix can reach
 
-A removed node that is heard can still speak Raft to the stale node's replicas, that of the control kernel included. [security.md](../../docs/security.md#old-maps) states that limit.
+A removed node that runs the true program does no harm. No majority is counted by the cluster map, so it is only a replica that some peers cannot hear. One that lies can do what any member can.
+By reading, it can hand a replica forged batches of a later term, and that replica may later be elected and replace committed ones. It is heard in two cases, and in each the node that hears it, S, sees exactly what it sees in a run in which it must serve.
 
-## Independent check
+- **Its process was a member's, and runs on.** S and R hold a kernel with X. In one run X and the control plane have died, and S and R are a majority that must serve. In the other S is cut off from all but R, and R has been removed.
+- **It is a new process, and S reaches another node that has missed the removal.** In one run R has restarted and heard X, which S could not reach. Then X and the control plane died, and S and R must serve. In the other, R is the thief of a removed disk.
 
-What a removed node can do by speaking Raft was reasoned, and not reproduced. If it runs the true program it can do no harm: no majority is counted by the cluster map, so it is
-only a replica that some peers cannot hear, as in the simulator's moves and cuts. If it lies, it can forge entries as any member could before its removal. That limit stands.
+Only a rule that stops kernels when the control plane stops could tell these apart. That reason does not hold for a new process and the control kernel itself, which is why that case is fixed.
+[security.md](../../docs/security.md#old-maps) states the limit.

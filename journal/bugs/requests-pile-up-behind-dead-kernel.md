@@ -34,3 +34,4 @@ by one principal at one kernel. The limit is passed by those, and by what was on
 
 By reading, a jam ends at all kernels also after a loss at either end: both forget what the other has said, and `Ended` always goes to all. No report is numbered while a kernel reconciles.
 One limit was seen and not run: if the kernel that has a jam goes down itself, its reports stand until it is back. Requests that are like a stuck one are refused for as long.
+By a second reading that is no bug. A kernel that is down sends nothing, so its queue stays as full as it has reported, and the requests that are refused are like those that went to that very kernel.

@@ -13,16 +13,25 @@ Both copies said that node 3 need not be heard, so it got only the two heartbeat
 
 ## Fix
 
-While too few voters have joined to speak for the others' disks, a demoted member gets 30 heartbeats (`rejoin/verdict.rs`). That is as long as made it count as away.
+A demoted member is left out only on the word of voters that have joined, and so cannot be old copies (`rejoin/verdict.rs`). They must overlap every majority: one of two, or two of four.
+Otherwise it must be heard, however long that takes, and its log counts as a voter's. The replicas' reasons and the refusal name the remedy that loses nothing, an empty node in its place.
 
-## What no fix can reach
+The first fix waited 30 heartbeats for it and then went on. That only made the hole narrower, and is gone. The model check showed three more ways to the same loss:
 
-A member that is silent for longer is still overlooked. The two voters then see just what they see after restarting together beside a dead node, and from that they must go on.
+- **One voter that has not restarted is not enough of five.** It may have been cut off while the three others promoted the member and committed with it.
+- **The member is sent batches while it is demoted.** It may be the last to hold one, so its log sets the floor too. A replica whose floor only that member may reach says so.
+- **The joint step of a move forgot it.** A copy from that step named two old voters and no third. That step now names the demoted member too.
 
 ## Test
 
-The story `demoted_and_restored`. Without the fix the judge found a committed batch replaced. The model takes the wait to be over at once, so its results do not rest on it.
+The model was extended first. It spoils any number of disks, so long as one good one holds every commit and the latest term. A group that demotes nobody, which is the rule from before there were demotions,
+survives that (`holds_for_one_good_disk_of_three`). The four scenarios `old_voters_*` demand the same with a demotion, and so do two random walks. All four failed on the code that waited 30 heartbeats,
+three of them by a lost commit. Two were then given longer openings to take less time, and `every_rule_is_needed` shows that one of those still finds the loss.
+
+In the story `demoted_and_restored` the member is now silent for a minute. `demoted_and_power_cut` shows the wait, the reasons, and that an empty node ends it with nothing lost.
 
 ## Cost
 
-If the voters restart together while the demoted member is down, they serve three seconds later. So do three of five. One of three that restarts beside the other voter waits no longer than before.
+- If both other replicas of three restart together beside a dead one, or three of five, the kernel waits for that one or for an empty node in its place. It did so before there were demotions too.
+- So does one whose second voter restarts on an older log before the first has caught up.
+- `Members::demoted` is also set in the joint step of a move, in batches and messages. In the joint steps of a move and a promotion, the demoted member's signature counts among the outgoing.

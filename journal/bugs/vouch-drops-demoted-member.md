@@ -17,7 +17,8 @@ It presumes all that have a seat. A majority of the voters must still have had t
 
 ## Test
 
-That story, unchanged. It was seen to fail without the fix. It meets this case by its timing, and does not force it.
+That story, unchanged. It was seen to fail without the fix. It meets this case by its timing.
+`rejoin::tests::a_survivor_that_last_knew_itself_as_demoted_keeps_its_seat_through_a_vouch` forces it, and was seen to fail without the fix too.
 
 ## Cost
 

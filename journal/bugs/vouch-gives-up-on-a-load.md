@@ -22,3 +22,8 @@ A node that is short of room is not waited for in this way.
 ## Cost
 
 Where no disk has the checkpoint, the command fails up to ten seconds later. If a disk hangs, it waits until it is interrupted. A replica's reason has new words.
+
+## Independent check
+
+A replica that had once found no checkpoint went on saying so while it fetched one from a disk that had been brought back. The command's timeout then ran, and it gave the same bad advice.
+The archive now reports that it is fetching, which ends those words. `vouching::a_replica_that_has_found_a_checkpoint_at_last_no_longer_says_that_it_has_none` was seen to fail without that.

@@ -12,24 +12,25 @@ A vouch voids all earlier answers, and gave up any replica that did not answer a
 
 ## Fix
 
-A replica remembers who testified to something to keep within an election timeout before the vouch. Unless such a peer had hung up by then, the vouch
-waits for it, and lapses if it stays silent. The next vouch lists it as unreachable, and goes on without it.
+Each run of `crank vouch` gives the replicas the list that it shows, and they keep it until they next have a leader (`replica/sources.rs`). No vouch goes on without a replica of that list.
+If `--accept-loss` finds that one which an earlier run has listed does not answer, it does nothing but show the new list. So a replica that the operator has been shown is given up only after being shown as unreachable.
+
+A replica also waits for a peer that testified to something to keep within an election timeout before the vouch, unless that has hung up. That was the first fix, which alone gave up a survivor that
+had been silent for a second. It stays for an operator who gives `--accept-loss` at once.
+
+The command's vouch counts only while its list stands. Before, an order that arrived again in a later outage reopened the kernel a second time.
 
 ## Test
 
-`a_vouch_does_not_go_on_without_a_survivor_that_is_slow`, among the simulator's stories. It was seen to fail without the fix.
+The stories `a_vouch_does_not_go_on_without_a_survivor_that_is_slow`, `a_vouch_gives_up_no_replica_that_was_listed_however_long_it_has_been_silent` and `a_vouch_that_is_repeated_in_a_later_outage_does_nothing`.
+Each was seen to fail without its rule. `lost_disks::a_vouch_gives_up_no_replica_that_an_earlier_run_has_shown` runs the command.
 
 ## Cost
 
-A vouch that comes within an election timeout of a survivor's falling silent must be given again.
+- A vouch must be given again if a replica has fallen silent since the last run. One that answers the command and not its peers holds the vouch up until it is stopped.
+- The list is in memory. If every replica that has it restarts, `--accept-loss` goes by its own list, as a first run does.
+- Peers have the orders `List` and `VouchAsListed`, and a replica's status has `listed`, which `/v1/cluster` shows too.
 
-## Still open
+## Late and repeated orders
 
-The vouch does not name the replicas that the operator saw. One that has been silent for an election timeout when the vouch arrives is given up, as any
-unreachable one is, even if an earlier run of the command had listed it.
-
-## Independent check
-
-By reading only, what is still open is an unreachable disk, and no bug. `--accept-loss` asks for the replicas anew, and is documented to give up those that do not answer. Their disks are left alone.
-If one answers that question and then never takes its vouch, the command fails, though the others may have gone on. The weakness is that the command prints its own list only afterwards, so an operator cannot
-make it depend on what an earlier run showed.
+`repair` has no key either. By reading, it needs none: the command never sends it twice, a door or a node that was away refuses it, and it acts only on a replica that has halted, which it rebuilds from its peers.

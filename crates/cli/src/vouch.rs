@@ -1,5 +1,6 @@
 //! `crank vouch`: reopens kernels that have lost too many disks, and says what that cost.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,6 +25,12 @@ const RISK: &str = "Any later batch that only lost or unreachable disks hold is 
 const NO_MAJORITY: &str = "A vouch lapses within seconds unless it reaches most of the kernel's voters, \
     and the nodes that it does not reach are too few to serve by themselves. See `crank status`. Bring \
     those nodes back or, if they are gone for good, start empty ones at their addresses, and vouch again.";
+
+const CHANGED: &str =
+    "Nothing was done. Bring it back or, to give it up as listed above, vouch again.";
+
+const UNLISTED: &str =
+    "Not every replica has noted this list, so a later run may give up more than it shows.";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -54,15 +61,17 @@ impl Options {
             );
         }
         let risk = kernels.iter().map(what_is_left).collect::<String>() + RISK;
+        // The replicas keep the list, so that a later run gives up none that this one shows.
+        let listed = self.order_all(&kernels, list).await;
         if !self.accept_loss {
-            bail!("{risk}\n\nNothing was done. To go ahead, add --accept-loss.");
+            let warning = listed.err().map(|error| format!("{UNLISTED} ({error})\n"));
+            let warning = warning.unwrap_or_default();
+            bail!("{risk}\n\n{warning}Nothing was done. To go ahead, add --accept-loss.");
         }
-        // A vouch lapses unless it reaches the others soon, so none may wait for a node that is slow.
-        let replicas = kernels.iter().flat_map(|kernel| {
-            let reached = kernel.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable);
-            reached.map(|replica| intervene(&self.remote, replica.node, kernel.id, "vouch"))
-        });
-        join_all(replicas).await.into_iter().try_for_each(|told| told.map(drop))?;
+        let missing: String = kernels.iter().map(who_has_gone).collect();
+        ensure!(missing.is_empty(), "{risk}\n\n{missing}{CHANGED}");
+        listed?;
+        self.order_all(&kernels, |_| "vouch?as_listed=true".to_owned()).await?;
 
         self.wait_until_settled().await?;
         let reopened = self.describe().await?;
@@ -89,6 +98,19 @@ impl Options {
         }
         report.result(&json!({"ok": true, "risk": risk, "kernels": found}), words);
         Ok(())
+    }
+
+    /// Gives an order to every replica that can be reached. A vouch lapses unless it reaches the others soon,
+    /// so none may wait for a node that is slow.
+    async fn order_all(&self, kernels: &[Kernel], order: fn(&Kernel) -> String) -> Result<()> {
+        let give = async |kernel: &Kernel, node| {
+            intervene(&self.remote, node, kernel.id, &order(kernel)).await
+        };
+        let replicas = kernels.iter().flat_map(|kernel| {
+            let reached = kernel.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable);
+            reached.map(|replica| give(kernel, replica.node))
+        });
+        join_all(replicas).await.into_iter().try_for_each(|told| told.map(drop))
     }
 
     async fn describe(&self) -> Result<Vec<Kernel>> {
@@ -130,6 +152,27 @@ impl Options {
         }
         Ok(())
     }
+}
+
+/// The nodes whose replicas have answered.
+fn sources(kernel: &Kernel) -> impl Iterator<Item = u64> {
+    kernel.replicas.iter().filter(|it| it.committed.is_some()).map(|it| it.node)
+}
+
+fn list(kernel: &Kernel) -> String {
+    let nodes: Vec<_> = sources(kernel).map(|node| node.to_string()).collect();
+    format!("list?nodes={}", nodes.join(","))
+}
+
+/// Nothing, unless an earlier run has shown a replica that would now be given up.
+fn who_has_gone(kernel: &Kernel) -> String {
+    let listed: BTreeSet<_> = kernel.replicas.iter().flat_map(|it| &it.listed).collect();
+    let gone = listed.into_iter().filter(|&&node| sources(kernel).all(|it| it != node));
+    let id = kernel.id;
+    gone.map(|node| {
+        format!("An earlier run showed node {node} for kernel {id}, and it does not answer now.\n")
+    })
+    .collect()
 }
 
 fn leader_of(kernel: &Kernel) -> Option<&Replica> {

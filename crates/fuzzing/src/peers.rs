@@ -76,7 +76,7 @@ pub fn talk(choices: &mut Unstructured<'_>) -> Result<()> {
             }
             8 => {
                 let all = [Intervention::Repair, Intervention::Vouch, Intervention::Diverge];
-                world.handle(node, Event::Intervene(kernel, *choices.choose(&all)?));
+                world.handle(node, Event::Intervene(kernel, choices.choose(&all)?.clone()));
             }
             9 => world.run_calmly(2),
             _ if world.in_flight.is_empty() => {}

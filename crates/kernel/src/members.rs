@@ -46,7 +46,8 @@ pub struct Members {
     pub outgoing: Vec<NodeId>,
     /// Those that the last change removed. They count for nothing, but may still hold history.
     pub former: Vec<NodeId>,
-    /// One that has a voter's seat, but no vote for as long as it is away. Both joint steps name it too.
+    /// One that has a voter's seat, but no vote for as long as it is away. Every joint step
+    /// into or out of that state names it too, also one of a move that takes its seat.
     pub demoted: Option<NodeId>,
 }
 
@@ -83,8 +84,12 @@ impl Members {
 
     /// The voters and any that is demoted, in rising order.
     pub fn seats(&self) -> Vec<NodeId> {
-        let demoted = self.demoted.filter(|node| !self.voters.contains(node));
-        sorted(&[&self.voters[..], demoted.as_slice()].concat())
+        sorted(&[&self.voters[..], self.seated_without_vote().as_slice()].concat())
+    }
+
+    /// The demoted member, unless this is the joint step that promotes or replaces it.
+    fn seated_without_vote(&self) -> Option<NodeId> {
+        self.demoted.filter(|node| !self.is_joint() || self.outgoing.contains(node))
     }
 
     /// Those that are wanted, and have no seat yet.
@@ -117,7 +122,9 @@ impl Members {
 
     /// The group as it would be if nobody were demoted.
     pub fn with_all_seats(&self) -> Self {
-        Self { voters: self.seats(), demoted: None, ..self.clone() }
+        let absent = self.demoted.filter(|_| self.seated_without_vote().is_none());
+        let outgoing = sorted(&[&self.outgoing[..], absent.as_slice()].concat());
+        Self { voters: self.seats(), outgoing, demoted: None, ..self.clone() }
     }
 
     /// The furthest point that a majority of each set of voters has reached.
@@ -149,13 +156,12 @@ impl Members {
 
     /// The second: the wanted vote, beside those who did.
     pub fn enter_joint(&self, since: BatchIndex) -> Self {
-        self.joint(since, sorted(&self.wanted), None)
+        self.joint(since, sorted(&self.wanted), self.demoted)
     }
 
     /// The third: the wanted vote alone.
     pub fn leave_joint(&self, since: BatchIndex) -> Self {
-        let demoted = self.demoted.filter(|node| !self.voters.contains(node));
-        Self { since, outgoing: Vec::new(), demoted, ..self.clone() }
+        Self { since, outgoing: Vec::new(), demoted: self.seated_without_vote(), ..self.clone() }
     }
 
     /// Whether a majority takes as many without one of the voters: two of two as of three, and three of four as of five.
@@ -258,7 +264,9 @@ mod tests {
 
         let aiming = without.aim(since, 1, &nodes(&[1, 2, 4]));
         assert_eq!(aiming.all().collect::<Vec<_>>(), nodes(&[1, 2, 4, 3]));
-        let moved = aiming.enter_joint(since).leave_joint(since);
+        let joint = aiming.enter_joint(since);
+        assert_eq!(joint.with_all_seats().to_string(), "voters 1 2 4, outgoing 1 2 3");
+        let moved = joint.leave_joint(since);
         assert!(moved.is_settled() && !moved.contains(NodeId(3)) && moved.former == nodes(&[3]));
     }
 

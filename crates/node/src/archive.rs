@@ -75,6 +75,8 @@ pub enum Report {
     Halted(Halt),
     /// No peer has offered a checkpoint for the `Load`, and the history leads to none. It goes on trying.
     Stranded,
+    /// A peer has offered one, and its files are being fetched.
+    Fetching,
     /// The answer to `Seal`. Nothing is on disk yet.
     Sealed(Checkpoint),
     /// The answer to `Keep`, once a restart would load it and its batches are in the history.
@@ -172,6 +174,7 @@ impl std::fmt::Debug for Report {
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
             Self::Halted(halt) => write!(formatter, "Halted({})", halt.reason),
             Self::Stranded => write!(formatter, "Stranded"),
+            Self::Fetching => write!(formatter, "Fetching"),
             Self::Erased => write!(formatter, "Erased"),
             Self::History(batch) => write!(formatter, "History({batch})"),
             Self::Stored(batch) => write!(formatter, "Stored({batch})"),

@@ -19,6 +19,8 @@ use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally,
 pub struct Context {
     pub config: Config,
     pub now: Now,
+    /// When the wall clock last leapt ahead of the steady one, as it does when a suspended machine wakes.
+    pub woke_at: Option<Instant>,
     pub random: Pcg64Mcg,
     pub routes: Routes,
     pub kernel_times: KernelTimes,
@@ -49,6 +51,7 @@ impl Context {
             revocations: Revocations::default(),
             config,
             now,
+            woke_at: None,
             removed: BTreeSet::new(),
             disk_full: false,
             draining: false,
@@ -61,6 +64,14 @@ impl Context {
             tally: Tally::default(),
             next_write: WriteId(1),
         }
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        let expected = (now.steady - self.now.steady) + self.config.timing.election;
+        if u128::from(now.wall.0.saturating_sub(self.now.wall.0)) > expected.as_millis() {
+            self.woke_at = Some(now.steady);
+        }
+        self.now = now;
     }
 
     pub fn send(&mut self, to: NodeId, kernel: KernelId, body: Body) {

@@ -65,7 +65,7 @@ pub enum Event {
 }
 
 /// What an operator can do to one replica.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intervention {
     /// Rebuild it, if it has halted.
     Repair,
@@ -77,6 +77,11 @@ pub enum Intervention {
     Panic,
     /// As a drill, flip a bit in its memory of the log.
     Flip(Flip),
+    /// Note that the operator is being shown these nodes' replicas as those that a vouch goes on from.
+    /// Until the kernel next has a leader, no vouch gives one of them up.
+    List(Vec<NodeId>),
+    /// Vouch, unless it has had a leader or restarted since the list. So a late or repeated one does nothing.
+    VouchAsListed,
 }
 
 /// Which bit a drill flips.

@@ -264,6 +264,11 @@ impl Message {
         self.kernel == kernel && matches!(self.body, Body::Return { .. })
     }
 
+    /// Whether it is from one replica of this kernel to another, and so may change what that holds.
+    pub fn is_within_group_of(&self, kernel: KernelId) -> bool {
+        self.kernel == kernel && !self.body.may_detour()
+    }
+
     /// The kernel, and the batch from which its members date, if this refers a node to them.
     pub fn referral(&self) -> Option<(KernelId, BatchIndex)> {
         let Body::Referral { members, .. } = &self.body else { return None };

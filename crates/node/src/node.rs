@@ -64,9 +64,14 @@ impl Node {
         }
     }
 
+    /// Takes note of the time, so that a status is not as of the last event.
+    pub fn set_time(&mut self, now: Now) {
+        self.cx.set_time(now);
+    }
+
     /// Takes note of an event.
     pub fn handle(&mut self, now: Now, event: Event) {
-        self.cx.now = now;
+        self.cx.set_time(now);
         match event {
             Event::Client { ticket, kernel, operation, age, patience } => {
                 let here = match (&operation, self.replicas.get(&kernel)) {
@@ -131,7 +136,7 @@ impl Node {
 
     /// Acts on the events so far and on the time, and appends what is to be done.
     pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        self.cx.now = now;
+        self.cx.set_time(now);
         self.keep_time();
         loop {
             while let Some(message) = self.cx.loopback.pop_front() {

@@ -26,6 +26,8 @@ pub struct ReplicaStatus {
     pub members: Members,
     /// The voters that the end of its log names. In a joint step some are listed twice.
     pub voters: Vec<NodeId>,
+    /// The nodes that an operator was last shown as those that a vouch goes on from, since it had a leader.
+    pub listed: Vec<NodeId>,
     /// The leader that it knows of.
     pub leader: Option<NodeId>,
     /// Its Raft term.

@@ -61,10 +61,6 @@ const PATIENCE_TICKS: u8 = 2;
 /// that is overlooked then may hold the only copy of something.
 const VOUCHED_PATIENCE_TICKS: u8 = 20;
 
-/// How many ticks a demoted member gets, while too few voters have joined: as long as made it count as away.
-/// Their disks may all be copies from during its demotion, and it alone would hold what came after.
-const DEMOTED_PATIENCE_TICKS: u8 = 30;
-
 /// One replica's side of the protocol, from one start to the next.
 ///
 /// Invariant: `floor` is set once, and afterwards only falls, unless an operator vouches.
@@ -88,7 +84,6 @@ pub struct Rejoin {
     /// Why the last full round of answers left it shut, if it did.
     loss: Option<Loss>,
     patience_ticks: u8,
-    demoted_patience_ticks: u8,
     /// What it tells its peers of an operator's word, and that word until it has acted on it.
     vouched: Option<Era>,
     vouch: Option<Vouch>,
@@ -146,7 +141,6 @@ impl Rejoin {
             sought: Position::default(),
             loss: None,
             patience_ticks: PATIENCE_TICKS,
-            demoted_patience_ticks: DEMOTED_PATIENCE_TICKS,
             vouched: None,
             vouch: None,
             directives: VecDeque::new(),
@@ -195,7 +189,6 @@ impl Rejoin {
     pub fn tick(&mut self, log: &Log) {
         self.turn_to_members(log);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
-        self.demoted_patience_ticks = self.demoted_patience_ticks.saturating_sub(1);
         self.vouch.iter_mut().for_each(Vouch::tick);
         self.judge(log);
         if !self.has_reached_floor() {
@@ -207,7 +200,7 @@ impl Rejoin {
     /// After a last round of questions this one joins, with the furthest of their logs as its floor,
     /// or resumes from the furthest of their checkpoints if that is further.
     /// It does so in a term of `era` or later, and only if a majority of the voters are vouched for.
-    /// It does not go on without the `sources`, which had something to keep a moment ago.
+    /// It does not go on without the `sources`, which the operator has not given up.
     pub fn vouch(
         &mut self,
         era: Era,
@@ -294,7 +287,12 @@ impl Rejoin {
             _ if self.is_caught_up() => Standing::CaughtUp,
             _ if self.has_reached_floor() => Standing::Saving,
             (Some(loss), _) => Standing::Shut(loss.clone()),
-            (None, Some(floor)) => Standing::Behind { floor: floor.last },
+            (None, Some(floor)) => {
+                let is_held =
+                    self.roster.testimonies().iter().any(|it| it.1.log.last >= floor.last);
+                let demoted = self.latest.demoted.filter(|&it| !is_held && self.awaited() == [it]);
+                Standing::Behind { floor: floor.last, demoted }
+            }
             (None, None) if !self.latest.is_known() => Standing::Unclaimed,
             (None, None) => Standing::Waiting { unheard: self.awaited() },
         }
@@ -320,7 +318,8 @@ impl Rejoin {
 
     fn turn_to_members(&mut self, log: &Log) {
         let hints = if self.has_reached_floor() { &[] } else { &self.hints[..] };
-        let hints = hints.iter().copied().chain(self.vouch.iter().flat_map(Vouch::holders));
+        let for_vouch = self.vouch.iter().flat_map(|it| it.holders().chain(it.sources()));
+        let hints = hints.iter().copied().chain(for_vouch);
         self.roster.turn_to(log.members.all().chain(self.latest.all()).chain(hints));
     }
 
@@ -338,7 +337,6 @@ impl Rejoin {
     fn ask_afresh(&mut self) {
         self.patience_ticks =
             if self.vouch.is_some() { VOUCHED_PATIENCE_TICKS } else { PATIENCE_TICKS };
-        self.demoted_patience_ticks = DEMOTED_PATIENCE_TICKS;
         let renewed = self.roster.renew_all();
         self.forget(renewed);
     }
@@ -374,9 +372,6 @@ impl Rejoin {
             trust => {
                 self.vouch.take_if(|it| it.is_overdue() && !matches!(trust, Some(Trust::Loading)));
                 match self.latest.is_known() {
-                    true if self.demoted_patience_ticks > 0 && verdict::needs_demoted(&heard) => {
-                        Verdict::Wait
-                    }
                     true => verdict::on_evidence(&heard),
                     false => verdict::on_silence(&heard, &self.hints),
                 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::verdict::{self, Loss};
 use crate::{NodeId, Position};
 
-/// What an operator does about a voter that is needed and does not come back. It bars the old disk.
+/// What an operator does about a member that is needed and does not come back. It bars the old disk.
 pub const REMEDY: &str = "if a machine is gone for good, start an empty node in its place, \
                           which loses nothing so long as most disks are intact";
 
@@ -27,6 +27,8 @@ pub enum Standing {
     Behind {
         /// Where its log must get to.
         floor: Position,
+        /// A demoted member that has not answered, if no other log gets so far.
+        demoted: Option<NodeId>,
     },
     /// Its log has reached the floor, but may not all be synced.
     Saving,
@@ -52,8 +54,11 @@ impl fmt::Display for Standing {
                 )
             }
             Self::Shut(loss) => write!(formatter, "shut: {loss}"),
-            Self::Behind { floor } => {
-                write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)
+            Self::Behind { floor, demoted } => {
+                write!(formatter, "catching up to batch {} of term {}", floor.index, floor.term)?;
+                demoted.iter().try_for_each(|node| {
+                    write!(formatter, ", which only node {node} may hold; {REMEDY}")
+                })
             }
             Self::Saving => {
                 write!(formatter, "waiting for its disk to save what it has caught up on")

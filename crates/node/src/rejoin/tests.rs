@@ -255,6 +255,45 @@ fn after_a_vouch_what_only_a_learner_holds_is_kept() {
 }
 
 #[test]
+fn a_floor_that_only_a_demoted_member_may_reach_waits_for_it_and_names_the_remedy() {
+    let without = Members::founders(&[0, 1, 2].map(node)).demote(BatchIndex(1), node(2));
+    let without = Arc::new(without.leave_joint(BatchIndex(2)));
+    let mut group = Group::running(&[9, 9, 9]);
+    group.members[2].is_up = false;
+    for place in [1, 0] {
+        group.restart(place, Disk::Whole, 7);
+        group.members.iter_mut().for_each(|member| member.log.members = Arc::clone(&without));
+        group.tick(100);
+    }
+    let reason = format!("catching up to batch 9 of term 1, which only node 3 may hold; {REMEDY}");
+    assert!((0..2).all(|place| group.standing(place) == reason), "{}", group.standing(0));
+
+    group.restart(2, Disk::Blank, 0);
+    group.tick(5);
+    assert!((0..2).all(|place| group.standing(place) == "caught up"));
+}
+
+#[test]
+fn a_survivor_that_last_knew_itself_as_demoted_keeps_its_seat_through_a_vouch() {
+    let all = [0, 1, 2].map(node);
+    let mut group = Group::new(&[(Disk::Blank, 0), (Disk::Blank, 0), (Disk::Damaged, 0)]);
+    let without = Members::founders(&all).demote(BatchIndex(1), all[2]).leave_joint(BatchIndex(2));
+    for member in &mut group.members {
+        member.log.members = Arc::default();
+        member.rejoin.hint(&all);
+        let wanted = Wanted { members: all.to_vec(), ..Wanted::default() };
+        member.rejoin.vouch(Era(1), &wanted, &[].into(), [].into());
+    }
+    let survivor = &mut group.members[2].log;
+    (survivor.members, survivor.checkpoint) = (Arc::new(without), Some(BatchIndex(10)));
+    group.tick(VOUCHED_PATIENCE_TICKS);
+    let start = Tip { last: at(10), members: Arc::new(Members::founders(&all)) };
+    assert!(
+        group.members.iter().any(|it| it.directives.contains(&Directive::Resume(start.clone())))
+    );
+}
+
+#[test]
 fn a_lone_damaged_disk_is_not_a_new_group() {
     let mut group = Group::new(&[(Disk::Damaged, 0)]);
     group.tick(100);

@@ -13,8 +13,8 @@
 //! halves. That suffices because no group can be left without a majority of its own voters: had the
 //! group moved on, one of these witnesses would have shown a further log, which names others to hear.
 //!
-//! A demoted member is no voter, and need not be heard. But where a voter's disk is known to be bad and too few have
-//! joined, it is: should a second disk be bad too, that must come to light as it would have without the demotion.
+//! A demoted member is no voter, so the first way does without it. The second does not: voters that have not
+//! joined may all be copies from during the demotion, and it alone may hold what came after.
 
 use std::sync::Arc;
 
@@ -142,31 +142,37 @@ type Heard = [Witness];
 
 /// The verdict that keeps every promise.
 pub(super) fn on_evidence(heard: &Heard) -> Verdict {
-    let mut members = furthest_tip(heard, Testimony::tip).members;
-    if !lost(heard, &members.voters).is_empty() {
-        members = members.with_all_seats().into();
+    let members = furthest_tip(heard, Testimony::tip).members.with_all_seats();
+    let are_all_heard = members.is_known() && members.halves().all(|half| hears_all(heard, half));
+    match (are_all_heard.then(|| of_all(heard, &members)), floor_by_overlap(heard)) {
+        // Each is safe, and the lower may spare it a wait for what only a demoted member holds.
+        (Some(Verdict::Join { term, floor }), Some(lower)) if lower.last < floor.last => {
+            Verdict::Join { term, floor: lower }
+        }
+        (Some(verdict), _) => verdict,
+        (None, Some(floor)) => Verdict::Join { term: highest_term(heard), floor },
+        (None, None) => Verdict::Wait,
     }
-    if members.is_known() && members.halves().all(|half| among(heard, half).count() == half.len()) {
-        return of_all(heard, &members);
-    }
-    let members = furthest_tip(heard, Testimony::reach).members;
-    let is_overlapped = |half: &[NodeId]| {
-        let is_all = among(heard, half).count() == half.len();
-        let bearable = if members.demoted.is_some() { 0 } else { majority(half) - 1 };
-        have_enough_joined(heard, half) || (is_all && lost(heard, half).len() <= bearable)
-    };
-    if !members.is_known() || !members.halves().all(is_overlapped) {
-        return Verdict::Wait;
-    }
-    let floor = furthest_tip(voters(heard, &members), Testimony::reach);
-    Verdict::Join { term: highest_term(heard), floor }
 }
 
-/// Whether a demoted member is yet to be heard, and too few voters have joined to show that it is still demoted.
-pub(super) fn needs_demoted(heard: &Heard) -> bool {
+/// The furthest that the witnesses answer for, if each set of voters is heard in one of the two ways.
+fn floor_by_overlap(heard: &Heard) -> Option<Tip> {
     let members = furthest_tip(heard, Testimony::reach).members;
-    members.demoted.is_some_and(|node| among(heard, &[node]).count() == 0)
-        && !members.halves().all(|half| have_enough_joined(heard, half))
+    let (seated, mut witnesses) = (members.with_all_seats(), Vec::new());
+    for (voters, seats) in members.halves().zip(seated.halves()) {
+        if have_enough_joined(heard, voters) {
+            witnesses.extend(voters);
+        } else if hears_all(heard, seats) && lost(heard, seats).len() < majority(seats) {
+            witnesses.extend(seats);
+        } else {
+            return None;
+        }
+    }
+    members.is_known().then(|| furthest_tip(among(heard, &witnesses), Testimony::reach))
+}
+
+fn hears_all(heard: &Heard, half: &[NodeId]) -> bool {
+    among(heard, half).count() == half.len()
 }
 
 /// Whether every majority of these voters holds a peer that has joined.
@@ -180,7 +186,7 @@ fn have_enough_joined(heard: &Heard, half: &[NodeId]) -> bool {
 /// have yet to find. Damaged ones have run before.
 pub(super) fn on_silence(heard: &Heard, wanted: &[NodeId]) -> Verdict {
     let damaged = among(heard, wanted).filter(|(_, witness)| witness.disk == Disk::Damaged);
-    if among(heard, wanted).count() < wanted.len() || damaged.count() < majority(wanted) {
+    if !hears_all(heard, wanted) || damaged.count() < majority(wanted) {
         return Verdict::Wait;
     }
     Verdict::Shut(Loss::Disks { nodes: lost(heard, wanted), survives: Position::default() })

@@ -23,7 +23,7 @@ pub(super) const LAPSE_TICKS: u8 = 60;
 pub(super) struct Vouch {
     wanted: Wanted,
     removed: BTreeSet<NodeId>,
-    /// Those that have answered with something to keep, since the vouch or just before it. The operator has not
+    /// Those that the operator was shown, or that have answered with something to keep. The operator has not
     /// given them up, so they must still be there when the replica decides.
     sources: BTreeSet<NodeId>,
     ticks_left: u8,
@@ -39,19 +39,18 @@ pub(super) enum Trust {
 }
 
 impl Vouch {
-    pub fn new(
-        mut wanted: Wanted,
-        removed: BTreeSet<NodeId>,
-        mut sources: BTreeSet<NodeId>,
-    ) -> Self {
+    pub fn new(mut wanted: Wanted, removed: BTreeSet<NodeId>, sources: BTreeSet<NodeId>) -> Self {
         wanted.leaving.retain(|node| !removed.contains(node));
-        sources.retain(|node| wanted.members.contains(node) || wanted.leaving.contains(node));
         Self { wanted, removed, sources, ticks_left: LAPSE_TICKS }
     }
 
     /// Every node that may have a replica, by the placement.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.wanted.members.iter().chain(&self.wanted.leaving).copied()
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = NodeId> {
+        self.sources.iter().copied()
     }
 
     pub fn tick(&mut self) {

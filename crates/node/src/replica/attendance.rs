@@ -19,6 +19,8 @@ const PRESENT_FOR: u32 = 2;
 pub struct Attendance {
     heard: BTreeMap<NodeId, Instant>,
     reported: BTreeMap<NodeId, Instant>,
+    /// The last reading of our steady clock that a leader or a follower has had, when it said how things stand.
+    echo_ms: u64,
 }
 
 impl Attendance {
@@ -28,6 +30,15 @@ impl Attendance {
 
     pub fn hear_of(&mut self, cx: &Context, peers: &[NodeId]) {
         self.reported.extend(peers.iter().map(|&peer| (peer, cx.now.steady)));
+    }
+
+    pub fn hear_echo(&mut self, echo_ms: Option<u64>) {
+        self.echo_ms = self.echo_ms.max(echo_ms.unwrap_or_default());
+    }
+
+    /// Whether all that it has been told may date from before its machine was suspended.
+    pub fn has_just_woken(&self, cx: &Context) -> bool {
+        cx.woke_at.is_some_and(|at| self.echo_ms <= at.ms())
     }
 
     /// Whether this replica has itself heard a peer lately.

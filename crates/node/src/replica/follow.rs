@@ -113,15 +113,18 @@ impl Replica {
         Some(self.office.vacancy(cx)).filter(|it| is_member && *it > cx.config.timing.heartbeat * 2)
     }
 
-    /// Why no leader can count on this follower, and what mends that. Whatever a leader last told it is then out of date.
+    /// Why its group cannot count on this replica, and what mends that. Whatever it was last told is then out of date.
     pub(super) fn out_of_touch(&self, cx: &Context) -> Option<String> {
-        if self.lead.is_some() {
-            None
-        } else if self.office.silence(cx) > cx.config.timing.election * OUT_OF_TOUCH_AFTER {
+        let is_silent = self.office.silence(cx) > cx.config.timing.election * OUT_OF_TOUCH_AFTER;
+        if self.lead.is_none() && is_silent {
             let remedy = "; start the replicas that are down, or mend the links to them";
             Some(self.why_leaderless() + if self.members.demoted.is_none() { remedy } else { "" })
+        } else if self.attendance.has_just_woken(cx)
+            && !self.members.is_quorum(|it| it == cx.config.me)
+        {
+            Some("may have been suspended, and has not heard from its group since".into())
         } else {
-            self.is_unheard
+            (self.lead.is_none() && self.is_unheard)
                 .then(|| "its leader does not hear it; mend the link between the two".into())
         }
     }

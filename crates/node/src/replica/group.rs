@@ -39,7 +39,7 @@ impl Replica {
     pub fn hear_hello(&mut self, cx: &mut Context, from: NodeId, hello: &Hello) {
         self.attendance.hear(cx, from);
         if rejoin::is_source(&(from, hello.testimony.clone())) {
-            self.sources.insert(from, cx.now.steady);
+            self.sources.hear(cx, from);
         }
         self.heed_summons(cx, hello);
         if self.is_retired() || self.is_left_out() {
@@ -99,6 +99,9 @@ impl Replica {
                 self.consensus.disown_uncommitted();
             }
         }
+        if matches!(speech, Speech::Verdict(_) | Speech::Testimony(_)) {
+            self.attendance.hear_echo(reading.echo_ms);
+        }
         self.hear_speech(cx, from, speech);
     }
 
@@ -144,7 +147,7 @@ impl Replica {
     }
 
     pub fn peer_lost(&mut self, cx: &mut Context, peer: NodeId) {
-        self.sources.remove(&peer);
+        self.sources.lose(peer);
         if self.consensus.leader() == Some(peer) && !self.consensus.leads() {
             cx.remark(self.id, Remark::LeaderLost(peer));
             self.consensus.forget_leader();
@@ -196,6 +199,7 @@ impl Replica {
         } else if from_leader && self.consensus.leader() == Some(from) {
             self.office.heard(cx, from);
             self.rejoin.led();
+            self.sources.led();
             self.owes_testimony |= leader != Some(from) || before.term != after.term;
         } else if after.vote.is_some() && (after.term, after.vote) != (before.term, before.vote) {
             // A vote was cast, for a peer or for ourselves: give that election time to end.

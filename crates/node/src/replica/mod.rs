@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `jury`,
-//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
+//! `fences`, `streams`, `keeper`, `clock`, `latecomers`, `office`, `attendance`, `sources`, `stopwatch`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `succession`, `upkeep`
 //! (towards its archive), `damage`, `membership`, `retirement`, `outbound` and `vouch`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
@@ -35,6 +35,7 @@ mod reads;
 mod release;
 mod retirement;
 mod serve;
+mod sources;
 mod steps;
 mod stopwatch;
 mod streams;
@@ -62,6 +63,7 @@ use self::lead::Lead;
 use self::office::Office;
 pub use self::outbound::Outbound;
 use self::serve::Register;
+use self::sources::Sources;
 use self::steps::Steps;
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -137,8 +139,7 @@ pub struct Replica {
     reported_shut: bool,
     /// Where the log ended when an operator last vouched.
     vouched_at: Option<Position>,
-    /// When each peer last testified to something that a vouch would keep, unless it has hung up since.
-    sources: BTreeMap<NodeId, Instant>,
+    sources: Sources,
 }
 
 impl Replica {
@@ -190,7 +191,7 @@ impl Replica {
             called: false,
             reported_shut: false,
             vouched_at: None,
-            sources: BTreeMap::new(),
+            sources: Sources::default(),
         };
         replica.follow_members(cx);
         if !replica.check_log() {
@@ -299,7 +300,9 @@ impl Replica {
 
     pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
         match intervention {
-            Intervention::Vouch => self.vouch(cx),
+            Intervention::List(nodes) => self.sources.list(nodes),
+            Intervention::VouchAsListed if self.sources.listed().is_empty() => {}
+            Intervention::Vouch | Intervention::VouchAsListed => self.vouch(cx),
             _ if self.is_retired() => {}
             Intervention::Repair => self.repair(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
@@ -364,6 +367,7 @@ impl Replica {
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
             members: Members::clone(self.committed_members()),
             voters: self.members.halves().flatten().copied().collect(),
+            listed: self.sources.listed().to_vec(),
             left_out: self.is_left_out(),
             shut: self.reported_shut,
             leader: self.leader().map(|(node, _)| node),

@@ -58,6 +58,7 @@ impl Replica {
                 self.is_stranded = true;
                 self.settle_for_less_if_vouched(cx);
             }
+            Report::Fetching => self.is_stranded = false,
             Report::Beyond(_) => self.repair(cx),
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}

@@ -41,9 +41,7 @@ impl Replica {
             self.rejoin = Rejoin::new(cx.config.me, Boot(cx.random.next_u64()), self.label.disk);
             self.placed(cx);
         }
-        // The operator has just seen these, so one that falls silent now is slow, and has not been given up.
-        self.sources.retain(|_, heard| cx.since(*heard) < cx.config.timing.election);
-        self.rejoin.vouch(era, &wanted, &cx.removed, self.sources.keys().copied().collect());
+        self.rejoin.vouch(era, &wanted, &cx.removed, self.sources.awaited(cx, &wanted));
         self.vouched_at = Some(self.consensus.last());
         cx.remark(self.id, Remark::Vouched);
     }

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use crank_control::{Group, Map, Member, is_outage};
 use crank_kernel::{ActorId, Code, KernelId, Problem};
 use crank_node::{Intervention, NodeId};
 use crank_trust::Need;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -24,6 +25,17 @@ use crate::survey::Survey;
 
 /// Clients look for a new leader here, so a paused node must not hold up the answer for long.
 const SURVEY_LIMIT_MIN: Duration = Duration::from_millis(250);
+
+/// What `crank vouch` adds to its orders.
+#[derive(Deserialize)]
+struct Details {
+    /// For `list`: numbers, with commas between them.
+    #[serde(default)]
+    nodes: String,
+    /// For `vouch`: it counts only while a list stands.
+    #[serde(default)]
+    as_listed: bool,
+}
 
 /// Of the description of a cluster.
 pub fn schema() -> Value {
@@ -46,7 +58,7 @@ pub fn schema() -> Value {
 pub fn routes() -> Vec<Route> {
     let leader = json!({"type": ["integer", "null"]});
     let home = object(json!({"vat": text(), "kernel": number(), "leader": leader}));
-    let orders = json!({"enum": ["repair", "vouch", "diverge", "panic"]});
+    let orders = json!({"enum": ["repair", "list", "vouch", "diverge", "panic"]});
     let replica = object(json!({"node": number(), "kernel": number()}));
     vec![
         Route::get("/v1/cluster", Need::Token, describe)
@@ -58,6 +70,8 @@ pub fn routes() -> Vec<Route> {
         Route::post("/v1/nodes/{node}/kernels/{kernel}/{order}", Need::Operate, intervene)
             .named("intervene", "Act on one replica")
             .parameter(json!({"name": "order", "in": "path", "required": true, "schema": orders}))
+            .query("nodes", text())
+            .query("as_listed", json!({"type": "boolean"}))
             .answers("Its node has taken the order.", replica),
     ]
 }
@@ -110,22 +124,34 @@ async fn intervene(
     State(door): Shared,
     by: Author,
     target: Result<Path<(u64, u32, String)>, PathRejection>,
+    details: Result<Query<Details>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let Path((node, kernel, intervention)) = target?;
+    let (Path((node, kernel, intervention)), Query(details)) = (target?, details?);
     let (node, kernel) = (NodeId(node), KernelId(kernel));
     let intervention = match intervention.as_str() {
         "repair" => Intervention::Repair,
+        "list" => {
+            let nodes = details.nodes.split_terminator(',').map(|it| it.parse().map(NodeId));
+            let malformed =
+                |_| ApiError::bad_request("nodes are numbers, with commas between them");
+            Intervention::List(nodes.collect::<Result<_, _>>().map_err(malformed)?)
+        }
+        "vouch" if details.as_listed => Intervention::VouchAsListed,
         "vouch" => Intervention::Vouch,
         "diverge" => Intervention::Diverge,
         "panic" => Intervention::Panic,
         _ => {
             return Err(ApiError::not_found(
-                "the interventions are repair, vouch, diverge and panic",
+                "the interventions are repair, list, vouch, diverge and panic",
             ));
         }
     };
     // The log that a kernel goes on from may name voters that the map has forgotten.
-    let may_be_former = intervention == Intervention::Vouch && {
+    let is_of_vouch = matches!(
+        intervention,
+        Intervention::List(_) | Intervention::Vouch | Intervention::VouchAsListed
+    );
+    let may_be_former = is_of_vouch && {
         let map = door.control.map();
         map.group(kernel).is_some() && map.nodes().any(|(id, _)| id == node)
     };
@@ -226,6 +252,7 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
         "history": replica.history,
         "stored": replica.stored,
         "stuck_streams": replica.stuck_streams,
+        "listed": replica.listed,
     })
 }
 

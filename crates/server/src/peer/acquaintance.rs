@@ -104,6 +104,7 @@ impl Peers {
 
     /// Holds back a reply of the control kernel until its sender is believed, since the map follows such
     /// replies and any peer can pose as that kernel's leader. One that is dropped is asked for again.
+    /// The map also follows that kernel's log, so its replica hears no process that has never been believed.
     /// Drops whatever a removed node has written or passed on.
     pub(super) fn screen(self: &Arc<Self>, from: NodeId, message: Message) -> Option<Message> {
         if !message.is_admissible(from, |node| is_removed(&self.desk.control.map(), node)) {
@@ -111,6 +112,9 @@ impl Peers {
         }
         let Some(trust) = &self.trust else { return Some(message) };
         let control = self.hello.charter.kernel.control();
+        if message.is_within_group_of(control) {
+            return trust.witnesses().have_believed(from).then_some(message);
+        }
         if !message.is_reply_of(control) || trust.witnesses().believe_at_once(from) {
             return Some(message);
         }

@@ -6,6 +6,7 @@ use crank_control::{Charter, Fact, Map, Member as Entry, Profile, Standing};
 use crank_kernel::{Code, KernelId};
 use crank_node::{Intervention, Message};
 use crank_trust::{JOIN_SECRET_FILE, NewKey, Role, Terms, now_ms};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::issuing::Petition;
@@ -260,19 +261,17 @@ fn no_news_undoes_a_removal_or_a_revocation() {
     }
 }
 
-#[test]
-fn a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed() {
-    let reply = |kernel: KernelId| -> Message {
-        let slip = serde_json::json!({"boot": ([0; 8]), "shard": 0, "operation": 1, "number": 1});
-        let body =
-            serde_json::json!({"Return": {"slip": slip, "response": "NotTaken", "leading": 9}});
-        serde_json::from_value(serde_json::json!({"kernel": kernel, "body": body})).unwrap()
+/// Sends a message of the control kernel, and one of another kernel behind it, from a peer that is heard on one
+/// witness. Only that last one may arrive, until a majority of the control kernel has spoken for the peer.
+fn counts_only_once_believed(body: Value, detour: Value) {
+    let message = |kernel: KernelId| -> Message {
+        serde_json::from_value(json!({"kernel": kernel, "body": body, "detour": detour})).unwrap()
     };
     let mut cluster = Cluster::new();
     cluster.add_sixth();
     let [stale, _witness, poser] =
         [STALE, 6, THIEF].map(|node| cluster.start(node, cluster.old.clone()));
-    let (of_control, other) = (reply(cluster.old.control()), reply(KernelId(0)));
+    let (of_control, other) = (message(cluster.old.control()), message(KernelId(0)));
     let passes = |messages: &[&Message]| {
         let peers = &poser.member.peers;
         messages.iter().for_each(|&it| _ = peers.send(NodeId(STALE), it.clone()));
@@ -285,9 +284,39 @@ fn a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed() {
     wait_until(|| passes(&[&of_control]).as_ref() == Some(&of_control));
 }
 
+fn reply() -> Value {
+    let slip = json!({"boot": ([0; 8]), "shard": 0, "operation": 1, "number": 1});
+    json!({"Return": {"slip": slip, "response": "NotTaken", "leading": 9}})
+}
+
+#[test]
+fn a_reply_of_the_control_kernel_counts_only_from_a_peer_that_is_believed() {
+    counts_only_once_believed(reply(), Value::Null);
+}
+
+/// The next node may believe this one, so it must not lend its name.
+#[test]
+fn a_reply_of_the_control_kernel_is_passed_on_only_from_a_peer_that_is_believed() {
+    let detour = json!({"from": THIEF, "way": {"Through": STALE}, "to": 6, "has_arrived": false});
+    counts_only_once_believed(reply(), detour);
+}
+
+#[test]
+fn a_reply_of_the_control_kernel_counts_only_through_a_relay_that_is_believed() {
+    let detour = json!({"from": 1, "way": {"Through": THIEF}, "to": STALE, "has_arrived": true});
+    counts_only_once_believed(reply(), detour);
+}
+
+#[test]
+fn a_replica_of_the_control_kernel_hears_raft_only_from_a_peer_that_has_been_believed() {
+    let (stamp, reading) = (json!({"sender": 1, "edition": 0}), json!({"wall": 0, "steady_ms": 0}));
+    let speech = json!({"Raft": {"term": 9, "verb": "TakeOver"}});
+    let body = json!({"Group": {"stamp": stamp, "reading": reading, "speech": speech}});
+    counts_only_once_believed(body, Value::Null);
+}
+
 #[test]
 fn a_removed_node_is_not_heard_through_a_relay() {
-    use serde_json::{Value, json};
     let question = |from: u64, way: Value| -> Message {
         let body = json!({"WhoLeads": {"since": 0, "pass_on": false, "asked_ms": 0}});
         let detour = json!({"from": from, "way": way, "to": 1, "has_arrived": true});

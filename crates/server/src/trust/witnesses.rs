@@ -88,6 +88,8 @@ struct Process {
     is_issuer: bool,
     /// When others last spoke for it, if it has ever been seen to be a member on a confirmed map.
     vouched: Option<Moment>,
+    /// Others are being asked about it, and nobody waits for their answer.
+    is_in_question: bool,
 }
 
 impl Inquiry {
@@ -164,7 +166,9 @@ impl Witnesses {
             };
             vouched = testimony.confirms(&self.map(), None).then(Moment::now);
         }
-        self.processes.lock().insert(peer, Process { secret, is_issuer, vouched });
+        self.processes
+            .lock()
+            .insert(peer, Process { secret, is_issuer, vouched, is_in_question: false });
         true
     }
 
@@ -178,8 +182,11 @@ impl Witnesses {
         let testimony = self.ask_around(Instant::now() + LONG_PATIENCE).await;
         let (map, mut processes) = (self.map(), self.processes.lock());
         if testimony.admits(&map, peer) && known(&processes) == before {
-            let vouched = testimony.confirms(&map, None).then_some(began);
-            processes.insert(peer, Process { secret, is_issuer: false, vouched });
+            let earlier = processes.get(&peer).filter(|it| it.secret == secret);
+            let earlier = earlier.and_then(|it| it.vouched);
+            let vouched = testimony.confirms(&map, None).then_some(began).or(earlier);
+            processes
+                .insert(peer, Process { secret, is_issuer: false, vouched, is_in_question: false });
         }
         self.unadmitted.lock().remove(&peer);
     }
@@ -190,6 +197,23 @@ impl Witnesses {
         let process = self.processes.lock().get(&peer).copied();
         process.is_some_and(|it| it.is_issuer || it.vouched.is_some_and(is_fresh))
             && !is_removed(&self.map(), peer)
+    }
+
+    /// Whether this process of a peer has ever been believed. If not it asks, so that a later call may say so.
+    pub fn have_believed(self: &Arc<Self>, peer: NodeId) -> bool {
+        let mut processes = self.processes.lock();
+        let Some(process) = processes.get_mut(&peer) else { return false };
+        let was_believed = process.is_issuer || process.vouched.is_some();
+        if !was_believed && !std::mem::replace(&mut process.is_in_question, true) {
+            let (witnesses, secret) = (Arc::clone(self), process.secret);
+            tokio::spawn(async move {
+                if !witnesses.believe(peer).await {
+                    Arc::clone(&witnesses).admit_late(peer, secret).await;
+                }
+                witnesses.processes.lock().entry(peer).and_modify(|it| it.is_in_question = false);
+            });
+        }
+        was_believed
     }
 
     /// Whether to take news of the map, or of other nodes, from a peer that has been admitted.

@@ -110,9 +110,7 @@ impl Ledger {
             (false, true) => new.outgoing == old.voters,
             (_, joint) => !joint && new.voters == old.voters,
         };
-        let seats =
-            new.voters.len() + usize::from(new.demoted.is_some_and(|it| !new.voters.contains(&it)));
-        let keeps_quorum = new.voters.len() / 2 == seats / 2;
+        let keeps_quorum = new.voters.len() / 2 == new.seats().len() / 2;
         assert!(
             is_safe && keeps_quorum && new.since == at.index,
             "kernel {} goes from {old} to {new}",

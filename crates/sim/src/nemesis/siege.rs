@@ -69,7 +69,8 @@ impl Nemesis {
     }
 
     /// Restarts a node that is not besieged, perhaps on a spoilt disk. Beside a lone victim, any number
-    /// may restart on their own disks.
+    /// may restart on their own disks. If those are most of a group, they must wait for the victim, so an operator
+    /// does as they ask and starts an empty node in its place.
     pub fn restart_under_siege(&mut self, world: &mut World) {
         let others = world.shape.node_ids().filter(|node| !self.gone.contains_key(node));
         let mut others = self.chance.shuffled(others);
@@ -81,11 +82,19 @@ impl Nemesis {
         if spoils {
             self.spoil_disk(world, fault, others[0]);
         }
-        for node in others {
+        for &node in &others {
             let death = self.chance.pick(&[Death::Killed, Death::PowerLoss]);
             self.take_down(world, node, death);
         }
         world.probes.reach(Probe::RestartedUnderSiege);
+        let is_needed = |victim: &NodeId| {
+            let mut groups = world.shape.placement.kernels().map(|it| world.judge.members(it));
+            groups.any(|it| it.contains(*victim) && it.is_quorum(|node| others.contains(&node)))
+        };
+        if let Some(victim) = self.gone.keys().copied().find(is_needed) {
+            self.spoil_disk(world, Fault::Wipe, victim);
+            self.relent(world);
+        }
     }
 
     /// Whether each of a node's groups keeps a majority without it, the other victims, and the

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::archive::Report;
-use crank_node::{Event, NodeId, ReplicaStatus};
+use crank_node::{Event, Intervention, NodeId, ReplicaStatus};
 use serde_json::{Value, json};
 
 use super::{Node, PATIENCE, Stage, call, links, world};
@@ -61,6 +61,18 @@ impl Stage {
     fn vouch(&mut self) {
         self.world.judge.adjourned = true;
         self.world.vouch(KERNEL);
+    }
+
+    /// Lists the replicas that run, as `crank vouch` does before it vouches.
+    fn list(&mut self) {
+        let runs = |&node: &NodeId| self.world.status(node, KERNEL).is_some();
+        let nodes = self.world.shape.node_ids().filter(runs).collect();
+        self.world.intervene_at_all(KERNEL, &Intervention::List(nodes));
+    }
+
+    fn vouch_as_listed(&mut self) {
+        self.world.judge.adjourned = true;
+        self.world.intervene_at_all(KERNEL, &Intervention::VouchAsListed);
     }
 
     fn vouch_without(&mut self, removed: &[NodeId]) {
@@ -168,6 +180,51 @@ fn a_vouch_does_not_go_on_without_a_survivor_that_is_slow() {
     }
 }
 
+#[test]
+fn a_vouch_gives_up_no_replica_that_was_listed_however_long_it_has_been_silent() {
+    for is_killed in [false, true] {
+        let (mut stage, survivor) = (Stage::with_checkpoints(3), NODES[2]);
+        stage.wipe_majority();
+        stage.list();
+        stage.wait(ms(100));
+        match is_killed {
+            true => stage.world.stop(survivor, Death::Killed),
+            false => stage.world.pause(survivor, false),
+        }
+        stage.wait(ms(30_000));
+        stage.vouch_as_listed();
+        stage.wait(ms(30_000));
+        assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
+        if is_killed {
+            stage.world.start(survivor)
+        } else {
+            stage.world.resume(survivor)
+        }
+        stage.wait(ms(10_000));
+        stage.list();
+        stage.vouch_as_listed();
+        stage.assert_all_recover();
+    }
+}
+
+/// The same order arrives again, when the kernel has been reopened and has then lost its majority.
+#[test]
+fn a_vouch_that_is_repeated_in_a_later_outage_does_nothing() {
+    let mut stage = Stage::with_checkpoints(3);
+    stage.wipe_majority();
+    stage.list();
+    stage.vouch_as_listed();
+    stage.wait(ms(10_000));
+    stage.open_firm();
+    stage.world.stop(NODES[2], Death::Killed);
+    stage.world.stop(NODES[1], Death::Killed);
+    stage.world.start(NODES[1]);
+    stage.wait(ms(3_000));
+    stage.vouch_as_listed();
+    stage.wait(ms(10_000));
+    assert!(stage.world.leader(KERNEL).is_none(), "it went on: {}", stage.status());
+}
+
 /// Node 3 has every batch but is slow to run them, so it has heard of later checkpoints than its own.
 #[test]
 fn a_survivor_that_loads_its_kernel_again_needs_no_checkpoint_that_was_lost() {
@@ -184,6 +241,23 @@ fn a_survivor_that_loads_its_kernel_again_needs_no_checkpoint_that_was_lost() {
     stage.wait(ms(10_000));
     stage.vouch();
     stage.assert_all_recover();
+}
+
+/// `crank vouch` waits for a replica that is loading, unless that has found nothing to load.
+#[test]
+fn a_replica_that_has_found_a_checkpoint_at_last_no_longer_says_that_it_has_none() {
+    let (mut stage, survivor) = (Stage::with_checkpoints(3), NODES[2]);
+    NODES.into_iter().for_each(|node| stage.world.stop(node, Death::Killed));
+    let disk = Disk { files: BTreeMap::new(), ..stage.world.copy_disk(survivor) };
+    stage.world.swap_disk(survivor, disk);
+    stage.world.start(survivor);
+    stage.wait(ms(20_000));
+    assert!(stage.status().contains("has found none"), "{}", stage.status());
+    stage.world.start(NODES[0]);
+    stage.wait_until(survivor, |status| {
+        let reason = status.reason.as_deref().unwrap_or_default();
+        reason.contains("loading a checkpoint") && !reason.contains("has found none")
+    });
 }
 
 /// Node 3 gives its replica up in good order, and is wanted again once the logs of the new era have been cut.

@@ -189,19 +189,24 @@ impl World {
         match intervention {
             Intervention::Diverge => self.judge.replicas.may_halt(node, kernel),
             Intervention::Repair => self.judge.replicas.may_unhalt(node, kernel),
-            Intervention::Vouch | Intervention::Panic | Intervention::Flip(_) => {}
+            _ => {}
         }
         self.post(node, Event::Intervene(kernel, intervention));
     }
 
-    /// Vouches where `crank vouch` does: at every replica of a kernel, and at the voters that those name.
+    /// Vouches where `crank vouch` does.
     pub(crate) fn vouch(&mut self, kernel: KernelId) {
+        self.intervene_at_all(kernel, &Intervention::Vouch);
+    }
+
+    /// Acts on every replica of a kernel, and on the voters that those name.
+    pub(crate) fn intervene_at_all(&mut self, kernel: KernelId, intervention: &Intervention) {
         let mut nodes = BTreeSet::new();
         for node in self.shape.node_ids() {
             let Some(status) = self.status(node, kernel) else { continue };
             nodes.extend(status.voters.into_iter().chain([node]));
         }
-        nodes.into_iter().for_each(|node| self.intervene(node, kernel, Intervention::Vouch));
+        nodes.into_iter().for_each(|node| self.intervene(node, kernel, intervention.clone()));
     }
 
     pub(crate) fn set_room(&mut self, node: NodeId, room: Room) {

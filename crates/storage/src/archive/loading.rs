@@ -129,6 +129,7 @@ impl Archive {
         loading.transfer =
             Some(Transfer { manifest, donor, supplier: donor, missing, download: None });
         self.remark(Remark::Fetching(batch, donor));
+        self.report(Report::Fetching);
         if reused > 0 {
             self.remark(Remark::PiecesReused(reused));
         }

@@ -213,7 +213,7 @@ impl Group {
                     );
                 }
                 Report::Sealed(checkpoint) => member.sealed = Some(checkpoint),
-                Report::Beyond(_) | Report::Stored(_) | Report::Stranded => {}
+                Report::Beyond(_) | Report::Stored(_) | Report::Stranded | Report::Fetching => {}
                 Report::Kept(batch) => member.kept = batch.0,
                 Report::History(batch) => member.history = batch.0,
                 Report::Lacking(batch) => member.lacking = batch.map(|batch| batch.0),

@@ -3,6 +3,7 @@
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
+use super::absences::*;
 use super::plan::Plan;
 use super::replica::{Entry, Seat};
 use super::rule::Rule;
@@ -19,11 +20,11 @@ const WALK_STEPS: usize = 200;
 /// The budget of a walk.
 const ENDLESS: &str = "ccccccccppppppmmmmmmmmrrrrrrbssss";
 
-const SEATS: &[Seat] = &[0, 1, 2, 3, 4, 5];
+pub const SEATS: &[Seat] = &[0, 1, 2, 3, 4, 5];
 
 /// A working group in which anyone may restart or campaign, as far as `budget` allows. It holds a
 /// letter for each campaign, proposal, change of members, restart, blackout and stray message.
-fn group(members: usize, budget: &str) -> Scenario {
+pub fn group(members: usize, budget: &str) -> Scenario {
     moving(&[&SEATS[..members]], budget)
 }
 
@@ -47,6 +48,7 @@ fn moving(groups: &[&[Seat]], budget: &str) -> Scenario {
         restarting: everyone,
         campaigning: everyone,
         exceeds_minority: false,
+        spares_one: false,
         apart: &[],
         checks_progress: true,
         is_walk: false,
@@ -54,7 +56,7 @@ fn moving(groups: &[&[Seat]], budget: &str) -> Scenario {
     }
 }
 
-fn exchange(opener: Opener) -> Step {
+pub fn exchange(opener: Opener) -> Step {
     Step::Exchange { opener, held_up: None }
 }
 
@@ -65,12 +67,12 @@ fn spread(followers: &[Seat]) -> Vec<Step> {
 }
 
 /// A replica comes back without the second entry.
-fn roll_back(seat: Seat) -> Vec<Step> {
+pub fn roll_back(seat: Seat) -> Vec<Step> {
     vec![Step::Restart(seat, Fate::Old(vec![Entry { term: 1, stage: 0 }]))]
 }
 
 /// A replica meets these peers, and then hears them.
-fn canvass(seat: Seat, peers: &[Seat]) -> Vec<Step> {
+pub fn canvass(seat: Seat, peers: &[Seat]) -> Vec<Step> {
     peers.repeat(2).into_iter().map(|peer| exchange(Opener::Ask(seat, peer))).collect()
 }
 
@@ -147,7 +149,7 @@ fn bad_disks_in_turn() -> Scenario {
 }
 
 /// A leader sends its first `length` entries to these, often enough to be heard.
-fn replicate(leader: Seat, length: usize, followers: &[Seat]) -> Vec<Step> {
+pub fn replicate(leader: Seat, length: usize, followers: &[Seat]) -> Vec<Step> {
     followers.repeat(3).into_iter().map(|to| exchange(Opener::Append(leader, to, length))).collect()
 }
 
@@ -192,53 +194,10 @@ fn a_change_overtaken() -> Scenario {
     }
 }
 
-/// A group whose last member is to be demoted, and then promoted.
-fn absence(members: usize, budget: &str) -> Scenario {
-    Scenario { plan: Plan::with_absence(&SEATS[..members]), ..group(members, budget) }
-}
-
-/// The leader demotes the last member, with the help of these.
-fn demote(followers: &[Seat]) -> Vec<Step> {
-    [2, 3].map(|length| [vec![Step::Change(0)], replicate(0, length, followers)].concat()).concat()
-}
-
-/// The member is not really away, and may stand for election at any stage of its demotion.
-fn a_demotion() -> Scenario {
-    Scenario { restarting: &[1], campaigning: &[2], ..absence(3, "mmrc") }
-}
-
-fn a_promotion() -> Scenario {
-    let scenario = Scenario { opening: demote(&[1]), ..absence(3, "mmrc") };
-    Scenario { restarting: &[1, 2], campaigning: &[1], ..scenario }
-}
-
-/// The demoted member is dead, and the two others restart on any disk, or together.
-fn restarts_beside_a_dead_member() -> Scenario {
-    let scenario = Scenario { opening: demote(&[1]), ..absence(3, "cprrb") };
-    Scenario { restarting: &[0, 1], apart: &[(0, 2), (1, 2)], ..scenario }
-}
-
-/// Only the leader has logged the demotion, and the others have committed without it. Then one of them forgets that.
-fn a_demotion_overtaken() -> Scenario {
-    let election = [vec![Step::Campaign(2)], vec![exchange(Opener::Solicit(2, 1)); 3]].concat();
-    let opening = [vec![Step::Change(0)], election, replicate(2, 2, &[1]), roll_back(1)].concat();
-    Scenario { opening, campaigning: &[0], apart: &[(0, 2), (1, 2)], ..absence(3, "cc") }
-}
-
-/// One of five is demoted. An entry is then sent to one follower, and both that hold it come back without it.
-fn two_old_beside_a_demoted_member() -> Scenario {
-    let sent = [vec![Step::Propose(0)], replicate(0, 4, &[1])].concat();
-    let old = Fate::Old([0, 1, 2].map(|stage| Entry { term: 1, stage }).to_vec());
-    let restarts = [0, 1].map(|seat| Step::Restart(seat, old.clone())).to_vec();
-    let opening = [demote(&[1, 2, 3]), sent, restarts].concat();
-    let apart = &[(0, 3), (0, 4), (1, 4), (2, 4), (3, 4)];
-    Scenario { opening, campaigning: &[2], apart, checks_progress: false, ..absence(5, "c") }
-}
-
 /// A rule, a scenario that needs it, and what goes wrong without it.
 type Need = (Rule, fn() -> Scenario, &'static str);
 
-const NEEDS: [Need; 21] = [
+const NEEDS: [Need; 22] = [
     (Rule::Abstain, any_disk_of_three, COMMITS_KEPT),
     (Rule::HearEnough, any_disk_of_three, COMMITS_KEPT),
     (Rule::AdoptTerm, any_disk_of_three, COMMITS_KEPT),
@@ -259,7 +218,8 @@ const NEEDS: [Need; 21] = [
     (Rule::HearIncoming, a_forgotten_change, COMMITS_KEPT),
     (Rule::HearOutgoing, a_change_overtaken, COMMITS_KEPT),
     (Rule::DemoteJointly, a_demotion_overtaken, COMMITS_KEPT),
-    (Rule::KeepQuorum, two_old_beside_a_demoted_member, COMMITS_KEPT),
+    (Rule::KeepQuorum, two_old_that_hear_the_demoted_member, COMMITS_KEPT),
+    (Rule::HearDemoted, old_voters_after_a_promotion, COMMITS_KEPT),
 ];
 
 /// Declares a test for each scenario, that searches all of it and finds nothing wrong.
@@ -298,6 +258,15 @@ holds! {
     holds_for_restarts_beside_a_dead_member: restarts_beside_a_dead_member(), MOST_STEPS;
     holds_for_a_demotion_overtaken: a_demotion_overtaken(), MOST_STEPS;
     holds_for_two_old_beside_a_demoted_member: two_old_beside_a_demoted_member(), MOST_STEPS;
+    holds_for_one_good_disk_of_three: one_good_disk_of_three(), MOST_STEPS;
+    holds_for_old_voters_after_a_promotion: old_voters_after_a_promotion(), MOST_STEPS;
+    holds_for_old_voters_during_a_demotion: old_voters_during_a_demotion(), MOST_STEPS;
+    holds_for_old_voters_beside_one_that_was_cut_off: old_voters_beside_one_that_was_cut_off(), MOST_STEPS;
+    holds_for_old_voters_in_a_move: old_voters_in_a_move(), MOST_STEPS;
+    #[ignore = "wide"]
+    wide_one_good_disk_of_three: Scenario { spares_one: true, restarting: &[0, 1], campaigning: &[1], ..group(3, "prrc") }, MOST_STEPS_WHEN_WIDE;
+    #[ignore = "wide"]
+    wide_one_good_disk_in_an_absence: Scenario { spares_one: true, restarting: &[0, 1], campaigning: &[1], ..absence(3, "mmmmrrc") }, MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
     wide_absence: absence(3, "mmmmrc"), MOST_STEPS_WHEN_WIDE;
     #[ignore = "wide"]
@@ -372,7 +341,9 @@ fn walks(steps: usize) {
         &[&[0, 1, 2], &[0, 1, 2, 3, 4], &[0, 3, 4]],
     ];
     let moves = moves.map(|groups| Scenario { is_walk: true, ..moving(groups, ENDLESS) });
-    let absences = [3, 5].map(|members| Scenario { is_walk: true, ..absence(members, ENDLESS) });
+    let absences = [(3, false), (3, true), (5, false), (5, true)].map(|(members, spares_one)| {
+        Scenario { is_walk: true, spares_one, ..absence(members, ENDLESS) }
+    });
     for scenario in fixed.into_iter().chain(moves).chain(absences) {
         // Checking progress costs as much as a hundred steps.
         for (checks_progress, steps) in [(false, steps), (true, steps / 20)] {

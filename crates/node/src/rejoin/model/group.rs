@@ -113,6 +113,14 @@ impl Group {
         sent
     }
 
+    /// Whether a replica's disk is good, and has every commit and the latest term.
+    pub fn holds_all_that_was_decided(&self, seat: Seat) -> bool {
+        let Replica { saved, is_bad, .. } = self.replica(seat);
+        !is_bad
+            && saved.entries.starts_with(&self.committed)
+            && self.replicas().all(|other| other.saved.term <= saved.term)
+    }
+
     /// Whether every commit agrees with every other, and with the log of every later leader.
     pub fn keeps_commits(&self) -> bool {
         let term = usize::from(last_of(&self.committed).term);

@@ -5,8 +5,9 @@
 //! exchanges are cut short at any one message, which then strays: it may arrive at any later time,
 //! and again and again. A pause or a partition is merely a stretch without some exchanges.
 //!
-//! `checks.rs` lists the scenarios, and `docs/recovery.md` what they came to.
+//! `checks.rs` and `absences.rs` list the scenarios, and `docs/recovery.md` what they came to.
 
+mod absences;
 mod checks;
 mod group;
 mod healing;
@@ -34,7 +35,7 @@ const NOT_OVERRATED: &str = "a leader that is heeded knows what its follower has
 const HEALS: &str = "once faults stop, all catch up and commit, even with the furthest halted";
 const MAJORITY_GOES_ON: &str = "a majority that has caught up needs nobody else";
 const DEMOTED_NOT_NEEDED: &str =
-    "once a demotion is committed, the others restart without that member";
+    "once a demotion is committed, a minority restarts without that member";
 
 /// Where a search starts, and how far it may go.
 #[derive(Debug, Clone)]
@@ -50,6 +51,9 @@ struct Scenario {
     campaigning: &'static [Seat],
     /// Whether one more disk may be bad at once than a minority of any voters. Old ones are then left out.
     exceeds_minority: bool,
+    /// Whether any number of disks may be bad, so long as one good one holds every commit and the latest term.
+    /// A group that demotes nobody loses nothing by that, so neither may one that does.
+    spares_one: bool,
     /// Pairs that never speak during the search, the lower seat first.
     apart: &'static [(Seat, Seat)],
     checks_progress: bool,
@@ -220,7 +224,10 @@ impl Scenario {
             let others_bad = half.iter().filter(|&&it| it != seat && group.replica(it).is_bad);
             others_bad.count() >= (half.len() - 1) / 2 + usize::from(self.exceeds_minority)
         };
-        if self.plan.halves().filter(|half| half.contains(&seat)).any(is_spent) {
+        let is_spared = |other| other != seat && group.holds_all_that_was_decided(other);
+        if self.plan.halves().filter(|half| half.contains(&seat)).any(is_spent)
+            && !(self.spares_one && group.seats().any(is_spared))
+        {
             return fates;
         }
         fates.push(Fate::Wiped);
@@ -237,14 +244,17 @@ impl Scenario {
         fates
     }
 
-    /// Whether the voters heal by themselves, if a demotion is committed, no leader has begun to undo it, and their disks seem whole.
+    /// Whether the voters heal by themselves, if a demotion is committed, no leader has begun to undo it, and every
+    /// majority of them holds one that has caught up.
     fn voters_go_on(&self, group: &Group) -> bool {
         let stage = last_of(&group.committed).stage;
         let members = self.plan.stage(stage).expect("an entry names a stage of the plan");
         let is_undone = group.written.iter().any(|log| last_of(log).stage > stage);
         let up: Vec<_> = members.voters.iter().copied().map(replica::seat).collect();
-        let seem_whole = up.iter().all(|&seat| group.replica(seat).saved.disk == Disk::Whole);
-        let is_due = members.demoted.is_some() && !members.is_joint() && !is_undone && seem_whole;
+        let have_restarted =
+            members.is_quorum(|node| !group.replica(replica::seat(node)).rejoin.is_caught_up());
+        let is_due =
+            members.demoted.is_some() && !members.is_joint() && !is_undone && !have_restarted;
         !is_due || Healing { up, halted: None, has_caretaker: false }.succeeds(&mut group.clone())
     }
 
@@ -260,7 +270,7 @@ impl Scenario {
             return true;
         }
         let is_shut = |replica: &Replica| matches!(replica.rejoin.standing(), Standing::Shut(_));
-        self.exceeds_minority && group.replicas().any(is_shut) && {
+        (self.exceeds_minority || self.spares_one) && group.replicas().any(is_shut) && {
             // The model's terms are too short for eras, so the one that it vouches for has the same.
             let wanted = crate::Wanted::default();
             let vouch = |replica: &mut Replica| {

@@ -38,6 +38,17 @@ impl Plan {
         Self([founders.clone(), demoting, without, promoting, founders].map(Arc::new).into())
     }
 
+    /// A group of three that demotes its last member, and then replaces it.
+    pub fn with_absentee_replaced() -> Self {
+        let (aiming, since) =
+            (Members::clone(&Self::new(&[&[0, 1, 2], &[0, 1, 3]]).0[0]), BatchIndex(0));
+        let demoting = aiming.demote(since, node(2));
+        let without = demoting.leave_joint(since);
+        let joint = without.enter_joint(since);
+        let settled = joint.leave_joint(since);
+        Self([aiming, demoting, without, joint, settled].map(Arc::new).into())
+    }
+
     /// The same, with the `broken` rule undone.
     pub fn without(&self, broken: Option<Rule>) -> Self {
         let shrink = |stage: &Arc<Members>| match stage.demoted {

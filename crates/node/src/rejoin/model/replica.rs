@@ -139,8 +139,6 @@ impl Replica {
 
     /// One tick. Of the messages that follow, only the one for `to` is kept.
     pub fn ask(&mut self, to: Seat) -> Option<Message> {
-        // The promise must hold however briefly it waits for a demoted member.
-        self.rejoin.demoted_patience_ticks = 0;
         self.rejoin.tick(&self.log());
         self.obey(to)
     }

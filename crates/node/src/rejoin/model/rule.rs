@@ -53,6 +53,8 @@ pub enum Rule {
     DemoteJointly,
     /// Demote only so far that a majority takes as many as before.
     KeepQuorum,
+    /// Hear a demoted member, unless enough voters have joined.
+    HearDemoted,
 }
 
 /// What a replica tells [`Rejoin`] of its members, with the `broken` rule undone.
@@ -62,6 +64,7 @@ pub fn members(broken: Option<Rule>, members: Arc<Members>) -> Arc<Members> {
             Members::founders(&members.outgoing).into()
         }
         Some(Rule::HearOutgoing) if members.is_joint() => Members::founders(&members.voters).into(),
+        Some(Rule::HearDemoted) => Members { demoted: None, ..Members::clone(&members) }.into(),
         _ => members,
     }
 }
