@@ -17,6 +17,9 @@ use crate::report::Report;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
+/// How long a replica that an earlier run has shown is asked again. A busy node misses a survey now and then.
+const LISTED_PATIENCE: Duration = Duration::from_secs(5);
+
 const RISK: &str = "Any later batch that only lost or unreachable disks hold is given up for good. \
     Requests in it were confirmed to clients and will be gone, and so will messages that it took in; \
     messages that it sent will stand. If a node or disk can still be brought back, do that instead. \
@@ -51,7 +54,14 @@ struct Recoveries {
 
 impl Options {
     pub async fn run(self, report: Report) -> Result<()> {
-        let kernels = self.describe().await?;
+        let (began, mut kernels) = (Instant::now(), self.describe().await?);
+        while self.accept_loss
+            && kernels.iter().any(|kernel| !who_has_gone(kernel).is_empty())
+            && began.elapsed() < LISTED_PATIENCE
+        {
+            tokio::time::sleep(POLL_PAUSE).await;
+            kernels = self.describe().await?;
+        }
         if let Some(Kernel { id, leader: Some(leader), .. }) =
             kernels.iter().find(|kernel| kernel.leader.is_some())
         {
