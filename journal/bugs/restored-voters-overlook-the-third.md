@@ -29,6 +29,7 @@ survives that (`holds_for_one_good_disk_of_three`). The four scenarios `old_vote
 three of them by a lost commit. Two were then given longer openings to take less time, and `every_rule_is_needed` shows that one of those still finds the loss.
 
 In the story `demoted_and_restored` the member is now silent for a minute. `demoted_and_power_cut` shows the wait, the reasons, and that an empty node ends it with nothing lost.
+A test in `lost_majority` does the same with real processes. Their refusal had not named the remedy, since a node that has just started first asks which apps are deployed.
 
 ## Cost
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use crank_abi::VatRule;
 use crank_kernel::{Answer, App, BatchIndex, Code, KernelId, Problem, Query};
+use crank_node::rejoin::REMEDY;
 use crank_node::{Freshness, NodeId, Operation, Placement, Reply};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
@@ -111,8 +112,9 @@ impl Catalog {
         if last_read.as_ref().is_some_and(|read| read.answered) {
             return Ok(());
         }
-        let detail =
-            "no kernel with a majority could say which apps are deployed; try again shortly";
+        let detail = format!(
+            "no kernel with a majority could say which apps are deployed; try again shortly, or {REMEDY}"
+        );
         Err(Problem::new(Code::Unavailable, detail))
     }
 

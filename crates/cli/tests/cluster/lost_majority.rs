@@ -8,7 +8,7 @@ use crank_harness::Cluster;
 use tidewater::actors;
 
 use crate::stage::{
-    Act, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, start,
+    Act, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, start, try_to_open,
 };
 
 /// From this long after the loss, the promise is `refused`. Before it, `unknown` is allowed too.
@@ -77,4 +77,32 @@ fn a_leader_whose_followers_are_paused_refuses() {
 #[test]
 fn a_follower_whose_peers_are_paused_refuses() {
     lose_a_majority(false, Cluster::pause, Cluster::resume);
+}
+
+#[test]
+fn after_a_power_cut_beside_a_demoted_node_the_refusal_names_a_remedy_that_loses_nothing() {
+    let mut cluster = start(3, 1);
+    cluster.wait_until_serving().unwrap();
+    cluster.kill(&[3]).unwrap();
+    let is_demoted = |cluster: &Cluster| {
+        let logs: String = (1..=2).map(|node| cluster.log(node).unwrap()).collect();
+        let ends = |line: &&str| line.contains("ends the change") && line.contains("demoted 3");
+        (logs.lines().filter(ends).count() >= 2).then_some(())
+    };
+    cluster.wait_for("both kernels to demote node 3", is_demoted).unwrap();
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&[1, 2]).and_then(|()| cluster.restart(&[1, 2])).unwrap();
+    let names_it = |cluster: &Cluster| {
+        let refusal = problem(
+            &try_to_open(cluster, 1, "late").ok().filter(|it| it.status == 503)?,
+            503,
+            Outcome::Refused,
+        );
+        refusal.detail.contains("start an empty node in its place").then_some(())
+    };
+    cluster.wait_for("a refusal that names the remedy", names_it).unwrap();
+
+    cluster.wipe(3).and_then(|()| cluster.restart(&[3])).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(is_open(&cluster, &firm));
 }
