@@ -207,7 +207,10 @@ impl Witnesses {
         if !was_believed && !std::mem::replace(&mut process.is_in_question, true) {
             let (witnesses, secret) = (Arc::clone(self), process.secret);
             tokio::spawn(async move {
-                if !witnesses.believe(peer).await {
+                let is_same = |it: &Process| it.secret == secret;
+                if !witnesses.believe(peer).await
+                    && witnesses.processes.lock().get(&peer).is_some_and(is_same)
+                {
                     Arc::clone(&witnesses).admit_late(peer, secret).await;
                 }
                 witnesses.processes.lock().entry(peer).and_modify(|it| it.is_in_question = false);
