@@ -28,3 +28,10 @@ some part of that field or table may be read again, by any name.
 ## Cost
 
 A copy that a helper writes, with no second read, now throws when another delivery has changed the place, where it was refused by the build.
+
+## Independent check
+
+Copies were tried in loops, aliases, globals, classes and packages, and most of them built. [The analysis was replaced](ts-stale-copy-smuggled.md), and this file's cases hold unchanged under the new one.
+
+Ordinary code was still refused by an older rule: `let book = this.book`, an await, and `book = this.book` again. A variable that is assigned anew is now left to that analysis, and to the freezing
+of old objects. The case is `renews` in `mistakes/ordinary.ts`, and was seen to be refused before.

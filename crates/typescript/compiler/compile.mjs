@@ -31,7 +31,7 @@ complaints.quitIfAny();
 
 const files = sources.map((source) => program.getSourceFile(source));
 const actors = describeActors(program.getTypeChecker(), files, complaints);
-findMistakes(program.getTypeChecker(), files, actors, complaints);
+findMistakes(program, files, actors, complaints);
 complaints.quitIfAny();
 if (actors.every((actor) => actor.description.isForeign)) {
   quit("there is no actor in src/: export a class, and mark it `@actor`");

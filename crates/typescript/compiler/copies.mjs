@@ -1,116 +1,143 @@
 // A write whose value comes from what was in the same place before an await.
 //
 // That throws at run time, unless the handler has read the place again: nothing there can tell whether such a read was
-// used. So those cases are refused here, by following the value back to its origins.
+// used. So those cases are refused here. Each handler is walked as it would run (`flow/`), and code that cannot be read is
+// taken to keep all that it is given and to hand it out anywhere.
 
 import ts from "typescript";
-import { asCallerSpells, calleeOf, origins, stacksTo, waitsAfter } from "./origins.mjs";
-import { memberOf, STALE, within } from "./syntax.mjs";
+import { FRESH, Moment, UNWATCHED, WATCHED } from "./flow/moment.mjs";
+import { ADDED, comparison, computedFrom, differ, mayBeSame, overlaps, reach, Thing, tokenOf, unite } from "./flow/things.mjs";
+import { TooLong, Walk } from "./flow/walk.mjs";
+import { STALE, within } from "./syntax.mjs";
 
-const { SyntaxKind } = ts;
-/** These say nothing of the value in a row. */
-const BLIND = ["set", "delete", "has", "keys"];
-const COMPARISONS = ["===", "!==", "==", "!=", "<", "<=", ">", ">="];
-
-export function findStaleCopies(state, file, complaints) {
-  for (const change of within(file, (node) => writeOf(state, node), true)) {
-    const write = writeOf(state, change);
-    const copy = stacksTo(state.calls, change).map((frames) => staleCopy(state, write, frames)).find(Boolean);
-    if (copy) complaints.add(copy, `${STALE}, so \`${copy.getText()}\` is stale here: read \`${write.place}\` again`);
+export function findStaleCopies(source, actor, complaints) {
+  const handlers = actor.methods.filter(({ use }) => use === "writes" || use === "creates");
+  const constructors = actor.node.members.filter((it) => (ts.isConstructorDeclaration(it) && it.body) || ts.isPropertyDeclaration(it));
+  const makers = constructors.some((it) => source.mayWait(it)) ? [{ node: actor.node }] : [];
+  for (const { node, use } of [...handlers.filter((it) => source.mayWait(it.node)), ...makers]) {
+    // What a constructor has begun goes on with the bare object, which nothing watches.
+    const unwatched = use === "writes" ? [] : [...actor.fields, ...actor.description.tables.map((table) => table.name)];
+    try {
+      new Walk(source, actor, new Copies(complaints, unwatched)).handle(node, use !== "writes");
+    } catch (error) {
+      if (!(error instanceof TooLong)) throw error;
+      complaints.add(node, "this handler has too many ways through it to be checked for stale copies: move a part into a method that it calls by a message");
+    }
   }
 }
 
-/** The part of a written value that is stale, if the write is reached through these frames. */
-function staleCopy(state, { place: text, name, value, table, key, isPart }, frames) {
-  const place = (level) => (level === 0 ? text : asCallerSpells(place(level - 1), frames, level - 1));
-  const isPlace = (node, text) => reads(state, node, text, new Set());
-  const trace = (node, level, sourceOf, skipsKeys) => origins({ checker: state.checker, frames, place, sourceOf, skipsKeys, seen: new Map() }, node, level);
-  // The arrays of entries that the row's key comes from.
-  const lists = trace(key, 0, (node) => isCollected(node, table) && node, () => false).map(({ source }) => source);
-  const sourceOf = (node, text) => (isPlace(node, text) || lists.includes(node) ? node : copyOf(state.checker, node, text));
-  const originsOf = (node, level = 0) => trace(node, level, sourceOf, (source) => lists.includes(source));
-  const found = originsOf(value);
-  const age = Math.min(...found.map(({ waits }) => waits));
-  if (found.length === 0 || age === 0) return undefined;
+/** Keeps the age of what one handler has read, and judges its writes. */
+class Copies {
+  /** The point that the walk has reached. */
+  now = new Moment();
+  /** Each field or table that was read, in order, and after how many waits. */
+  history = [];
+  /** While this is set, the walk repeats what it has already judged. */
+  isRepeat = false;
+  /** The fields and tables that work which runs beside this may read while it waits. */
+  #readBeside;
+  #complaints;
 
-  // What passes a test and runs after the copy has become stale.
-  const since = (test) => frames.flatMap(({ owner, at }, level) => {
-    const isLater = (node) => node.end <= at.end && test(node, level) && waitsAfter(frames, level, node) < age;
-    return within(owner.body, isLater).map((read) => ({ read, level }));
-  });
-  const fresh = since((node, level) => isPlace(node, place(level)));
-  // `if (this.count === old)` makes sure of the copy, and `if (this.status === "busy")` that nobody has stepped in.
-  const isSure = ({ read, level }) => {
-    const test = ts.findAncestor(read, (node) => COMPARISONS.includes(node.operatorToken?.getText()));
-    return [test?.left, test?.right].some((side) => side && (ts.isStringLiteral(side) || originsOf(side, level).some(({ waits }) => waits > 0)));
-  };
-  // Another function may spell the place in another way, so there any read of the field or the table counts.
-  const entered = frames.map(({ owner }) => owner.body);
-  const isReadAgain = fresh.length > 0 || (found.some(({ isFar }) => isFar) && since((node) => mayRead(state, node, name, new Set(entered))).length > 0);
-  const isWatched = !isPart && !isReadAgain && found.every(({ source }) => !lists.includes(source));
-  if (isWatched || fresh.some(isSure)) return undefined;
-  const isCopy = (node) => (ts.isIdentifier(node) || copyOf(state.checker, node, text)) && originsOf(node).length > 0;
-  return within(value, isCopy)[0] ?? value;
-}
-
-/** For a write to the state, its value, and the text that would read what it replaces. To write a part of a field reads the field. */
-function writeOf({ fields, tables, isActor }, node) {
-  if (node.operatorToken?.kind === SyntaxKind.EqualsToken) {
-    const field = memberOf(node.left, isActor);
-    return fields.has(field?.name.text) && { place: node.left.getText(), name: field.name.text, value: node.right, isPart: field !== node.left };
+  constructor(complaints, unwatched) {
+    this.#complaints = complaints;
+    this.#readBeside = new Set(unwatched);
   }
-  if (!ts.isCallExpression(node) || node.expression.name?.text !== "set" || node.arguments.length !== 2) return false;
-  const table = node.expression.expression, [key, value] = node.arguments, name = memberOf(table, isActor)?.name.text;
-  return tables.has(name) && { place: `${table.getText()}.get(${key.getText()})`, name, value, key, table: table.getText() };
-}
 
-/** Whether a node reads a place: as it is written, in a pattern, or by calling a method that does. */
-function reads(state, node, place, seen) {
-  if (ts.isBindingElement(node)) return pathOf(node) === place;
-  if (![ts.isPropertyAccessExpression, ts.isElementAccessExpression, ts.isCallExpression].some((is) => is(node))) return false;
-  if (node.getText() === place) return !(node.parent.left === node && node.parent.operatorToken.kind === SyntaxKind.EqualsToken);
-  if (!ts.isPropertyAccessExpression(node) || node.expression.kind !== SyntaxKind.ThisKeyword) return false;
-  const method = state.checker.getSymbolAtLocation(node)?.valueDeclaration?.body;
-  if (method === undefined || seen.has(method)) return false;
-  seen.add(method);
-  return within(method, (inner) => reads(state, inner, place, seen), true).length > 0;
-}
-
-/** Whether a node may read any part of a field or a table, by itself or through the functions that it names. */
-function mayRead(state, node, name, seen) {
-  const { checker, tables } = state;
-  if (ts.isBindingElement(node) && (node.propertyName ?? node.name).text === name) return true;
-  if (ts.isPropertyAccessExpression(node) && node.name.text === name && state.isActor(node.expression)) {
-    const { left, operatorToken, name: method } = node.parent;
-    return tables.has(name) ? !BLIND.includes(method?.text) : !(left === node && operatorToken.kind === SyntaxKind.EqualsToken);
+  /** What a read of a field, or of a table's row, gives. */
+  read(root, row) {
+    const isAlike = ([it, age]) => age === FRESH && it.root === root && `${it.row?.tokens}` === `${row?.tokens}`;
+    const [read] = [...(this.now?.ages ?? [])].find(isAlike) ?? [{ root, row }];
+    this.touch(root, row);
+    this.now?.ages.set(read, FRESH);
+    return [Thing.at({ root, read, path: row ? [row] : [] })];
   }
-  const named = ts.isCallExpression(node) ? calleeOf(checker, node) : ts.isPropertyAccessExpression(node) && checker.getSymbolAtLocation(node)?.declarations?.find(ts.isGetAccessor);
-  const body = ts.isFunctionLike(node) ? node.body : named?.body;
-  if (!body || seen.has(body)) return false;
-  return within(body, (inner) => mayRead(state, inner, name, seen.add(body)), true).length > 0;
-}
 
-/** For `cash` in `const { cash } = this`, the text `this.cash`. */
-function pathOf(node) {
-  if (!ts.isBindingElement(node)) return node.initializer?.getText();
-  return ts.isObjectBindingPattern(node.parent) ? `${pathOf(node.parent.parent)}.${(node.propertyName ?? node.name).getText()}` : undefined;
-}
+  /** Anything that has the check at run time take a field, or some row of a table, as seen. Gives the reads that it no longer watches. */
+  touch(root, row) {
+    const isTouched = ([read, age]) => age === WATCHED && read.root === root && !(row && differ(row, read.row));
+    const reads = [...(this.now?.ages ?? [])].filter(isTouched).map(([read]) => read);
+    this.history.push({ root, waits: this.now?.waits });
+    reads.forEach((read) => this.now.ages.set(read, UNWATCHED));
+    return reads;
+  }
 
-/** For `copy.qty` and the place `this.order.qty`, the `{ ...this.order }` or `structuredClone(this.order)` that made the copy. */
-function copyOf(checker, node, place) {
-  let root = node;
-  while (ts.isPropertyAccessExpression(root) || ts.isElementAccessExpression(root)) root = root.expression;
-  const made = root !== node && ts.isIdentifier(root) ? checker.getSymbolAtLocation(root)?.valueDeclaration?.initializer : undefined;
-  if (made === undefined) return undefined;
-  const [first] = made.properties ?? made.elements ?? [];
-  const whole = made.expression?.text === "structuredClone" ? made.arguments[0] : first?.getText().startsWith("...") && first.expression;
-  return whole && whole.getText() + node.getText().slice(root.text.length) === place ? made : undefined;
-}
+  /** Takes what was read from this point of the history on, in a later crank than a moment's, as read during every wait to come. */
+  readBeside(from, moment) {
+    this.history.slice(from).forEach(({ root, waits }) => waits > moment.waits && this.#readBeside.add(root));
+  }
 
-/** Whether a node gathers the entries of a table in an array. */
-function isCollected(node, table) {
-  const isRows = (it) => it !== undefined && (it.getText() === table || it.getText().startsWith(`${table}.entries(`));
-  if (ts.isSpreadElement(node)) return isRows(node.expression);
-  if (!ts.isCallExpression(node)) return false;
-  return node.expression.getText() === "Array.from" ? isRows(node.arguments[0]) : node.expression.name?.text === "toArray" && isRows(node.expression.expression);
+  wait() {
+    this.isRepeat = false;
+    if (!this.now) return;
+    this.now.waits++;
+    this.now.ages.forEach((age, read, ages) => ages.set(read, Math.max(age, this.#readBeside.has(read.root) ? UNWATCHED : WATCHED)));
+  }
+
+  /** What a loop must have seen of a value before it can stop going round. */
+  factsOf(value) {
+    return reach(value).flatMap((it) => (it.code ? it.code.node.pos : it.place?.read ? `${tokenOf(it.place)}${this.#age(it)}` : []));
+  }
+
+  /** A value that is computed from all of these. A copy counts for nothing beside a fresh read of the same place, as in `this.cash - before`. */
+  mix(...operands) {
+    const parts = operands.map(computedFrom), isOld = (thing) => this.#age(thing) > FRESH;
+    const has = (part, test, { place }) => part.some((it) => test(it) && overlaps(it.place, place));
+    const isCovered = (copy) => parts.some((part) => has(part, (it) => this.#age(it) === FRESH, copy) && !has(part, isOld, copy));
+    return unite(unite(...parts).map((thing) => (isOld(thing) && isCovered(thing) ? comparison(thing) : thing)));
+  }
+
+  /** `this.status === "busy"` makes sure that nobody has stepped in. */
+  compareWithText(value) {
+    return computedFrom(value).flatMap((thing) => (this.#age(thing) === FRESH ? comparison(thing) : []));
+  }
+
+  /** A branch on a comparison with what is in a place now, such as `if (this.count === old)`, vouches for the copies of it. */
+  branchOn(condition) {
+    // `has` shows all that there is of a row which is absent, and leaves any other watched.
+    condition.flatMap((thing) => thing.askedAbout ?? []).forEach((read) => this.now?.ages.set(read, WATCHED));
+    for (const { compared } of condition.filter((thing) => thing.compared)) {
+      const isSame = ({ root, row }) => root === compared.root && (!row || mayBeSame(row, compared.row));
+      this.now?.ages.forEach((_, read, ages) => isSame(read) && ages.set(read, FRESH));
+    }
+  }
+
+  isFresh(thing) {
+    return this.#age(thing) === FRESH;
+  }
+
+  /** `site` has the `node` that gives the value, the `text` that would read the place, and the `values` of the nodes. */
+  write(place, value, { node, text, values }) {
+    const copy = this.isRepeat ? undefined : this.#staleIn(value, place, new Set());
+    if (copy === undefined) return;
+    const holds = (it) => ts.isIdentifier(it) && reach(values.get(it) ?? []).some((thing) => thing.place?.read === copy.place.read);
+    const [name = node] = within(node, holds);
+    const blamed = name.parent.expression === name && name.parent.name && values.get(name)?.some((it) => it.bases.length > 0 && !it.isList) ? name.parent : name;
+    this.#complaints.add(blamed, `${STALE}, so \`${blamed.getText()}\` is stale here: read \`${text}\` again, and use that or compare with it`);
+  }
+
+  #age(thing) {
+    return thing.place?.read && this.now?.ages.get(thing.place.read);
+  }
+
+  /** The copy in a value that would take the place which it came from. */
+  #staleIn(value, place, open) {
+    for (const thing of value.filter((it) => !open.has(it))) {
+      const found = this.#staleInThing(thing, place, open.add(thing));
+      if (found) return found;
+    }
+  }
+
+  #staleInThing(thing, place, open) {
+    const isStale = (it) => this.#age(it) === UNWATCHED && overlaps(it.place, place);
+    if (thing.isOpaque) return computedFrom([thing]).find(isStale);
+    // To keep all of the old value in one member of the new one, as `previous`, overwrites nothing.
+    if (thing.place && (thing.isComputed || thing.place.path.length >= place.path.length) && isStale(thing)) return thing;
+    // What is added to the list as it is now, or spread before the object as it is now, replaces nothing either.
+    const isCurrent = (it) => (this.isFresh(it) && overlaps(it.place, place)) || it.bases.some((base) => base.some(isCurrent));
+    const current = thing.bases.findLastIndex((base) => base.some(isCurrent));
+    const bases = thing.bases.filter((base, index) => index === current || current < 0 || (!thing.isList && index > current));
+    const members = thing.members.filter(([step]) => !(step === ADDED || thing.isList) || !isCurrent(thing));
+    const inMember = ([step, held]) => this.#staleIn(held, { ...place, path: [...place.path, thing.isList ? ADDED : step] }, new Set(open));
+    return this.#staleIn(bases.flat(), place, open) ?? members.map(inMember).find(Boolean);
+  }
 }

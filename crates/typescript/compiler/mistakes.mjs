@@ -1,12 +1,12 @@
 // What type-checks, but would lose a write or a message.
 //
-// These look only at the text, so they can be evaded. A stale write that gets past them still
-// meets `sdk/runtime/state.ts`, which has it throw.
+// These look only at the text, so they can be evaded. A stale write that gets past them still meets `copies.mjs`,
+// or else `sdk/runtime/state.ts`, which has it throw.
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
 import { findStaleCopies } from "./copies.mjs";
-import { findCalls } from "./origins.mjs";
+import { Source } from "./flow/source.mjs";
 import { leadsTo, memberOf, STALE, targetOf, within } from "./syntax.mjs";
 
 const { SyntaxKind } = ts;
@@ -14,7 +14,8 @@ const { SyntaxKind } = ts;
 const UNSENT = "a call does nothing by itself: `await` it, `.send()` it, or return its `.forward()`";
 const ALL_UNSENT = "these calls do nothing by themselves: write `await Promise.all(..)`, or `.send()` each";
 
-export function findMistakes(checker, files, actors, complaints) {
+export function findMistakes(program, files, actors, complaints) {
+  const checker = program.getTypeChecker();
   for (const statement of files.flatMap((file) => within(file, ts.isExpressionStatement, true))) {
     findDropped(checker, statement.expression, complaints);
   }
@@ -30,17 +31,18 @@ export function findMistakes(checker, files, actors, complaints) {
     findUnsentByName(checker, call, complaints);
   }
   const waiting = files.flatMap((file) => within(file, (it) => it.body && within(it.body, ts.isAwaitExpression).length > 0, true));
-  const calls = findCalls(checker, files);
-  for (const { node, fields, methods, description } of actors) {
+  const source = new Source(program, files, actors);
+  for (const actor of actors) {
+    const { node, fields, methods, description } = actor;
     const tables = new Set(description.tables.map((table) => table.name));
     // A function that is given the actor reaches the same state as `this` does.
     const isActor = (it) => checker.getApparentType(checker.getTypeAtLocation(it).getNonNullableType()).symbol?.valueDeclaration === node;
-    const state = { checker, calls, fields, tables, isActor };
+    const state = { checker, fields, tables, isActor };
     for (const { body } of waiting) {
       findStaleWrites(state, body, complaints);
       findStaleAliases(state, body, complaints);
     }
-    for (const file of files) findStaleCopies(state, file, complaints);
+    if (!description.isForeign) findStaleCopies(source, actor, complaints);
     const isEscrow = (it) => ts.isPropertyAccessExpression(it) && isOurs(checker.getSymbolAtLocation(it), "escrow");
     for (const use of description.splitAbove === undefined ? within(node, isEscrow, true) : []) {
       complaints.add(use, "this type has no escrow: mark its class `@actor({ split: true })`");
@@ -176,8 +178,10 @@ function findStaleAliases({ checker, fields, isActor }, body, complaints) {
     const symbol = checker.getSymbolAtLocation(alias.name);
     const inOneLoop = (use, wait) =>
       ts.findAncestor(use, (node) => ts.isIterationStatement(node, false) && contains(node, wait) && !contains(node, alias));
-    const isLate = (use) => waits.some((wait) => wait.pos >= alias.end && ((wait.end <= use.pos && leadsTo(wait, use)) || inOneLoop(use, wait)));
     const uses = within(body, (node) => ts.isIdentifier(node) && node !== alias.name && checker.getSymbolAtLocation(node) === symbol, true);
+    // One that is given a new value may have read the state again. If not, its old object is frozen.
+    if (uses.some((use) => targetOf(use.parent) === use)) continue;
+    const isLate = (use) => waits.some((wait) => wait.pos >= alias.end && ((wait.end <= use.pos && leadsTo(wait, use)) || inOneLoop(use, wait)));
     const late = uses.find(isLate);
     if (late) {
       const source = sourceOf(alias);

@@ -47,14 +47,6 @@ fn a_row_that_is_no_longer_watched_must_be_read_again() {
 }
 
 #[test]
-#[should_panic(expected = "ts-stale-copy-smuggled")]
-fn a_copy_that_the_build_cannot_follow_cannot_undo_a_change() {
-    let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
-    let result = Actor::new(&module, "tally").interrupt("smuggled", "change").result();
-    assert!(result.is_err(), "ts-stale-copy-smuggled");
-}
-
-#[test]
 fn a_migration_says_whether_a_row_has_moved() {
     let module = Sandbox::new(Optimize::None).unwrap().load(&probe()).unwrap();
     for (taken, added, is_move) in [(1, 2, Some(true)), (2, 1, Some(false)), (0, 1, None)] {

@@ -92,17 +92,6 @@ export class Tally {
     }
   }
 
-  @method async smuggled(): Promise<void> {
-    class Later {
-      constructor(readonly count: number) {}
-    }
-    const all = new Map<string, Later>(), keep = all.set.bind(all, "kept");
-    keep(new Later(this.count));
-    await pause();
-    console.log(this.count);
-    this.count = all.get("kept")!.count + 1;
-  }
-
   @method async paidOut(): Promise<void> {
     this.rows.get(["a", "b"]);
     await pause();
