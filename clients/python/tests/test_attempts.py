@@ -7,6 +7,7 @@ import unittest
 import uuid
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
+from unittest import mock
 
 from crankworks import Answer, Call, Client, Error, Read
 
@@ -107,6 +108,13 @@ class Attempts(unittest.TestCase):
         streams = [iter(client.events(0)) for _ in range(128)]
         self.assertEqual({next(stream).cursor for stream in streams}, {"1"})
         self.assertEqual(client.call("t", "i", "m").result, 1)
+
+    def test_a_timeout_is_followed_by_as_long_a_pause_as_overload_is(self) -> None:
+        late = problem(504, "unknown", "timeout")
+        with mock.patch("time.sleep") as sleep:
+            self.serve(late, late, problem(503), (200, line(0))).send(CALL)
+        is_long = [call.args[0] >= 0.2 for call in sleep.call_args_list]
+        self.assertEqual(is_long, [True, True, False])
 
     def test_a_refused_poll_says_nothing_of_the_call(self) -> None:
         with self.assertRaises(Error) as caught:

@@ -34,7 +34,9 @@ export class Effort {
     const { key, mayHaveOthers } = this.sent;
     this.mayBeSaved ||= problem.outcome === "unknown" && key !== undefined;
     // An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
-    const [firstMs, lastMs] = problem.status === 429 ? [400, 4000] : [8, 1000];
+    // A full node gives new calls a 429, and those that wait an early timeout.
+    const isOverload = problem.status === 429 || (problem.status === 504 && problem.code === "timeout");
+    const [firstMs, lastMs] = isOverload ? [400, 4000] : [8, 1000];
     const pauseMs = (Math.min(lastMs, firstMs * 1.5 ** this.#attempts++) * (1 + Math.random())) / 2;
     if (willPass(problem) && performance.now() + pauseMs < this.#deadlineMs) return pauseMs;
     if (problem.outcome === "failed" || problem.outcome === "stalled") {

@@ -102,6 +102,14 @@ test("neither streams nor stuck calls keep a call from ending", { timeout: 120_0
   client.close();
 });
 
+test("a timeout is followed by as long a pause as overload is", async () => {
+  // No pause of that length fits in the time, however fast or slow the machine is.
+  const late = problem(504, "unknown", { code: "timeout" });
+  const { client, got } = await serve(Array(100).fill(late), 200);
+  await assert.rejects(client.send(CALL), CrankError);
+  assert(got.length <= 1, `${got.length} attempts`);
+});
+
 test("a refused poll says nothing of the call", async () => {
   await assert.rejects((await serve([problem(404)])).client.wait("r"), { outcome: "unknown" });
 });

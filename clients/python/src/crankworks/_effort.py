@@ -57,7 +57,9 @@ class Effort:
         self._attempts += 1
         self._may_be_saved |= problem.outcome == "unknown" and self._key is not None
         # An election is over sooner than `Retry-After` can say. Overload is what retries prolong.
-        first_s, last_s = (0.4, 4.0) if problem.status == 429 else (0.008, 1.0)
+        # A full node gives new calls a 429, and those that wait an early timeout.
+        is_overload = problem.status == 429 or (problem.status, problem.code) == (504, "timeout")
+        first_s, last_s = (0.4, 4.0) if is_overload else (0.008, 1.0)
         longest_s = min(last_s, first_s * 1.5 ** min(self._attempts - 1, 20))
         pause_s = longest_s * random.uniform(0.5, 1.0)
         if problem.will_pass and time.monotonic() + pause_s < self._deadline:
