@@ -221,7 +221,9 @@ test("a paused vat is resumed, and an upgrade is rolled back", async () => {
   await visit(browser, `${cluster.url(1)}/#/kernels/${kernels[0]}`, async (page) => {
     const confirm = async (name) => {
       await page.getByRole("button", { name }).click();
+      const sent = page.waitForRequest((request) => request.method() === "POST");
       await page.getByRole("dialog").getByRole("button", { name }).click();
+      assert((await sent).headers()["idempotency-key"], `${name} could take effect twice`);
       await page.getByRole("dialog").waitFor({ state: "detached" });
     };
     await shows(panel(page, "Paused and parked vats"), "default declared");

@@ -62,7 +62,9 @@ function One({ app, kernels, versions }: { app: App; kernels: number; versions: 
       need="administer"
       verb="Roll back"
       title={`Roll ${plain(name)} back to ${plain(version)}`}
-      send={({ note }) => post(path`/v1/apps/${name}/rollback`, JSON.stringify({ module, note }))}
+      send={({ note }, key) =>
+        post(path`/v1/apps/${name}/rollback`, JSON.stringify({ module, note }), key)
+      }
       done={versions.again}
     >
       <p>

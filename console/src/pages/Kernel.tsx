@@ -189,7 +189,9 @@ function Levers({ kernel }: { kernel: number }) {
                   need="operate"
                   verb="Resume"
                   title={`Resume ${plain(vat)}`}
-                  send={({ note }) => post("/v1/vats/resume", JSON.stringify({ vat, note }))}
+                  send={({ note }, key) =>
+                    post("/v1/vats/resume", JSON.stringify({ vat, note }), key)
+                  }
                   done={() => [standing, parked, logbook].forEach((query) => query.again())}
                 >
                   <p>Its waiting messages are delivered, in order.</p>
