@@ -133,7 +133,7 @@ impl Options {
     }
 
     /// Until they serve, or can get no further because another kernel is shut too, or time runs out.
-    /// A large kernel or a busy machine takes any time to load, so time counts only from when one was last at work.
+    /// A large kernel or a busy machine takes any time to load and replay, so time counts only from when one was last at work.
     async fn wait_until_settled(&self) -> Result<()> {
         let (mut quiet_since, mut note_at) =
             (Instant::now(), Instant::now() + self.remote.timeout());
@@ -151,10 +151,12 @@ impl Options {
             if replicas.is_empty() {
                 break;
             }
-            if let Some(Replica { node, .. }) = replicas.into_iter().find(|&it| is_at_work(it)) {
+            if let Some((node, work)) =
+                replicas.into_iter().find_map(|it| Some((it.node, work_of(it)?)))
+            {
                 quiet_since = Instant::now();
                 if quiet_since >= note_at {
-                    eprintln!("still waiting for node {node}, which is loading a checkpoint");
+                    eprintln!("still waiting for node {node}, which is {work}");
                     note_at = quiet_since + self.remote.timeout();
                 }
             }
@@ -193,10 +195,11 @@ fn is_shut(kernel: &Kernel) -> bool {
     kernel.leader.is_none() && kernel.replicas.iter().any(|replica| says(replica, "shut"))
 }
 
-/// Whether it is loading a checkpoint, and nothing is known to be in the way.
-fn is_at_work(replica: &Replica) -> bool {
+/// What it is doing to get its state, unless something is known to be in the way.
+fn work_of(replica: &Replica) -> Option<&'static str> {
     let is_stuck = says(replica, "has found none") || says(replica, "short of room");
-    says(replica, "loading a checkpoint") && !is_stuck
+    let works = ["loading a checkpoint", "running the batches that it missed"];
+    works.into_iter().find(|work| says(replica, work) && !is_stuck)
 }
 
 fn says(replica: &Replica, word: &str) -> bool {
@@ -261,4 +264,14 @@ fn what_was_found(id: u32, recovery: &Recovery) -> String {
             "  {written_off} waiting messages and tasks were given up. Any call that was lost will stall, \
              within 30 s unless a kernel is down.\n  The app's books may no longer balance: see `crank incidents list`.\n"
         )
+}
+
+#[test]
+fn time_does_not_count_while_a_replica_replays() {
+    let is_waited_for = |reason| {
+        let replica = json!({"node": 1, "state": "catching_up", "reason": reason});
+        work_of(&serde_json::from_value(replica).unwrap()).is_some()
+    };
+    assert!(is_waited_for("running the batches that it missed"));
+    assert!(!is_waited_for("loading a checkpoint of batch 9 or later, but has found none"));
 }
