@@ -15,8 +15,10 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [build-ships-stale-module](build-ships-stale-module.md): `crank build` handed over an old module as new.
 - [calls-to-hot-actor-fill-the-queue](calls-to-hot-actor-fill-the-queue.md): Clients' calls to one slow actor had its neighbours' calls refused.
 - [client-says-refused-after-effect](client-says-refused-after-effect.md): The Python and TypeScript clients called a settled trade refused.
+- [clients-repeat-timeouts-at-once](clients-repeat-timeouts-at-once.md): The Python and TypeScript clients repeated a call at once after a full node's timeout.
 - [clients-starve-peers](clients-starve-peers.md): Eight connections with no token stopped consensus.
 - [console-forgets-key](console-forgets-key.md): The console applied a call twice, or called it refused, after it had ended unknown.
+- [console-orders-have-no-key](console-orders-have-no-key.md): The console sent a resume or a rollback without a key.
 - [courier-stops-silently](courier-stops-silently.md): Nodes stopped archiving in silence when the store had lost a segment.
 - [crank-call-says-refused-but-settled](crank-call-says-refused-but-settled.md): `crank call --key` called a settled trade refused.
 - [cursor-after-restore](cursor-after-restore.md): A cursor from before a restore skipped new events.
@@ -174,6 +176,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
 - [timers-starve-neighbours](timers-starve-neighbours.md): One actor's due timers held up everyone's.
 - [trace-cancelled-pending](trace-cancelled-pending.md): A trace listed a cancelled timer as pending.
+- [trace-omits-first-run](trace-omits-first-run.md): After a vouch, a trace left out the run of a call that had moved the money.
 - [trace-omits-repairs](trace-omits-repairs.md): A trace left out what an operator had retried.
 - [trades-pile-up](trades-pile-up.md): Trades that reached a dead kernel through a third piled up past every limit.
 - [ts-cancelled-timer-fires](ts-cancelled-timer-fires.md): After a vouch, TypeScript could not cancel a timer.
@@ -183,6 +186,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-first-timer-set-for-ever](ts-first-timer-set-for-ever.md): In TypeScript, a timer in a first value was set again at every delivery.
 - [ts-record-keys-lost](ts-record-keys-lost.md): A TypeScript record with number, branded or pattern keys was stored empty.
 - [ts-stale-copy-handed-on](ts-stale-copy-handed-on.md): In TypeScript, a stale copy could be written back by another function.
+- [ts-stale-copy-smuggled](ts-stale-copy-smuggled.md): In TypeScript, a stale copy could be hidden from the build.
 - [ts-stale-write-wins](ts-stale-write-wins.md): In TypeScript, a value held across an await overwrote a confirmed write.
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
@@ -206,6 +210,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [vouch-drops-demoted-member](vouch-drops-demoted-member.md): A vouch voted out the survivor, if that had been demoted.
 - [vouch-founds-empty-kernel](vouch-founds-empty-kernel.md): A vouch started a kernel from nothing, beside a replica that had every batch.
 - [vouch-gives-up-on-a-load](vouch-gives-up-on-a-load.md): `crank vouch` reported a failure while a checkpoint was still loading.
+- [vouch-gives-up-on-a-replay](vouch-gives-up-on-a-replay.md): `crank vouch` reported a failure while the log was still being replayed.
 - [vouch-half-applies-unharmed-trade](vouch-half-applies-unharmed-trade.md): A vouch broke a slow trade between two other kernels in half.
 - [vouch-ignores-learner](vouch-ignores-learner.md): A vouch gave up batches that a learner held.
 - [vouch-overlooks-slow-survivor](vouch-overlooks-slow-survivor.md): A vouch started a kernel from nothing, because its survivor stalled for two seconds.

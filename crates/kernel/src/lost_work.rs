@@ -25,7 +25,7 @@ use crate::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
 use crate::recent::Way;
 use crate::state::State;
 use crate::work::Work;
-use crate::{BatchIndex, Fault, Incident, KernelId, Source};
+use crate::{BatchIndex, Content, Fault, Incident, KernelId, Repeated, Source};
 
 /// How the escrow library's message `Change` begins, as CBOR.
 const CHANGE: &[u8] = b"\xa1\x66change";
@@ -52,6 +52,8 @@ pub(crate) struct FirstRun {
     pub result: Option<Bytes>,
     /// Whether it has yet to be delivered.
     waits: bool,
+    /// The lost crank that sent it, and the last number in its stream that was not lost. A trace finds it by these.
+    sent: (Source, u64),
 }
 
 impl Loss {
@@ -83,6 +85,7 @@ impl State {
         let mut sent = self.mail.streams.sent_to(peer, 0)?;
         let is_for_peer = |it: &&Message| self.mail.slots.owner(it.lane.to) == peer;
         sent.extend(self.mail.waiting().filter(is_for_peer).cloned());
+        let kept = loss.orphaned.start.saturating_sub(1);
         let recent = &mut self.mail.streams.recent;
         let lost = recent.list_once(peer, Way::Out, loss.lost)?;
         let orphaned = recent.list_once(peer, Way::In, loss.orphaned)?;
@@ -90,7 +93,7 @@ impl State {
         let mut replies = replies_in(&orphaned.messages)?;
         self.list_lost(peer, &lost.messages, &mut replies, work)?;
         self.list_replies(peer, replies, &sent, work)?;
-        self.list_orphaned(peer, &orphaned.messages, &replies_in(&sent)?, waiting, work)?;
+        self.list_orphaned((peer, kept), &orphaned.messages, &replies_in(&sent)?, waiting, work)?;
         for (numbers, way) in [(lost.forgotten, "to"), (orphaned.forgotten, "from")] {
             if !numbers.is_empty() {
                 let (batch, first, last) = (loss.batch, numbers.start, numbers.end - 1);
@@ -175,7 +178,7 @@ impl State {
 
     fn list_orphaned(
         &mut self,
-        peer: KernelId,
+        (peer, kept): (KernelId, u64),
         messages: &[Message],
         replies: &Replies<'_>,
         waiting: &[Message],
@@ -204,8 +207,8 @@ impl State {
                 _ => None,
             };
             let lineage = (!self.is_escrows(&start)).then_some(start.lineage);
-            let run =
-                FirstRun { kernel: peer, lineage, result, waits: waiting.contains(&checksum) };
+            let (waits, sent) = (waiting.contains(&checksum), (letter.source, kept));
+            let run = FirstRun { kernel: peer, lineage, result, waits, sent };
             incidents.push((message, start, reply.map_or(letter.source, |it| it.0), run));
         }
         for (message, start, source, run) in incidents.into_iter().rev() {
@@ -287,6 +290,12 @@ impl Crank<'_> {
         let is_equal = first.invocation.as_ref().is_some_and(|it| it.envelope() == start.envelope);
         let (number, run) = (first.number, first.first_run.as_mut().expect("it was found by that"));
         let is_same = is_equal && run.lineage == Some(start.lineage);
+        if let ((Source::Delivery(cause), after), Some(call)) = (run.sent, &first.invocation)
+            && !(is_same && run.waits)
+        {
+            let (time, content) = (first.time, Content::Start(call.clone()));
+            self.observe(|trace| trace.repeats = Some(Repeated { cause, after, time, content }));
+        }
         match &run.result {
             _ if is_same && run.waits => {
                 self.start(message, start, handle_of(start))?;

@@ -84,6 +84,19 @@ pub struct Cancelled {
     pub has_rung: bool,
 }
 
+/// A message that came from batches which are lost, and has now come again.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Repeated {
+    /// The lost crank that sent it. Its name may since have gone to another.
+    pub cause: DeliveryId,
+    /// Its number in the stream from that kernel came after this one.
+    pub after: u64,
+    /// When the loss was found.
+    pub time: Time,
+    /// What it said.
+    pub content: Content,
+}
+
 /// One change to an actor's state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
@@ -140,6 +153,8 @@ pub struct Delivery {
     pub failure: Option<Failure>,
     /// Whether a migration failed, so that its message stays to be delivered again.
     pub is_held_back: bool,
+    /// The message that was delivered in this one's stead, if any.
+    pub repeats: Option<Repeated>,
     /// How the handler ended, if it did so in this crank.
     pub outcome: Option<Outcome>,
     /// Its part of its batch's [`Transcript`](crate::Transcript).
@@ -185,6 +200,7 @@ impl Delivery {
             fuel: 0,
             failure: None,
             is_held_back: false,
+            repeats: None,
             outcome: None,
             transcript: transcript_at..transcript_at,
             trial: None,

@@ -3,7 +3,7 @@
 use crank_abi::VatId;
 use crank_kernel::{
     Alarm, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch, FetchKey, Input,
-    Kernel, KernelId, Sent, Source, StreamPosition, Time,
+    Kernel, KernelId, Repeated, Sent, Source, StreamPosition, Time,
 };
 
 use crate::MessageView;
@@ -15,6 +15,10 @@ pub(super) struct Lead {
     pub awaited: Awaited,
     pub vat: VatId,
     pub way: Way,
+    /// If `cause` was lost: the delivery that repeats this message, and stands for it in the tree.
+    pub repeat: Option<DeliveryId>,
+    /// The kernel that has lost the cause of this, or of what led to it.
+    pub loser: Option<KernelId>,
 }
 
 pub(super) enum Awaited {
@@ -46,6 +50,10 @@ pub(super) struct Place {
 }
 
 impl Lead {
+    fn new(cause: DeliveryId, kernel: KernelId, vat: VatId, awaited: Awaited, way: Way) -> Self {
+        Self { cause, kernel, awaited, vat, way, repeat: None, loser: None }
+    }
+
     /// When it falls due, if it is an alarm.
     pub fn due(&self) -> Option<Time> {
         match &self.way {
@@ -54,9 +62,11 @@ impl Lead {
         }
     }
 
-    /// What is on its way, if anything is.
+    /// What is on its way, if anything is. Nobody waits for the reply to a lost call.
     pub fn message(&self) -> Option<MessageView> {
         match &self.awaited {
+            Awaited::Message(Content::Reply(_)) if self.loser == Some(self.kernel) => None,
+            _ if self.repeat.is_some() => None,
             Awaited::Message(content) => Some(content.into()),
             Awaited::Answer(fetch) => Some(MessageView::Fetch(fetch.into())),
             Awaited::Remedies(_) => None,
@@ -71,7 +81,7 @@ impl Lead {
             false => Way::Stream { from: cause.kernel, after, time },
         };
         let awaited = Awaited::Message(sent.content);
-        Self { cause, kernel: sent.kernel, vat: sent.vat, awaited, way }
+        Self::new(cause, sent.kernel, sent.vat, awaited, way)
     }
 
     pub fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
@@ -80,27 +90,38 @@ impl Lead {
             delivery.sends.iter().map(|it| Self::sent(cause, it.clone(), before, delivery.time));
         let remedies = delivery.incidents.iter().map(|&number| {
             let (awaited, way) = (Awaited::Remedies(number), Way::Local(batch.next()));
-            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+            Self::new(cause, from, delivery.vat, awaited, way)
         });
         let alarms = delivery.alarms.iter().map(|alarm| {
             let (awaited, way) =
                 (Awaited::Message(alarm.content.clone()), Way::Alarm(batch, alarm.clone()));
-            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+            Self::new(cause, from, delivery.vat, awaited, way)
         });
         let answers = delivery.fetches.iter().map(|fetch| {
             let (awaited, way) = (Awaited::Answer(fetch.clone()), Way::Outside(batch, fetch.key));
-            Self { cause, kernel: from, vat: delivery.vat, awaited, way }
+            Self::new(cause, from, delivery.vat, awaited, way)
         });
         // A message that was held back is still to be delivered, and keeps its cause.
         let again = match delivery.source {
             Source::Delivery(cause) if delivery.is_held_back => {
                 let (awaited, way) =
                     (Awaited::Message(delivery.content.clone()), Way::Local(batch.next()));
-                Some(Self { cause, kernel: from, vat: delivery.vat, awaited, way })
+                Some(Self::new(cause, from, delivery.vat, awaited, way))
             }
             _ => None,
         };
-        messages.chain(alarms).chain(answers).chain(remedies).chain(again).collect()
+        let first_run = delivery.repeats.clone().map(|Repeated { cause, after, time, content }| {
+            let way = Way::Stream { from: cause.kernel, after, time };
+            let lead = Self::new(cause, from, delivery.vat, Awaited::Message(content), way);
+            Self { repeat: Some(delivery.id), loser: Some(cause.kernel), ..lead }
+        });
+        messages
+            .chain(alarms)
+            .chain(answers)
+            .chain(remedies)
+            .chain(again)
+            .chain(first_run)
+            .collect()
     }
 }
 

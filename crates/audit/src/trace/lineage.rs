@@ -18,23 +18,31 @@ const REPLAYS_MAX: usize = 32;
 struct Recent(VecDeque<(DeliveryId, Option<Source>)>);
 
 impl Auditor<'_> {
-    /// The earliest delivery that led to the given one.
-    pub(super) fn first_cause(&self, mut id: DeliveryId) -> Result<DeliveryId, AuditError> {
-        let mut sources = BTreeMap::new();
+    /// The given delivery, the one that it names as its cause, and so on. They end at one whose cause was lost.
+    pub(super) fn causes(&self, mut id: DeliveryId) -> Result<Vec<DeliveryId>, AuditError> {
+        let (mut sources, mut causes) = (BTreeMap::new(), Vec::new());
         for _ in 0..REPLAYS_MAX {
-            let from = self.outline_holding(id.kernel, id.batch)?.checkpoint_before(id.batch);
+            let outline = match self.outline_holding(id.kernel, id.batch) {
+                Err(AuditError::Absent(_)) if !causes.is_empty() => break,
+                outline => outline?,
+            };
             let mut recent = Recent::default();
-            self.cursor(id.kernel, from)?.run_to(id.batch, Some(&mut recent))?;
+            let mut cursor = self.cursor(id.kernel, outline.checkpoint_before(id.batch))?;
+            cursor.run_to(id.batch, Some(&mut recent))?;
             sources.extend(recent.0);
             if !sources.contains_key(&id) {
-                return Err(AuditError::Absent(format!("there is no delivery {id}")));
+                break;
             }
             while let Some(source) = sources.remove(&id) {
-                let Some(Source::Delivery(cause)) = source else { return Ok(id) };
+                causes.push(id);
+                let Some(Source::Delivery(cause)) = source else { return Ok(causes) };
                 id = cause;
             }
         }
-        Ok(id)
+        match causes.is_empty() {
+            true => Err(AuditError::Absent(format!("there is no delivery {id}"))),
+            false => Ok(causes),
+        }
     }
 
     /// The outline of a kernel, unless there is no such kernel or it has no such batch.

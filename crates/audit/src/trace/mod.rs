@@ -94,12 +94,27 @@ impl FromStr for Subject {
 impl Auditor<'_> {
     /// Finds up to `limit` of the deliveries that a request caused.
     pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
-        let (kernel, batch, first) = match subject {
-            Subject::Request(id) => (id.kernel, id.batch, subject),
-            Subject::Delivery(id) => {
-                let first = self.first_cause(id)?;
-                (first.kernel, first.batch, Subject::Delivery(first))
+        let Subject::Delivery(id) = subject else { return self.trace_from(subject, limit) };
+        let mut causes = self.causes(id)?;
+        loop {
+            let first = causes.pop().expect("a delivery is among its own causes");
+            let trace = self.trace_from(Subject::Delivery(first), limit)?;
+            // The name of a lost delivery goes to another, which has not caused what that one did.
+            let is_found =
+                |id: &DeliveryId| trace.deliveries.iter().any(|it| it.delivery.id == *id);
+            let reached = causes.iter().position(is_found).unwrap_or(causes.len());
+            let kernel = causes.get(reached).unwrap_or(&first).kernel;
+            causes.truncate(reached);
+            if trace.truncated || causes.last().is_none_or(|next| next.kernel == kernel) {
+                return Ok(trace);
             }
+        }
+    }
+
+    fn trace_from(&self, first: Subject, limit: usize) -> Result<Trace, AuditError> {
+        let (kernel, batch) = match first {
+            Subject::Request(id) => (id.kernel, id.batch),
+            Subject::Delivery(id) => (id.kernel, id.batch),
         };
         let is_first = |delivery: &Delivery| match first {
             Subject::Request(id) => delivery.admitted == Some(id),
@@ -174,9 +189,11 @@ impl Search<'_> {
             for (wait, lead) in followed? {
                 match wait {
                     Wait::Delivered(found) => {
-                        let Found { delivery, leads } = *found;
+                        let Found { mut delivery, leads } = *found;
+                        delivery.source = lead.repeat.map_or(delivery.source, Source::Delivery);
                         self.found.push(delivery);
-                        self.leads.extend(leads);
+                        let inherit = |it: Lead| Lead { loser: it.loser.or(lead.loser), ..it };
+                        self.leads.extend(leads.into_iter().map(inherit));
                     }
                     Wait::Led(leads) => self.leads.extend(leads),
                     Wait::Cancelled => {}

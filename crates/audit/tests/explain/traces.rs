@@ -161,3 +161,48 @@ fn a_trace_has_what_an_operator_sent_to_mend_its_dead_letters_and_stalled_tasks(
         }
     }
 }
+
+/// Has `a` call `b`, which calls `c`, and loses the batches of `b`. Their numbers go to so many other requests.
+fn call_that_ran_twice(others: usize) -> (Cluster, String) {
+    let (mut cluster, [a, b, c]) = stage(Weather::Calm, 0);
+    let survives = cluster.members[1].log.len();
+    cluster.network.cut_off = Some(KernelId(0));
+    let ticket = cluster.begin(&a, &[Call(b.clone(), vec![Call(c.clone(), vec![Add(5)])])]);
+    (0..60).for_each(|_| cluster.step());
+    cluster.forget_after(1, survives);
+    for _ in 0..others {
+        cluster.begin(&b, &[Add(1)]);
+        cluster.step();
+    }
+    cluster.submit_to(1, Input::Command(Command::Reopen { era: crank_kernel::Era(1) }));
+    cluster.network.cut_off = None;
+    cluster.wait(ticket).bytes();
+    cluster.drain();
+    assert_eq!(cluster.count(&c), 5);
+    (cluster, format!("puppet/{c}"))
+}
+
+#[test]
+fn a_trace_has_the_first_run_of_a_call_that_lost_batches_had_sent() {
+    let (cluster, callee) = call_that_ran_twice(0);
+    let trace = trace_first(&cluster);
+    let runs = trace.deliveries.iter().filter_map(|it| it.delivery.handler.as_ref());
+    assert_eq!(runs.filter(|handler| handler.actor == callee).count(), 1, "{trace:#?}");
+    assert!(trace.pending.is_empty(), "{:?}", trace.pending);
+}
+
+#[test]
+fn what_lost_batches_sent_is_not_put_down_to_the_request_that_has_their_numbers() {
+    let mut was_reused = false;
+    for others in 0..3 {
+        let record = Record::of(&call_that_ran_twice(others).0);
+        for delivery in record.deliveries.iter().filter(|it| it.handler.is_some()) {
+            let trace = record.auditor(1).trace(Subject::Delivery(delivery.id), 100).unwrap();
+            assert!(trace.deliveries.iter().any(|it| it.delivery.id == delivery.id), "{trace:#?}");
+            let is_named =
+                record.deliveries.iter().any(|it| Source::Delivery(it.id) == delivery.source);
+            was_reused |= is_named && trace.request.is_none();
+        }
+    }
+    assert!(was_reused);
+}
