@@ -43,11 +43,15 @@ The source of a package and of an `eval` is not read. A write that such code its
 
 ## Test
 
-`mistakes/hidden.ts` has over forty ways, and `smuggled` is the handler of the test that was expected to fail. With the earlier compiler the test fails, since most of them build.
-`mistakes/ordinary.ts` has handlers that must build. `mistakes/copies.ts` and `mistakes/awaits.ts` are unchanged.
+`mistakes/hidden.ts` has fifty ways, and `smuggled` is the handler of the test that was expected to fail. With the earlier compiler the test fails, since most of them build.
+`mistakes/ordinary.ts` has handlers that must build. Several of them were refused by a first version, which lost sight of the way on which a variable had been given a new read. `mistakes/copies.ts` and `mistakes/awaits.ts` are unchanged.
 
 ## Cost
 
 Some code that built is now refused, with the place to read again: a copy of a row that is written back after *any* later read of its table, unless constants tell the keys apart; and what a package returns,
-if it was ever given a copy of that place and is given no new read. A handler that takes over two million steps to walk is refused, and told to move a part behind a message.
-The hardest one that was tried, a matching engine with heaps and recursion inside three loops, added about a second to its build. Nothing changes at run time.
+if it was ever given a copy of that place and is given no new read. A matching engine with heaps and recursion inside three loops added about a second to its build. Nothing changes at run time.
+
+A handler that takes more than about two seconds' work to walk is walked again, with the app's plain functions taken for a package's. If that is too long as well, it is refused, and told to move a part behind a message.
+When the functions of the TypeScript client and of esbuild's library were walked as if they were handlers, that happened to one of 105.
+
+The walk is no proof. It is a model of the language, and a construct that it gets wrong could still hide a copy.

@@ -5,10 +5,14 @@
 // taken to keep all that it is given and to hand it out anywhere.
 
 import ts from "typescript";
-import { FRESH, Moment, UNWATCHED, WATCHED } from "./flow/moment.mjs";
-import { ADDED, comparison, computedFrom, differ, mayBeSame, overlaps, reach, Thing, tokenOf, unite } from "./flow/things.mjs";
-import { TooLong, Walk } from "./flow/walk.mjs";
+import { FRESH, Moment, UNWATCHED, VOUCHED, WATCHED } from "./flow/moment.mjs";
+import { ADDED, allow, comparison, computedFrom, differ, mayBeSame, overlaps, reach, Thing, tokenOf, TooLong, unite } from "./flow/things.mjs";
+import { Walk } from "./flow/walk.mjs";
 import { STALE, within } from "./syntax.mjs";
+
+/** About two seconds' worth. */
+const WORK_MAX = 30_000_000;
+const TOO_LONG = "this handler has too many ways through it to be checked for stale copies: move a part into a method that it calls by a message";
 
 export function findStaleCopies(source, actor, complaints) {
   const handlers = actor.methods.filter(({ use }) => use === "writes" || use === "creates");
@@ -17,12 +21,17 @@ export function findStaleCopies(source, actor, complaints) {
   for (const { node, use } of [...handlers.filter((it) => source.mayWait(it.node)), ...makers]) {
     // What a constructor has begun goes on with the bare object, which nothing watches.
     const unwatched = use === "writes" ? [] : [...actor.fields, ...actor.description.tables.map((table) => table.name)];
-    try {
-      new Walk(source, actor, new Copies(complaints, unwatched)).handle(node, use !== "writes");
-    } catch (error) {
-      if (!(error instanceof TooLong)) throw error;
-      complaints.add(node, "this handler has too many ways through it to be checked for stale copies: move a part into a method that it calls by a message");
-    }
+    const isWalked = (isCoarse) => {
+      allow(isCoarse ? 4 * WORK_MAX : WORK_MAX);
+      try {
+        new Walk(source, actor, new Copies(complaints, unwatched), isCoarse).handle(node, use !== "writes");
+        return true;
+      } catch (error) {
+        if (error instanceof TooLong) return false;
+        throw error;
+      }
+    };
+    if (!isWalked(false) && !isWalked(true)) complaints.add(node, TOO_LONG);
   }
 }
 
@@ -97,12 +106,16 @@ class Copies {
     condition.flatMap((thing) => thing.askedAbout ?? []).forEach((read) => this.now?.ages.set(read, WATCHED));
     for (const { compared } of condition.filter((thing) => thing.compared)) {
       const isSame = ({ root, row }) => root === compared.root && (!row || mayBeSame(row, compared.row));
-      this.now?.ages.forEach((_, read, ages) => isSame(read) && ages.set(read, FRESH));
+      this.now?.ages.forEach((age, read, ages) => isSame(read) && ages.set(read, Math.min(age, VOUCHED)));
     }
   }
 
   isFresh(thing) {
     return this.#age(thing) === FRESH;
+  }
+
+  isUnwatched(thing) {
+    return this.#age(thing) === UNWATCHED;
   }
 
   /** `site` has the `node` that gives the value, the `text` that would read the place, and the `values` of the nodes. */
@@ -128,7 +141,7 @@ class Copies {
   }
 
   #staleInThing(thing, place, open) {
-    const isStale = (it) => this.#age(it) === UNWATCHED && overlaps(it.place, place);
+    const isStale = (it) => this.isUnwatched(it) && overlaps(it.place, place);
     if (thing.isOpaque) return computedFrom([thing]).find(isStale);
     // To keep all of the old value in one member of the new one, as `previous`, overwrites nothing.
     if (thing.place && (thing.isComputed || thing.place.path.length >= place.path.length) && isStale(thing)) return thing;

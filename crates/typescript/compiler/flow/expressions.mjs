@@ -4,7 +4,7 @@ import ts from "typescript";
 import { targetOf } from "../syntax.mjs";
 import { callOpaque } from "./library.mjs";
 import { branch, itemsOf } from "./statements.mjs";
-import { ADDED, ANY, computedFrom, constant, get, listOf, named, opaque, stepBy, Thing, tupleOf, unite } from "./things.mjs";
+import { ADDED, ANY, computedFrom, constant, get, listOf, named, opaque, spend, stepBy, Thing, tupleOf, unite } from "./things.mjs";
 
 const { SyntaxKind } = ts;
 const WRAPPERS = [ts.isParenthesizedExpression, ts.isAssertionExpression, ts.isNonNullExpression, ts.isSatisfiesExpression, ts.isExpressionWithTypeArguments];
@@ -14,7 +14,7 @@ const bare = (node) => (WRAPPERS.some((is) => is(node)) ? bare(node.expression) 
 
 export function evaluate(walk, wrapped) {
   if (wrapped === undefined || !walk.copies.now) return [];
-  walk.step();
+  spend(10);
   const node = bare(wrapped), { frame } = walk.scope;
   if (ts.isLiteralExpression(node)) return constant(node.text);
   if (ts.isIdentifier(node)) return walk.values.set(node, variable(walk, node)).get(node);
@@ -51,7 +51,9 @@ function decided(walk, node, condition, value) {
 function binary(walk, node, left, operator) {
   const { copies } = walk, right = () => evaluate(walk, node.right);
   if (operator === ",") return right();
-  if (["&&", "||", "??"].includes(operator)) return branch(walk, left, right, () => left);
+  // In `this.sums[id] ?? old`, the copy takes only a place that is empty.
+  const fallback = (value, mixed = copies.mix(left, value)) => (mixed.some((thing) => thing.compared) ? mixed.filter((thing) => !thing.compared) : value);
+  if (["&&", "||", "??"].includes(operator)) return branch(walk, left, operator === "??" ? () => fallback(right()) : right, () => left);
   const mixed = walk.mix(node, left, right());
   const isText = /^[=!]==?$/.test(operator) && [node.left, node.right].some(ts.isStringLiteral);
   return isText ? unite(mixed, copies.compareWithText(mixed)) : mixed;
@@ -72,7 +74,8 @@ function variable(walk, name) {
   if (owner === "package" || name.text === "globalThis") return [walk.packages];
   if (owner !== "app" || ts.isSourceFile(declaration)) return [];
   if (ts.isFunctionExpression(declaration) || ts.isClassExpression(declaration)) return walk.codeOf(declaration);
-  return walk.copies.now.valueOf(walk.variableOf(declaration));
+  const value = walk.copies.now.valueOf(walk.variableOf(declaration));
+  return walk.isCoarse && walk.source.isShared(declaration) ? unite(value, [walk.packages]) : value;
 }
 
 /** The step that a member's name takes. */
@@ -112,7 +115,7 @@ function call(walk, node, asked) {
 }
 
 function object(walk, { properties }) {
-  const made = new Thing();
+  const made = new Thing({ round: walk.round });
   for (const property of properties) {
     if (ts.isSpreadAssignment(property)) {
       made.bases.push(walk.contents(evaluate(walk, property.expression)));
@@ -147,7 +150,7 @@ export function assignTo(walk, wrapped, give, node) {
   const target = bare(wrapped), location = isMember(target) && locate(walk, target);
   const value = give(() => (location ? member(walk, target, location).value : evaluate(walk, target)));
   const part = (it, held) => assignTo(walk, it, () => held, node);
-  if (location) walk.put(location.self, location.step, value, node, target.getText());
+  if (location) walk.put(location.self, location.step, value, node, target.getText(), true);
   else if (ts.isIdentifier(target)) walk.assign(walk.source.declarationOf(target), value, target);
   else if (ts.isSpreadElement(target)) part(target.expression, listOf(value));
   else if (ts.isBinaryExpression(target)) part(target.left, unite(value, evaluate(walk, target.right)));

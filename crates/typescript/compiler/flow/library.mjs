@@ -141,7 +141,7 @@ export function callOpaque(walk, { node, self, given }, memory, mayChange = true
     if (!thing.isComputed && !thing.isActor) thing.members.push([ANY, [memory]]);
   });
   const functions = things.filter((thing) => thing.code);
-  const callEach = () => walk.callAll(functions, { node, self: operands.flat(), given: Array(4).fill([memory]), isGuess: true });
+  const callEach = () => walk.guess(functions, { node, self: operands.flat(), given: Array(4).fill([memory]) });
   const mayWait = functions.length > 0 && memory === walk.packages && walk.source.typeNameOf(node) === "Promise";
   const results = unite(callEach(), mayWait ? walk.beside(() => walk.wait() ?? callEach()) : []);
   walk.put([memory], ANY, results, node);

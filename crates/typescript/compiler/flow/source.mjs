@@ -1,6 +1,7 @@
 // What the walk asks of the app's text and types.
 
 import ts from "typescript";
+import { isOurs } from "../actors.mjs";
 import { SDK } from "../complaints.mjs";
 import { within } from "../syntax.mjs";
 
@@ -9,6 +10,7 @@ export const REACTIONS = ["then", "catch", "finally"];
 
 export class Source {
   #mentions = new Map();
+  #answers = new Map();
 
   constructor(program, files, actors) {
     /** What runs when the app is built, other than declarations. */
@@ -50,19 +52,32 @@ export class Source {
     return this.#mayReach(node, "wait", (it) => ts.isAwaitExpression(it) || it.awaitModifier || isPromise(it));
   }
 
-  /** Whether it works on nothing but what it is given and the app's globals. */
-  isSelfContained(node) {
-    const isActor = (it) => this.actors.has(this.checker.getTypeAtLocation(it).getNonNullableType().symbol?.valueDeclaration);
-    const isTop = !ts.findAncestor(node.parent, (it) => ts.isFunctionLike(it) || ts.isClassLike(it));
-    const isShared = (it) => {
-      const declared = ts.isIdentifier(it) && this.declarationOf(it);
-      const isGlobal = declared && ts.isVariableDeclaration(declared) && this.ownerOf(declared) === "app" && !ts.findAncestor(declared, ts.isFunctionLike);
-      return isGlobal && !ts.isFunctionLike(declared.initializer) && !(declared.parent.flags & ts.NodeFlags.Const && this.isPrimitive(declared.name));
+  /** Whether a function or a method neither waits nor names an actor or a table, nor a variable of a function around it. */
+  isPlain(node) {
+    const isState = (it) => {
+      const { symbol } = this.checker.getTypeAtLocation(it).getNonNullableType();
+      return this.actors.has(symbol?.valueDeclaration) || isOurs(symbol, "Table");
     };
-    return isTop && !this.mayWait(node) && !this.#mayReach(node, "state", (it) => isShared(it) || (ts.isPropertyAccessExpression(it) && isActor(it.expression)));
+    const usesState = (it) => (ts.isPropertyAccessExpression(it) || ts.isElementAccessExpression(it)) && isState(it.expression);
+    return !ts.isClassLike(node) && !ts.findAncestor(node.parent, ts.isFunctionLike) && !this.mayWait(node) && !this.#mayReach(node, "state", usesState);
   }
 
-  #mayReach(start, kind, test) {
+  /** Whether a declaration is of a variable at the top of a file that may come to hold something else. */
+  isShared(declared) {
+    const isGlobal = ts.isVariableDeclaration(declared) && this.ownerOf(declared) === "app" && !ts.findAncestor(declared, ts.isFunctionLike);
+    return isGlobal && !(declared.parent.flags & ts.NodeFlags.Const && (ts.isFunctionLike(declared.initializer) || this.isPrimitive(declared.name)));
+  }
+
+  mayShare(node) {
+    return this.#mayReach(node, "shares", (it) => ts.isIdentifier(it) && this.declarationOf(it) !== undefined && this.isShared(this.declarationOf(it)));
+  }
+
+  #mayReach(node, kind, test) {
+    const answers = this.#answers.get(node) ?? this.#answers.set(node, {}).get(node);
+    return (answers[kind] ??= this.#search(node, kind, test));
+  }
+
+  #search(start, kind, test) {
     const found = new Set([start]);
     for (const node of found) {
       if (!this.#mentions.has(node)) {

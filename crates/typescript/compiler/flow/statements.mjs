@@ -19,8 +19,10 @@ export function run(walk, node) {
   else if (ts.isSwitchStatement(node)) walk.inBlock(() => choose(walk, node));
   else if (ts.isTryStatement(node)) attempt(walk, node);
   else if (ts.isBreakOrContinueStatement(node)) leave(walk, targetOf(node));
-  else if (ts.isLabeledStatement(node)) run(walk, node.statement), arrive(walk, node);
-  else if (ts.isThrowStatement(node)) {
+  else if (ts.isLabeledStatement(node)) {
+    run(walk, node.statement);
+    arrive(walk, node);
+  } else if (ts.isThrowStatement(node)) {
     walk.throw(evaluate(walk, node.expression));
     walk.mayThrow();
     copies.now = undefined;
@@ -28,7 +30,8 @@ export function run(walk, node) {
     const result = ts.isReturnStatement(node) ? node.expression : node;
     // An `async` function awaits a promise that it returns.
     const isAwaited = result && frame.isAsync && ["Promise", "Call"].includes(walk.source.typeNameOf(result));
-    frame.results = unite(frame.results, isAwaited ? awaited(walk, result) : evaluate(walk, result));
+    const value = isAwaited ? awaited(walk, result) : evaluate(walk, result);
+    copies.now?.assigned.set(frame.result, value);
     leave(walk, frame.node);
   }
   walk.mayThrow();
@@ -69,11 +72,15 @@ export function itemsOf(walk, value, node) {
 export function branch(walk, condition, one, other) {
   const { copies } = walk;
   copies.branchOn(condition);
-  const before = copies.now?.copy(), first = one() ?? [], afterFirst = copies.now;
-  copies.now = before;
-  const second = other() ?? [];
-  copies.now = Moment.join(afterFirst, copies.now);
-  return unite(first, second);
+  const result = { first: [] };
+  const ends = [[one, copies.now?.copy()], [other, copies.now]].map(([way, start]) => {
+    copies.now = start;
+    const value = way() ?? [];
+    copies.now?.assigned.set(result, value);
+    return copies.now;
+  });
+  copies.now = Moment.join(...ends);
+  return copies.now?.take(result) ?? [];
 }
 
 function loop(walk, node) {
@@ -114,7 +121,8 @@ function choose(walk, node) {
 }
 
 function attempt(walk, { tryBlock, catchClause, finallyBlock }) {
-  const { copies } = walk;
+  const { copies } = walk, { frame } = walk.scope, { exits } = frame;
+  frame.exits = new Map();
   const guarded = (work) => {
     walk.tries.push({ moment: copies.now?.copy() });
     work();
@@ -132,11 +140,14 @@ function attempt(walk, { tryBlock, catchClause, finallyBlock }) {
     copies.now = Moment.join(ended, copies.now);
   });
   // The `finally` runs on the way of a `throw`, a `return` or a `break`, and then on the usual way.
-  const ended = copies.now, { exits } = walk.scope.frame;
-  copies.now = anyMoment;
-  run(walk, finallyBlock);
-  walk.mayThrow();
-  if (finallyBlock) exits.forEach((moment, target) => exits.set(target, Moment.join(moment, copies.now)));
+  const ended = copies.now, jumps = frame.exits;
+  frame.exits = exits;
+  for (const [target, moment] of [[undefined, anyMoment], ...jumps]) {
+    copies.now = moment;
+    run(walk, finallyBlock);
+    if (target) leave(walk, target);
+    else walk.mayThrow();
+  }
   copies.now = ended;
   run(walk, finallyBlock);
 }

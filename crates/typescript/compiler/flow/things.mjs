@@ -1,6 +1,6 @@
 // What the build knows of a handler's values. A value is a list of the things that it may be.
 //
-// Members are only ever added to a thing, so whatever was put in it under any name can come out again.
+// Whatever was put in a thing can come out again, unless it is certain that an assignment has replaced it.
 
 /** A longer path is cut off, and stands for all that is below it. */
 const PATH_MAX = 8;
@@ -14,9 +14,26 @@ export const ADDED = { tokens: [] };
 
 export const named = (name) => ({ name: String(name), tokens: [`=${name}/`] });
 
+/** The walk of one handler has taken more than it may. Work is counted, not timed, so that every machine says the same. */
+export class TooLong extends Error {}
+
+let workLeft = 0;
+
+export function allow(work) {
+  workLeft = work;
+  shared.clear();
+}
+
+export function spend(work) {
+  if ((workLeft -= work) < 0) throw new TooLong();
+}
+
 export function unite(...values) {
   const all = new Set();
-  for (const value of values) for (const thing of value) all.add(thing);
+  for (const value of values) {
+    spend(1 + value.length);
+    for (const thing of value) all.add(thing);
+  }
   return [...all];
 }
 
@@ -60,6 +77,9 @@ export class Thing {
   constant = undefined;
   table = undefined;
   isActor = false;
+  /** For an object of the app's, the round of the walk that made it. */
+  round = undefined;
+  #variables = new Map();
   #children = new Map();
   #computed = undefined;
 
@@ -74,6 +94,34 @@ export class Thing {
 
   get computed() {
     return this.isComputed ? this : (this.#computed ??= once(this.place.read, `${tokenOf(this.place)} ${this.place.path.map((step) => step.tokens)}`, { place: this.place }));
+  }
+
+  /** Has a member be kept as a variable is, so that an assignment to it holds only on the ways that pass that. */
+  variableFor(step, valueOf) {
+    if (!this.#variables.has(step.name)) {
+      const isIt = ([{ name }]) => name === step.name, variable = { first: unite(...this.members.filter(isIt).map(([, held]) => held)) };
+      this.members = [...this.members.filter((member) => !isIt(member)), Object.defineProperty([step], 1, { get: () => valueOf(variable) })];
+      this.#variables.set(step.name, variable);
+    }
+    return this.#variables.get(step.name);
+  }
+
+  /** The same, as another read would have given it. */
+  from(read) {
+    return new Thing({ ...this, place: { ...this.place, read } });
+  }
+
+  /** The same with each thing in it changed, or itself if that changes none. */
+  with(change) {
+    let isChanged = false;
+    const changed = (value) => {
+      const made = value.map(change);
+      isChanged ||= made.some((thing, index) => thing !== value[index]);
+      return made;
+    };
+    spend(this.members.length);
+    const [members, bases] = [this.members.map(([step, held]) => [step, changed(held)]), this.bases.map(changed)];
+    return isChanged ? new Thing({ ...this, members, bases, round: undefined }) : this;
   }
 
   child(step) {
@@ -113,7 +161,10 @@ export function reach(value) {
   const found = new Set(value);
   for (const thing of found) {
     const members = thing.levels?.slice(thing.place.path.length).flat() ?? thing.members;
-    for (const held of [...members.map(([, held]) => held), ...thing.bases]) held.forEach((it) => found.add(it));
+    for (const held of [...members.map(([, held]) => held), ...thing.bases]) {
+      spend(1 + held.length);
+      for (const inner of held) found.add(inner);
+    }
   }
   return [...found];
 }

@@ -6,39 +6,36 @@ import { evaluate } from "./expressions.mjs";
 import { callLanguage, callOpaque, callSdk, callTable, rowOf } from "./library.mjs";
 import { Moment } from "./moment.mjs";
 import { bind, run } from "./statements.mjs";
-import { ADDED, ANY, computedFrom, get, input, listOf, named, opaque, Thing, unite } from "./things.mjs";
+import { ADDED, ANY, computedFrom, get, input, listOf, named, opaque, reach, Thing, unite } from "./things.mjs";
 
-/** A few seconds' worth of expressions. */
-const STEPS_MAX = 2_000_000;
-/** A function that needs no state is entered only so often, and is then taken for code that is not read. */
-const ENTRIES_MAX = 16;
 const RECURSION_MAX = 2;
 const CONVERSIONS = ["valueOf", "toString", "toJSON"].map(named);
-
-export class TooLong extends Error {}
 
 const isStatic = (member) => (ts.getCombinedModifierFlags(member) & ts.ModifierFlags.Static) !== 0;
 
 export class Walk {
-  /** The variables, by their declarations, and the running function's `self`, `results` and `exits`. */
+  /** The variables, by their declarations, and the running function's `self`, `result` and `exits`. */
   scope = { variables: new Map(), frame: { exits: new Map() } };
   /** The latest value of each name, and all that may have been thrown. */
   values = new Map();
   thrown = [];
   /** For each `try` that is open, the moments from which its `catch` may be reached. */
   tries = [];
+  /** An object that was made in a round of a loop stands for many, once that round is over. */
+  round = { isOpen: true };
   /** The memory that all packages share. */
   packages = opaque([]);
   #globals = this.scope;
   #class;
+  #guessed;
   #isMaking = false;
-  #steps = 0;
-  #entries = new Map();
   #open = [];
   #loops = [];
   #sideWork = [];
 
-  constructor(source, { node, fields, description }, copies) {
+  /** A coarse walk takes the app's plain functions for a package's, which costs far less and may refuse more. */
+  constructor(source, { node, fields, description }, copies, isCoarse) {
+    this.isCoarse = isCoarse;
     this.source = source;
     this.copies = copies;
     this.fields = fields;
@@ -66,10 +63,6 @@ export class Walk {
       [copies.now, copies.isRepeat] = [Moment.join(moment, end), true];
       work();
     }
-  }
-
-  step() {
-    if (++this.#steps > STEPS_MAX) throw new TooLong();
   }
 
   site(node, text) {
@@ -100,12 +93,14 @@ export class Walk {
 
   /** Does some work any number of times, or none. */
   repeat(work, isNeeded = true) {
-    const { copies } = this, facts = new Set();
+    const { copies, round } = this, facts = new Set();
     this.#loops.push(facts);
     let ever = copies.now?.copy();
     for (let known = -1; isNeeded && copies.now && facts.size > known; ever = Moment.join(ever, copies.now)) {
       known = facts.size;
+      this.round = { isOpen: true };
       work();
+      [this.round.isOpen, this.round] = [false, round];
     }
     copies.now = ever;
     this.#loops.pop();
@@ -148,6 +143,7 @@ export class Walk {
   assign(declaration, value, node) {
     const variable = this.variableOf(declaration);
     this.learn(node, value);
+    if (this.isCoarse && this.source.isShared(declaration)) this.put([this.packages], ANY, value, node);
     this.copies.now?.assigned.set(variable, value);
   }
 
@@ -220,7 +216,7 @@ export class Walk {
   }
 
   /** Writes a member. `text` would read it, and `node` gives the value. */
-  put(targets, step, value, node, text) {
+  put(targets, step, value, node, text, isAssignment = false) {
     const { copies } = this, site = this.site(node, text);
     this.learn(node, value);
     for (const thing of targets) {
@@ -231,7 +227,9 @@ export class Walk {
         for (const root of [...this.fields].filter((name) => name === (step.name ?? name))) copies.write({ root, path: [] }, value, site);
       } else if (!thing.isComputed) {
         if (text && step !== ADDED && copies.isFresh(thing)) copies.write({ ...thing.place, path: [...thing.place.path, step] }, value, site);
-        thing.members.push([step, value]);
+        const isOneMember = isAssignment && targets.length === 1 && thing.round?.isOpen && step.name !== undefined;
+        if (isOneMember) copies.now?.assigned.set(thing.variableFor(step, (variable) => copies.now?.valueOf(variable) ?? []), value);
+        else thing.members.push([step, value]);
       }
     }
   }
@@ -266,6 +264,15 @@ export class Walk {
     return unite(...results);
   }
 
+  /** Calls any of these, or none. One guess calls no function twice, whatever further guesses it leads to. */
+  guess(functions, asked) {
+    const outer = this.#guessed, guessed = (this.#guessed ??= new Set());
+    const isNew = ({ code }) => !guessed.has(code.node) && guessed.add(code.node);
+    const result = this.callAll(functions.toReversed().filter(isNew), { ...asked, isGuess: true });
+    this.#guessed = outer;
+    return result;
+  }
+
   #callOpaque(memory, asked) {
     if (this.#open.includes(memory)) return this.put([memory], ANY, asked.given.flat(), asked.node) ?? [memory];
     this.#open.push(memory);
@@ -276,11 +283,13 @@ export class Walk {
 
   #callCode(code, asked) {
     const { node } = code, depth = this.#open.filter((it) => it === node).length;
-    this.#entries.set(node, (this.#entries.get(node) ?? 0) + 1);
-    const isPlain = () => this.source.isSelfContained(node);
+    const { source } = this, operands = unite(asked.self, ...asked.given);
     // The outer calls have shown all that it does.
-    if (depth > 0 && (depth > RECURSION_MAX || isPlain())) return [opaque(computedFrom(unite(asked.self, ...asked.given)))];
-    if (this.#entries.get(node) > ENTRIES_MAX && isPlain()) return callOpaque(this, { ...asked, self: [] }, opaque([]));
+    if (depth > 0 && (depth > RECURSION_MAX || source.isPlain(node))) return [opaque(computedFrom(operands))];
+    // Only a function that is given a stale copy can write one.
+    if (this.isCoarse && source.isPlain(node) && !reach(operands).some((thing) => this.copies.isUnwatched(thing))) {
+      return this.#callOpaque(source.mayShare(node) ? this.packages : opaque([]), asked);
+    }
     this.#open.push(node);
     const isAsync = ts.getCombinedModifierFlags(node) & ts.ModifierFlags.Async;
     const enter = () => (ts.isClassLike(node) ? this.#construct(code, asked) : this.#enter(code, asked, isAsync));
@@ -292,7 +301,7 @@ export class Walk {
 
   #construct(code, asked) {
     const { node, scope, base, methods } = code;
-    const self = asked.isSuper ? asked.self : [this.#isMaking && node === this.#class ? this.actor : new Thing({ inherited: methods })];
+    const self = asked.isSuper ? asked.self : [this.#isMaking && node === this.#class ? this.actor : new Thing({ inherited: methods, round: this.round })];
     const constructor = node.members.find((it) => ts.isConstructorDeclaration(it) && it.body);
     const callBase = (given) => {
       const made = this.call(base.value, { node: asked.node, name: "", self, given, isSuper: true });
@@ -305,7 +314,7 @@ export class Walk {
   }
 
   #enter({ node, scope, self: bound, callBase }, { self, given, rest = [] }, isAsync = false) {
-    const frame = { self: bound ?? self, callBase, given, isAsync, results: [], yields: [], exits: new Map(), node };
+    const frame = { self: bound ?? self, callBase, given, isAsync, result: { first: [] }, yields: [], exits: new Map(), node };
     return this.inScope({ variables: new Map(), outer: scope, frame }, () => {
       node.parameters.filter((it) => it.name.text !== "this").forEach((parameter, index) => {
         const value = parameter.dotDotDotToken ? listOf(unite(...given.slice(index), rest)) : unite(given[index] ?? [], rest);
@@ -314,7 +323,8 @@ export class Walk {
       });
       run(this, node.body);
       this.copies.now = Moment.join(this.copies.now, frame.exits.get(node));
-      return node.asteriskToken ? listOf(unite(frame.yields, frame.results)) : frame.results;
+      const result = this.copies.now?.take(frame.result) ?? [];
+      return node.asteriskToken ? listOf(unite(frame.yields, result)) : result;
     });
   }
 }

@@ -38,6 +38,16 @@ const writers = new Map<string, Writer>();
 writers.set("any", { write: (till, cash) => void (till.cash = cash + 1) }); // error: `cash` is stale
 
 const pass = (n: number, depth: number): number => (depth === 0 ? n : pass(n, depth - 1));
+/** These have too many ways through them to be walked. */
+const wide0 = (n: number): number => wide1(n) + wide1(n) + wide1(n) + wide1(n) + wide1(n) + wide1(n) + wide1(n) + wide1(n);
+const wide1 = (n: number): number => wide2(n) + wide2(n) + wide2(n) + wide2(n) + wide2(n) + wide2(n) + wide2(n) + wide2(n);
+const wide2 = (n: number): number => wide3(n) + wide3(n) + wide3(n) + wide3(n) + wide3(n) + wide3(n) + wide3(n) + wide3(n);
+const wide3 = (n: number): number => wide4(n) + wide4(n) + wide4(n) + wide4(n) + wide4(n) + wide4(n) + wide4(n) + wide4(n);
+const wide4 = (n: number): number => wide5(n) + wide5(n) + wide5(n) + wide5(n) + wide5(n) + wide5(n) + wide5(n) + wide5(n);
+const wide5 = (n: number): number => wide6(n) + wide6(n) + wide6(n) + wide6(n) + wide6(n) + wide6(n) + wide6(n) + wide6(n);
+const wide6 = (n: number): number => wide7(n) + wide7(n) + wide7(n) + wide7(n) + wide7(n) + wide7(n) + wide7(n) + wide7(n);
+const wide7 = (n: number): number => wide8(n) + wide8(n) + wide8(n) + wide8(n) + wide8(n) + wide8(n) + wide8(n) + wide8(n);
+const wide8 = (n: number) => (saved = n);
 const fill = (box: { n: number }, n: number) => (box.n = n);
 
 @actor
@@ -174,6 +184,37 @@ export class Till {
     const now = this.rows.get(other)!;
     this.rows.set(id, { ...old, paid: now.paid }); // error: `old` is stale
     this.rows.set(id, { ...this.rows.get(id)!, qty: old.qty + 1 }); // error: `old` is stale
+  }
+
+  @method async renewedInPart(isRenewed: boolean): Promise<void> {
+    const box = { n: this.cash }, boxes = [1, 2].map(() => ({ n: this.cash }));
+    await this.waitAndLook();
+    if (isRenewed) box.n = this.cash;
+    boxes[0].n = 0;
+    this.cash = box.n; // error: `box` is stale
+    this.cash = boxes[1].n; // error: `boxes` is stale
+  }
+
+  @method async renewedOnOneWay(isRenewed: boolean): Promise<void> {
+    let cash = this.cash, other = this.cash;
+    if (isRenewed) await this.waitAndLook();
+    else other = 0;
+    this.cash = other; // error: `other` is stale
+    cash = this.cash;
+    if (isRenewed) {
+      await pause();
+      cash = this.cash;
+    }
+    await this.waitAndLook();
+    this.cash = cash; // error: `cash` is stale
+  }
+
+  @method async inTooManyWays(): Promise<void> {
+    const sum = wide0(this.cash);
+    await this.waitAndLook();
+    this.cash = sum; // error: `sum` is stale
+    this.cash = saved; // error: `saved` is stale
+    this.cash = wide0(this.cash);
   }
 
   @method async askedInVain(id: string): Promise<void> {

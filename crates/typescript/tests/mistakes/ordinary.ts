@@ -27,6 +27,16 @@ class Orders {
   }
 }
 
+class Session {
+  order: Order;
+  constructor(private readonly orders: Orders, private readonly id: string) {
+    this.order = orders.load(id);
+  }
+  reload(): void {
+    this.order = this.orders.load(this.id);
+  }
+}
+
 async function thrice<T>(work: () => Promise<T>, left = 3): Promise<T> {
   try {
     return await work();
@@ -178,6 +188,39 @@ export class Shop {
     const receipt = await retry(async () => await this.bank().pay(fee));
     this.cash = add(this.cash, fee);
     this.big = new Big(this.big).plus(before).plus(receipt).toString();
+  }
+
+  @method async reloads(id: string): Promise<void> {
+    const session = new Session(new Orders(this.orders), id), sum = this.sums[id], seen = [...this.queue];
+    for (const tries of [1, 2]) {
+      try {
+        await this.bank().pay(tries);
+        break;
+      } finally {
+        session.reload();
+      }
+    }
+    this.orders.set(id, session.order);
+    this.sums[id] ??= sum;
+    this.queue = this.queue.map((job) => (seen.includes(job) ? "" : job));
+  }
+
+  private async whenFree(id: string): Promise<Order> {
+    const order = this.orders.get(id)!;
+    if (order.total === 0) return order;
+    await ctx.sleep(1);
+    return this.orders.get(id)!;
+  }
+
+  @method async waitsOnlyIfItMust(id: string): Promise<void> {
+    let order = this.orders.get(id)!, { cash } = this, queue = [...this.queue];
+    while (order.total > 0) {
+      await ctx.sleep(1);
+      [order, cash, queue] = [this.orders.get(id)!, this.cash, [...this.queue]];
+    }
+    this.orders.set(id, order);
+    [this.cash, this.queue] = [cash + 1, queue];
+    this.orders.set(id, { ...(cash > 0 ? order : await this.whenFree(id)), total: 1 });
   }
 
   @method async renews(): Promise<void> {
