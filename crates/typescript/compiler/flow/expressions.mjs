@@ -14,7 +14,7 @@ const bare = (node) => (WRAPPERS.some((is) => is(node)) ? bare(node.expression) 
 
 export function evaluate(walk, wrapped) {
   if (wrapped === undefined || !walk.copies.now) return [];
-  spend(10);
+  spend(50);
   const node = bare(wrapped), { frame } = walk.scope;
   if (ts.isLiteralExpression(node)) return constant(node.text);
   if (ts.isIdentifier(node)) return walk.values.set(node, variable(walk, node)).get(node);
