@@ -302,3 +302,21 @@ These demanded that such voters go on, which [loses batches](bugs/restored-voter
 | The simulator's siege starts an empty node in the victim's place, if most of one of its groups have restarted together | The same nodes restart, and the same work is demanded. In every other case the victim stays away |
 | The model demands progress without a demoted member only while most voters have not restarted | It used to excuse blank and damaged disks, and no longer does |
 | The model looks for the harm of a smaller majority in a scenario in which the demoted member is heard | The old scenario now waits for that member, and so loses nothing even then. It is still searched with every rule in place |
+## Letters that are never dropped
+
+These tests in `kernel/quotas` demanded the loss that [was the bug](bugs/letter-dropped-with-its-senders.md). The changes have been checked by nobody but their author.
+
+| Change | Why |
+|---|---|
+| `a_flood_of_failures_costs_nobody_a_dead_letter` demands every letter whole, where two of its floods had to fit in 17 MB | Only dropping could meet that. The bound on memory is now that of the next row |
+| `requests_that_were_admitted_together_wait..` replaces `the_letters_of_requests_that_were_admitted_together_are_bounded`. It allows 280 letters of 1 MB instead of 550, and loses none. Its requests wake over fifteen seconds, and not at once | Messages that are all under way at once take their memory before any of them fails |
+| `calls_that_leave_too_many_dead_letters_are_refused..` demands that a call to another actor is admitted, where it had to be refused | Its flood calls one actor. `calls_to_many_actors..` now demands the refusal of a whole method |
+
+## Cranks that are put off
+
+These changes have been checked by nobody but their author.
+
+| Change | Why |
+|---|---|
+| `keys::bound_results_of` counts the results that are kept once the kernel is idle, where it waited for every request to end | Those that [are put off](bugs/own-flood-fails-a-request.md) end when keys have expired. The bound is the same |
+| The hogs of `quotas::a_trade_settles_on_a_kernel_that_other_requests..` grow at a reply, and not after a sleep | The test knows that the kernel is full by a hog's failure, and sleepers no longer fail |

@@ -78,6 +78,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [leaders-never-met](leaders-never-met.md): Trades hung while the link between two leaders was cut, if one of them was new.
 - [leaders-never-stay](leaders-never-stay.md): While followers loaded behind a cut link, the lead changed hands every two seconds.
 - [learn-cash-without-a-trade](learn-cash-without-a-trade.md): A firm learned another's cash from rejections.
+- [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
 - [listing-stalled-takes-gigabytes](listing-stalled-takes-gigabytes.md): Listing the stalled tasks took gigabytes.
 - [log-files-never-freed](log-files-never-freed.md): A node that restarted often never freed a log file.
 - [lone-flip-waits-for-ever](lone-flip-waits-for-ever.md): A lone replica waited for ever for an intact copy of a batch.
@@ -99,6 +100,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [one-relay-exhausts-memory](one-relay-exhausts-memory.md): Waiting tasks and timers had no quota.
 - [orders-report-falsely](orders-report-falsely.md): Operators' commands said what was not so.
 - [outbound-quota-stalls-undo](outbound-quota-stalls-undo.md): Someone else's slow calls kept a refund from being sent.
+- [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [pause-while-reopened-splits-replicas](pause-while-reopened-splits-replicas.md): A pause that came just after a vouch left state that no checkpoint held.
 - [paused-firm-trades-on](paused-firm-trades-on.md): A paused firm went on spending.
 - [paused-mid-merge-unreadable](paused-mid-merge-unreadable.md): A firm that was paused while it merged could not be read.
@@ -227,8 +229,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [first-cranks-starve-neighbours](first-cranks-starve-neighbours.md): One costly message to each of many vats makes a newcomer wait for them all.
 - [hung-copy-waits](hung-copy-waits.md): A dead replica is not replaced if its successor's copy hangs.
-- [letter-dropped-with-its-senders](letter-dropped-with-its-senders.md): A dead letter is dropped because others came by way of the same actor.
-- [own-flood-fails-a-request](own-flood-fails-a-request.md): A request failed midway for a flood by its own principal.
 - [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.

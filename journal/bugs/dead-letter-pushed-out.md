@@ -19,7 +19,7 @@ To refuse a principal's requests until its letters are closed was rejected. One 
 
 ## Test
 
-`quotas::a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them` floods from one sender, one request and one principal. It failed with the fix taken out.
+`quotas::a_flood_of_failures_costs_nobody_a_dead_letter` floods from one sender, one request and one principal. It failed with the fix taken out.
 
 ## Cost
 

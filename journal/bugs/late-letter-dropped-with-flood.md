@@ -21,20 +21,16 @@ Refusal had been rejected, since one flood of notices would stop all trading. It
 ## Test
 
 That test, which was expected to fail until now. `calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some_are_closed` failed without the fix, and also takes the refusal through lost batches.
-`the_letters_of_requests_that_were_admitted_together_are_bounded` checks the last bound. Two older tests demanded that such a flood lose letters, and [were changed](../replaced-tests.md#dead-letters-from-many-senders).
+Two older tests demanded that such a flood lose letters, and [were changed](../replaced-tests.md#dead-letters-from-many-senders).
 
 ## Cost
 
 Availability: a method whose every call leaves a dead letter from a new sender is refused after about 100,000 calls, on every kernel, and stays so while the full kernel is down. Letters are closed one at a time.
 A kernel can hold over 512 MiB of letters instead of 16. One sender keeps 12 MiB instead of up to 16. Protocol and format: as for [the quota of results](forwarded-results-pass-lower-quota.md).
 
-## Still open
-
-Messages and timers that are already admitted cannot be refused, and may fail without end. Beyond 512 MiB their letters are dropped and counted, unless their principal, method or actor is within its share.
-
 ## Independent check
 
-The bounds that still drop letters were listed among what no fix can reach. They are choices, and so are now [a known issue](letter-dropped-with-its-senders.md), with a test.
+The bounds that still drop letters were listed among what no fix can reach. They were choices, and [have since been removed](letter-dropped-with-its-senders.md).
 
 By reading, one client of an open cluster can have a method refused for everybody until an operator acts, if it can make that method leave 64 MiB of letters. Other methods and other principals go on, and the refusal ends
 when letters are closed. The counts are rebuilt from the letters on a restore, and the refusals are saved.

@@ -26,13 +26,27 @@ That test, which was expected to fail until now, and `keys::a_flood_of_large_res
 Each message that starts a method, each task and each incident is 4 bytes longer. A running key has its account, and a page of keys has the new item `Large`, and an account in `Sent`.
 A task that waits or resumes updates four hash tables instead of two, which was not measured.
 
-## Still open
+## The same method and actor
 
-A request still fails midway if the flood calls the same method, and either the same actor or so many that an actor's share is too small. Two tests, in `quotas` and `keys`, are expected to fail.
-Two ways to end that were reasoned about, and not built:
+A request still failed midway if the flood called the same method, and either the same actor or so many that an actor's share was too small. Two tests, in `quotas` and `keys`, were expected to fail.
 
-- *Reserve room at admission.* Nothing says how far a request will grow. The most that it may take is 16 MiB or more, and 1 MiB for its result, so a kernel could admit about forty at a time.
-- *Make the crank wait for room.* Its message must keep its place in its lane, so the lane waits too, with other principals' messages in it. Those may be the ones that would free the room. Requests that must all grow
-  before any can end would then wait for ever, with their holds open, where they now fail and are undone.
+Now a crank that finds no room is taken back and *put off*, if a timer, a sleep or a timeout began it (`kernel/src/room.rs`). Those may come late, and hold up nobody. Results find room as keys expire.
+Tasks could all wait for each other, so one request at a time may use a reserve of 64 MiB, until it ends or for an hour.
 
-So with bounded memory, and more than a few requests at a time, one of several that are alike must fail or hang.
+Both tests now pass, and the one in `keys` demands that the whole flood ends well too. `quotas::requests_that_must_all_grow_twice_before_any_can_end_all_end_well` checks the reserve, and that a timer which is put off
+runs once and can be cancelled. [Two other tests were changed](../replaced-tests.md#cranks-that-are-put-off).
+
+The cost: a crank that is put off runs again, in up to a tenth of the kernel's time, and later timers of its actor can overtake it. Format: the kernel's head names the request that has the reserve.
+
+## What no fix can reach
+
+A crank that a message from another vat began still fails if it finds no room, and so does one that an answer from outside began. Take N requests that are admitted while they are small. Later each has vat A call vat B, where a task
+takes 1 MB, calls A back, and ends on the reply. If A makes all N calls before it is called back, every reply is behind all N calls in the one lane from A to B. So no task can end until all have begun. For a large N a kernel must do one of these:
+
+- *Hold N MB.* Then memory has no bound.
+- *Let a reply overtake a call.* That breaks the order of messages.
+- *Hold the lane.* Then it stays held for ever, with the messages of every other principal in it. For a result it would be held until keys expire, which is twenty minutes.
+- *Have admitted fewer.* Nothing says how far a request will grow, or on which kernel. Each may take 16 MiB or more, so a whole cluster could have about forty waiting requests and timers.
+- *Fail some,* which are undone as usual. That is what it does, and only to requests whose principal, method and actor are all over their shares.
+
+An answer from outside is as large as what its handler would keep, so to keep it waiting saves no room. The same failure ends a flood that has spent the reserve too, with none of its requests ending.

@@ -1,109 +1,120 @@
-//! The dead letters of a kernel, within a bound in bytes.
+//! The dead letters of a kernel, and the calls that leave too many.
 //!
-//! A letter that is kept stays until an operator closes it. A sender or a request that has very many loses its further
-//! ones, which costs nobody else a letter. Letters from many senders are all kept, and the calls that cause them are
-//! [refused](crate::limits) instead. Only if work that was admitted before goes on to fill many times that room are its letters
-//! dropped too. None goes in silence: for each principal, one stays to say how many were dropped.
+//! A letter stays until an operator closes it. What is bounded is the work that makes them: calls that have left too many
+//! are refused, and if what was admitted before goes on to leave far more, it is [stopped](crate::room) from sending.
+//! Those may run anywhere, so every kernel [is told](crate::limits).
+//!
+//! The failure of a call whose caller has not waited is listed too, but has no message and no request. Beyond a bound, a
+//! vat's further ones are only counted, in one entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crank_abi::VatId;
+use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::rules::{ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX, OWN_LETTER_BYTES_MAX};
+use crate::rules::{
+    ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX, TARGET_LETTER_BYTES, UNHEARD_BYTES_MAX,
+};
 use crate::table::Table;
 use crate::usage::{Account, Calls, Usage};
-use crate::{ActorId, Fault, Incident};
+use crate::{Fault, Incident};
 
-/// A principal, and the actor that sent for it. Where that is not known, the letter's vat stands in.
-type Sender = ([u8; 4], Result<ActorId, VatId>);
+/// Whose letters are over some limit.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Culprits {
+    methods: Vec<Calls>,
+    /// Calls of one method of one actor.
+    targets: Vec<Account>,
+}
+
+impl Culprits {
+    pub fn contains(&self, account: Account) -> bool {
+        self.methods.contains(&account.calls()) || self.targets.contains(&account.target())
+    }
+}
 
 /// All but the table follows from it, and is not saved.
 pub(crate) struct DeadLetters {
     table: Table<u64, Arc<Incident>>,
-    usage: Usage,
-    senders: BTreeMap<Sender, u64>,
-    /// For each principal, the number of the letter that says how many were dropped. It counts for nothing above.
-    notes: BTreeMap<[u8; 4], u64>,
+    /// The bytes of each [target](Account::target), and the targets that have too many.
+    targets: BTreeMap<Account, u64>,
+    heavy: BTreeSet<Account>,
+    /// No target counts here for more than its part, so a flood by way of one actor shuts only that actor's method.
+    spread: Usage,
+    /// For each vat, the bytes of the entries without a message, and the number of the one that counts the rest.
+    unheard: BTreeMap<VatId, u64>,
+    tallies: BTreeMap<VatId, u64>,
 }
 
 impl DeadLetters {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = Table::<u64, Arc<Incident>>::restore(Section::DeadLetters, saved)?;
         let all: Vec<_> = table.range(..).map(|(_, letter)| letter.clone()).collect();
-        let (senders, notes) = Default::default();
-        let mut letters = Self { table, usage: Usage::new(), senders, notes };
-        all.iter().for_each(|letter| letters.count(letter));
+        let (targets, heavy, unheard, tallies) = Default::default();
+        let mut letters = Self { table, targets, heavy, spread: Usage::new(), unheard, tallies };
+        all.iter().for_each(|letter| letters.count(letter, 1));
         Ok(letters)
     }
 
-    pub fn add(&mut self, letter: Incident) {
-        let letter = if self.has_room_for(&letter) { letter } else { self.note_of(letter) };
+    pub fn add(&mut self, mut letter: Incident) {
+        let is_full = |bytes: &u64| *bytes >= UNHEARD_BYTES_MAX;
+        if letter.invocation.is_none() && self.unheard.get(&letter.vat).is_some_and(is_full) {
+            let tally = self.tallies.get(&letter.vat).and_then(|number| self.table.get(number));
+            letter = tally.map_or(letter, |tally| Incident::clone(tally));
+            letter.dropped += 1;
+            letter.failure.message = format!(
+                "{} more calls from this vat have failed after their callers had ended; a replay finds them",
+                letter.dropped
+            );
+        }
         self.set(letter.number, Some(letter));
     }
 
     /// Replaces a letter or, with nothing, closes it.
     pub fn set(&mut self, number: u64, letter: Option<Incident>) {
         let letter = letter.map(Arc::new);
-        self.table.set(&number, letter.clone()).inspect(|old| self.discount(old));
-        letter.inspect(|new| self.count(new));
+        self.table.set(&number, letter.clone()).inspect(|old| self.count(old, -1));
+        letter.inspect(|new| self.count(new, 1));
     }
 
-    /// The calls that are to be refused, until an operator has closed some of their letters.
-    pub fn calls_with_too_many(&self) -> Vec<Calls> {
-        self.usage.calls_that_fill(ADMITTED_LETTER_BYTES_MAX)
+    /// The calls that are to be refused, and those that are to send no more, until an operator has closed some of their letters.
+    pub fn culprits(&self) -> [Culprits; 2] {
+        [ADMITTED_LETTER_BYTES_MAX, LETTER_BYTES_MAX].map(|room| {
+            let targets = self.heavy.iter().filter(|it| self.targets[it] >= room / 2);
+            Culprits {
+                methods: self.spread.calls_that_fill(room),
+                targets: targets.copied().collect(),
+            }
+        })
     }
 
-    fn has_room_for(&self, letter: &Incident) -> bool {
-        let (account, weight) = (letter.origin.account, letter.weight());
-        let held = self.usage.held(account);
-        let of_sender = self.senders.get(&sender(letter)).copied().unwrap_or(0);
-        let of_request = if account == Account::default() { 0 } else { held.request };
-        of_sender.max(of_request) < OWN_LETTER_BYTES_MAX
-            && (held.total < LETTER_BYTES_MAX
-                || held.has_modest_principal(weight, LETTER_BYTES_MAX)
-                || held.is_apart_from_floods(weight, LETTER_BYTES_MAX))
-    }
-
-    /// Its principal's note, with one more letter dropped. The first such letter becomes that note.
-    fn note_of(&self, letter: Incident) -> Incident {
-        let note = self.notes.get(&letter.origin.account.principal);
-        let note = note.and_then(|number| self.table.get(number));
-        let mut note = note.map_or(letter, |note| Incident::clone(note));
-        note.dropped += 1;
-        note.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
-        note.failure.message = format!(
-            "{} dead letters of this one's principal were dropped, since it had too many; a replay finds them",
-            note.dropped
-        );
-        note
-    }
-
-    fn count(&mut self, letter: &Incident) {
+    fn count(&mut self, letter: &Incident, sign: i64) {
+        let bytes = sign * letter.weight().cast_signed();
         if letter.dropped > 0 {
-            self.notes.insert(letter.origin.account.principal, letter.number);
-            return;
+            self.tallies.remove(&letter.vat);
+            self.tallies.extend((sign > 0).then_some((letter.vat, letter.number)));
+        } else if letter.invocation.is_none() {
+            change(&mut self.unheard, letter.vat, bytes);
+        } else {
+            let target = letter.origin.account.target();
+            let (before, after) = change(&mut self.targets, target, bytes);
+            self.spread.remove(target.into(), before.min(TARGET_LETTER_BYTES));
+            self.spread.add(target.into(), after.min(TARGET_LETTER_BYTES));
+            self.heavy.remove(&target);
+            self.heavy.extend((after >= ADMITTED_LETTER_BYTES_MAX / 2).then_some(target));
         }
-        self.usage.add(letter.origin, letter.weight());
-        *self.senders.entry(sender(letter)).or_default() += letter.weight();
-    }
-
-    fn discount(&mut self, letter: &Incident) {
-        if letter.dropped > 0 {
-            self.notes.remove(&letter.origin.account.principal);
-            return;
-        }
-        self.usage.remove(letter.origin, letter.weight());
-        let left = self.senders.remove(&sender(letter)).expect("it was counted") - letter.weight();
-        self.senders.extend((left > 0).then(|| (sender(letter), left)));
     }
 }
 
-fn sender(letter: &Incident) -> Sender {
-    (letter.origin.account.principal, letter.sender.clone().ok_or(letter.vat))
+/// Returns the sum before and after.
+fn change<K: Ord + Copy>(sums: &mut BTreeMap<K, u64>, key: K, bytes: i64) -> (u64, u64) {
+    let before = sums.remove(&key).unwrap_or(0);
+    let after = before.strict_add_signed(bytes);
+    sums.extend((after > 0).then_some((key, after)));
+    (before, after)
 }
 
 impl Deref for DeadLetters {
@@ -120,8 +131,9 @@ impl Part for DeadLetters {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, usage, senders, notes } = self;
+        let Self { table, targets, heavy, spread, unheard, tallies } = self;
         table.list(listing);
-        listing.unsaved("the dead letters' counts", || (usage.describe(), senders, notes));
+        listing.unsaved("the dead letters' counts", || (targets, heavy, spread.describe()));
+        listing.unsaved("the failures that nobody heard", || (unheard, tallies));
     }
 }

@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::apps::ModuleTag;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::dead_letters::DeadLetters;
+use crate::dead_letters::{Culprits, DeadLetters};
 use crate::keys::Owner;
 use crate::lineage::Lineage;
 use crate::lost_work::FirstRun;
 use crate::message::Waiter;
 use crate::rules::INCIDENT_ENTRY_BYTES;
 use crate::table::Table;
-use crate::usage::{Account, Calls, Origin, Usage};
+use crate::usage::{Account, Origin, Usage};
 use crate::{ActorId, Attempt, DeliveryId, Fault, OpenHold, Outcome, RequestId, Source, Time};
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
@@ -74,7 +74,7 @@ pub struct Incident {
     pub repairs: Vec<Repair>,
     /// The holds that a stalled task has left open. To close the incident ends them.
     pub holds: Vec<OpenHold>,
-    /// How many dead letters were dropped for lack of room, if this is the one that stays to say so.
+    /// If this entry stands for many failed calls whose callers had ended, how many. None of those has a message to retry.
     pub dropped: u64,
     pub(crate) origin: Origin,
     /// What came of it, if it is a message from a peer's lost batches.
@@ -177,8 +177,8 @@ impl Incidents {
         self.dead_letters.add(incident);
     }
 
-    pub fn calls_with_too_many_letters(&self) -> Vec<Calls> {
-        self.dead_letters.calls_with_too_many()
+    pub fn culprits(&self) -> [Culprits; 2] {
+        self.dead_letters.culprits()
     }
 
     /// Drops the arguments of some dead letters, which can then no longer be retried.

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::Register;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::dead_letters::Culprits;
 use crate::parcel::Frame;
 use crate::state::State;
 use crate::table::Table;
-use crate::usage::{Account, Calls};
+use crate::usage::Account;
 use crate::{Code, Fault, KernelId, Problem};
 
 /// What a kernel tells. Until it has told anything, its peers take the default.
@@ -18,8 +19,9 @@ use crate::{Code, Fault, KernelId, Problem};
 pub(crate) struct Limits {
     /// Its quota, unless that is the one with which all were born.
     result_bytes: Option<u64>,
-    /// The calls that have left too many dead letters on it.
-    refused: Vec<Calls>,
+    /// The calls that have left too many dead letters on it, and those that have left far too many.
+    refused: Culprits,
+    stopped: Culprits,
 }
 
 pub(crate) struct PeerLimits {
@@ -56,7 +58,8 @@ impl State {
     pub fn tell_limits(&mut self) {
         let quota = self.mail.quotas().result_bytes;
         let result_bytes = (quota != self.limits.first_result_bytes).then_some(quota);
-        let limits = Limits { result_bytes, refused: self.incidents.calls_with_too_many_letters() };
+        let [refused, stopped] = self.incidents.culprits();
+        let limits = Limits { result_bytes, refused, stopped };
         if limits != *self.limits.told {
             for peer in self.peers() {
                 self.mail.streams.send(peer, Frame::Limits(Box::new(limits.clone())));
@@ -75,13 +78,21 @@ impl State {
 
     /// Why a new request that would leave work behind must be refused, if calls like it have left too many dead letters.
     pub fn refusal_for_letters(&self, account: Account) -> Option<Problem> {
-        let mut all = self.limits.heard.range(..).chain([(&self.id, &*self.limits.told)]);
-        let (kernel, _) = all.find(|(_, limits)| limits.refused.contains(&account.calls()))?;
+        let (kernel, _) = self.all_limits().find(|(_, limits)| limits.refused.contains(account))?;
         let detail = format!(
             "this principal's calls of this method have left too many dead letters on kernel {kernel}; \
              an operator must retry or discard some"
         );
         Some(Problem::new(Code::Overloaded, detail))
+    }
+
+    /// Whether a request that was admitted must send nothing that could become a further dead letter.
+    pub fn is_stopped_for_letters(&self, account: Account) -> bool {
+        self.all_limits().any(|(_, limits)| limits.stopped.contains(account))
+    }
+
+    fn all_limits(&self) -> impl Iterator<Item = (&KernelId, &Limits)> {
+        self.limits.heard.range(..).chain([(&self.id, &*self.limits.told)])
     }
 }
 

@@ -1,4 +1,4 @@
-//! When a request is refused, or its handler fails, for the room that [large results](crate::keys) take.
+//! When a request is refused, or its handler cannot end, for the room that [large results](crate::keys) take.
 
 use crank_abi::{Ask, Failure, FailureKind};
 
@@ -8,6 +8,7 @@ use crate::encoding::decode_own;
 use crate::message::{Handle, Waiter};
 use crate::rules::SMALL_OUTCOME_BYTES;
 use crate::task::Task;
+use crate::usage::Account;
 use crate::{Code, Fault, Problem};
 
 impl Crank<'_> {
@@ -28,32 +29,48 @@ impl Crank<'_> {
 
     /// Finds room for the result of a run that has ended well, if it has a large one for a client.
     pub fn take_room_for_answer(&mut self, task: &Task) -> Result<Result<(), Failure>, Fault> {
-        let answer = &self.work.effects.answer;
-        let is_large = answer.len() > SMALL_OUTCOME_BYTES;
-        Ok(match is_large.then(|| decode_own(answer)).transpose()? {
-            Some(Ask::Return(result)) => self.take_room_for_result(task, result.len()),
-            _ => Ok(()),
-        })
+        Ok(self.take_room_for_result(task, self.large_result_bytes()?))
     }
 
-    /// Requests that were admitted together can all end with large results. Far beyond the quota, such a result
-    /// fails its handler, as one over the size limit does.
+    /// Why that would find none. There will be room once keys have expired.
+    pub fn shortage_for_answer(&self, task: &Task) -> Result<Option<Failure>, Fault> {
+        Ok(self.find_room(task, self.large_result_bytes()?).err())
+    }
+
+    /// Requests that were admitted together can all end with large results. Far beyond the quota, there is
+    /// [no room](crate::room) for one.
     pub fn take_room_for_result(&mut self, task: &Task, bytes: usize) -> Result<(), Failure> {
+        if let Some(account) = self.find_room(task, bytes)? {
+            self.state.keys.count_sent(account, bytes as u64);
+        }
+        Ok(())
+    }
+
+    /// Returns the account to charge, if the result is to go to another kernel.
+    fn find_room(&self, task: &Task, bytes: usize) -> Result<Option<Account>, Failure> {
         let (Some(Handle { vat, waiter: Waiter::Client(_) }), true) =
             (task.handle, bytes > SMALL_OUTCOME_BYTES)
         else {
-            return Ok(());
+            return Ok(None);
         };
-        let (state, account, bytes) = (&mut *self.state, task.origin.account, bytes as u64);
-        let has_room = match state.mail.slots.owner(vat) {
-            home if home == state.id => {
-                state.keys.have_room_for(account, bytes, state.mail.quotas().result_bytes)
-            }
-            home => {
-                state.keys.may_send(account.on_kernel(home), bytes, state.limits.result_bytes(home))
-            }
+        let (state, account, bytes) = (&*self.state, task.origin.account, bytes as u64);
+        let home = state.mail.slots.owner(vat);
+        let abroad = (home != state.id).then(|| account.on_kernel(home));
+        let has_room = match abroad {
+            None => state.keys.have_room_for(account, bytes, state.mail.quotas().result_bytes),
+            Some(account) => state.keys.may_send(account, bytes, state.limits.result_bytes(home)),
         };
         let message = "this principal's keys keep twice their quota of large results";
-        if has_room { Ok(()) } else { Err(Failure::new(FailureKind::Violation, message)) }
+        if has_room { Ok(abroad) } else { Err(Failure::new(FailureKind::Violation, message)) }
+    }
+
+    /// The size of the result of the run that has just ended, or 0 if it has no large one.
+    fn large_result_bytes(&self) -> Result<usize, Fault> {
+        let answer = &self.work.effects.answer;
+        let is_large = answer.len() > SMALL_OUTCOME_BYTES;
+        Ok(match is_large.then(|| decode_own(answer)).transpose()? {
+            Some(Ask::Return(result)) => result.len(),
+            _ => 0,
+        })
     }
 }

@@ -102,11 +102,13 @@ pub const PACKET_BYTES_MAX: usize = 256 << 10;
 /// of them weighs besides its bytes.
 pub(crate) const RECENT_BYTES_MAX: u64 = 4 << 20;
 pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
-/// How much a kernel keeps of the dead letters of one sender, or of one request.
-pub(crate) const OWN_LETTER_BYTES_MAX: u64 = 12 << 20;
-/// The room for all of them: what calls may fill before they are refused, and what those that were admitted may.
+/// The room for [dead letters](crate::dead_letters): what calls may fill before they are refused, and what those that were
+/// admitted may before they are stopped. The calls of one method of one actor count for at most the third.
 pub(crate) const ADMITTED_LETTER_BYTES_MAX: u64 = 128 << 20;
 pub(crate) const LETTER_BYTES_MAX: u64 = 512 << 20;
+pub(crate) const TARGET_LETTER_BYTES: u64 = 16 << 20;
+/// How much a kernel lists of the failed calls of one vat whose callers had ended.
+pub(crate) const UNHEARD_BYTES_MAX: u64 = 12 << 20;
 /// What an incident, or a call in one, weighs besides its bytes.
 pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
 /// How much a kernel [holds for unfinished work](crate::usage) before it admits no more, before that work may
@@ -114,6 +116,12 @@ pub(crate) const INCIDENT_ENTRY_BYTES: u64 = 256;
 pub(crate) const ADMITTED_BYTES_MAX: u64 = 512 << 20;
 pub(crate) const HELD_BYTES_MAX: u64 = 640 << 20;
 pub(crate) const UNDOING_BYTES_MAX: u64 = 768 << 20;
+/// How much more room the [favoured](crate::room) request has, and for how long it is that.
+pub(crate) const FAVOUR_BYTES: u64 = 64 << 20;
+pub(crate) const FAVOUR_MS: u64 = 3_600_000;
+/// For how long a crank is put off. Within that range, vain tries get this much fuel a millisecond: about a tenth of a kernel.
+pub(crate) const PUT_OFF_MS: RangeInclusive<u64> = 1000..=600_000;
+pub(crate) const PUT_OFF_FUEL_PER_MS: u64 = 500_000;
 /// A request that holds no more than this is small, and small ones together have so much more room.
 pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 pub(crate) const KEPT_FOR_SMALL_BYTES: u64 = 192 << 20;

@@ -11,12 +11,10 @@
 //! the next release, which may mend the migration or roll it back. A client's request is simply refused.
 //! A message between the parts of a split actor is held back too, whatever it fails for.
 
-use crank_abi::{Address, CallId, Caller, Failure, FailureKind, TimerId};
+use crank_abi::{Address, CallId, Caller, Failure, FailureKind};
 
-use crate::actors::{ActorName, Place};
 use crate::chain::Link;
 use crate::crank::Crank;
-use crate::encoding::encode;
 use crate::message::{Message, Sender, Start};
 use crate::parcel::Frame;
 use crate::state::State;
@@ -108,15 +106,6 @@ impl Crank<'_> {
             is_inherited: false,
         });
         self.is_held_back = true;
-    }
-
-    /// Sets again a timer that was spent by a delivery which is now held back.
-    #[cold]
-    pub fn unspend_timer(&mut self, actor: Address<'_>, timer: TimerId) {
-        // It has rung, so no alarm has this name, and none is lost should the timer be cancelled.
-        let due = encode(&mut self.work.scratch, &(self.state.head.time, timer.0));
-        self.state.actors.write(&ActorName::new(self.vat, actor), Place::Timer(timer), Some(due));
-        self.state.actors.commit();
     }
 }
 

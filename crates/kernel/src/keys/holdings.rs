@@ -3,8 +3,8 @@
 //! A request of a hundred bytes can have a result of a megabyte, which is kept for as long as its key. No
 //! outcome is ever dropped early. Instead, new requests that may add to such a flood are refused until older keys have expired.
 //!
-//! Requests that were admitted together can still all end with large results. Far beyond the quota, the handlers
-//! with the largest of those fail. One on another kernel does not know the account, so that kernel keeps its own, of what it
+//! Requests that were admitted together can still all end with large results. Far beyond the quota, there is
+//! [no room](crate::room) for the largest of those. One on another kernel does not know the account, so that kernel keeps its own, of what it
 //! has sent.
 
 use std::fmt::Debug;

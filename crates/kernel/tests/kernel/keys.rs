@@ -176,7 +176,7 @@ fn bound_results_of(cluster: &mut Cluster, id: &str, ending: Step) {
     cluster.pass_time(10_000);
     let has_result =
         |fate| matches!(fate, Fate::Finished(Finished { outcome: Outcome::Returned(_), .. }));
-    let kept = tickets.into_iter().filter(|&ticket| has_result(cluster.wait(ticket))).count();
+    let kept = tickets.into_iter().filter(|&it| has_result(cluster.fate(it).clone())).count();
     assert!((20..30).contains(&kept), "{kept} results are kept");
 }
 
@@ -249,9 +249,10 @@ fn end_amid_a_flood(id: &str) {
     let flood: Vec<_> = (0..300).map(|_| cluster.begin("hog", &[Sleep(10_000), Get(0)])).collect();
     cluster.drain();
     (0..2).for_each(|_| cluster.pass_time(10_000));
-    let has_failed = |fate: &Fate| format!("{fate:?}").contains("twice their quota");
-    assert!(has_failed(cluster.fate(flood[299])), "the flood was not stopped");
-    assert!(!has_failed(cluster.fate(request)), "it failed midway");
+    assert!(cluster.fate(flood[299]).is_open(), "the flood was not stopped");
+    assert_eq!(cluster.fate(request).is_open(), id == "hog");
+    (0..2 * STEPS).for_each(|_| cluster.pass_time(window_ms() / STEPS));
+    flood.into_iter().chain([request]).for_each(|ticket| _ = cluster.fate(ticket).bytes());
 }
 
 #[test]
@@ -259,9 +260,7 @@ fn a_flood_of_large_results_does_not_fail_a_request_to_another_actor_with_one_as
     end_amid_a_flood("other");
 }
 
-/// This is the known issue `own-flood-fails-a-request`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "it failed midway")]
 fn a_flood_of_large_results_does_not_fail_a_request_to_the_same_method_and_actor() {
     end_amid_a_flood("hog");
 }

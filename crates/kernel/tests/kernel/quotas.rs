@@ -38,6 +38,10 @@ fn dead_letters(cluster: &Cluster) -> Vec<Incident> {
     pages(cluster, |after| Query::DeadLetters { after }).concat()
 }
 
+fn is_whole(letter: &Incident) -> bool {
+    letter.dropped == 0 && letter.invocation.as_ref().is_some_and(|it| !it.argument.is_empty())
+}
+
 #[test]
 fn a_request_whose_tasks_take_too_much_fails_cleanly_and_its_neighbour_goes_on() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
@@ -86,7 +90,7 @@ fn a_principal_that_holds_too_much_is_refused_until_some_has_ended_and_no_other_
 }
 
 #[test]
-fn a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them() {
+fn a_flood_of_failures_costs_nobody_a_dead_letter() {
     let fails = |bytes| Send("payee".into(), vec![Refuse, padding(bytes)]);
     // The flood comes from one sender, from one request by way of many senders, or from one principal.
     for flood in ["sender", "request", "principal"] {
@@ -116,14 +120,8 @@ fn a_flood_of_failures_costs_only_its_own_dead_letters_and_leaves_word_of_them()
         cluster.drain();
 
         let letters = dead_letters(&cluster);
-        let argument = |letter: &Incident| letter.invocation.as_ref().unwrap().argument.len();
-        if flood == "principal" {
-            assert!(letters.iter().all(|letter| letter.dropped == 0));
-        } else {
-            assert!(letters.iter().map(argument).sum::<usize>() < 17 * MB);
-        }
-        let sent = if flood == "sender" { 1205 } else { 1405 };
-        assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), sent);
+        assert!(letters.iter().all(is_whole));
+        assert_eq!(letters.len(), if flood == "sender" { 1205 } else { 1405 });
 
         cluster.tell("payee", &[Add(-1)]);
         for letter in letters.iter().filter(|it| it.sender.as_ref().unwrap().id == "payer") {
@@ -179,7 +177,7 @@ fn calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some
     let letters = dead_letters(&cluster);
     assert!(admitted == Some(letters.len()) && letters.len() < 72, "{admitted:?} were admitted");
     assert!(letters.iter().all(|letter| letter.dropped == 0));
-    assert!(cluster.perform(&near, &[Sleep(1)]).is_overloaded());
+    cluster.tell(&near, &[Sleep(1)]);
     assert_eq!(cluster.trade(&contract, 1, 1), "settled");
     perform_as(&mut cluster, "another", &far, &[Sleep(1)]).bytes();
 
@@ -195,20 +193,40 @@ fn calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some
 }
 
 #[test]
-fn the_letters_of_requests_that_were_admitted_together_are_bounded() {
+fn calls_to_many_actors_that_leave_too_many_dead_letters_have_their_method_refused() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
-    (0..100_000).for_each(|_| cluster.step());
-    cluster.tell("early", &[LargeLetter(2 * MB / 3)]);
-    (0..600).for_each(|it| _ = cluster.begin(&format!("s{it}"), &[Sleep(DAY_MS), LargeLetter(MB)]));
-    cluster.drain();
-    cluster.pass_time(DAY_MS);
-    perform_as(&mut cluster, "another", "payer", &[LargeLetter(MB)]).bytes();
-    cluster.drain();
-    let letters = dead_letters(&cluster);
-    assert!(letters.len() < 550 && letters.last().unwrap().dropped == 0, "{}", letters.len());
-    assert_eq!(letters.iter().map(|letter| letter.dropped.max(1)).sum::<u64>(), 602);
-    assert!(letters[0].dropped == 0 && letters[0].sender.as_ref().unwrap().id == "early");
+    (0..20_000).for_each(|_| cluster.step());
+    let mut fates = (0..100).map(|it| cluster.perform(&format!("s{it}"), &[LargeLetter(MB)]));
+    assert!(fates.position(|fate| fate.is_overloaded()).is_some_and(|admitted| admitted < 72));
+    assert!(cluster.perform("other", &[Sleep(1)]).is_overloaded());
+}
+
+#[test]
+fn requests_that_were_admitted_together_wait_while_there_are_far_too_many_letters() {
+    for actors in [1, 300] {
+        let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+        // A long log has the kernel compared with a restored one less often.
+        (0..100_000).for_each(|_| cluster.step());
+        let script = |it: u64| [Sleep(DAY_MS + 50 * it), LargeLetter(MB)];
+        let begin = |it| cluster.begin(&format!("s{}", it % actors), &script(it));
+        let tickets: Vec<_> = (0..300).map(begin).collect();
+        cluster.drain();
+        cluster.time.0 += DAY_MS - 1000;
+        (0..400).for_each(|_| cluster.pass_time(50));
+        perform_as(&mut cluster, "another", "payer", &[LargeLetter(MB)]).bytes();
+        cluster.drain();
+        let letters = dead_letters(&cluster);
+        assert!(letters.len() < 280 && letters.iter().all(is_whole), "{}", letters.len());
+
+        for letter in &letters[..50] {
+            assert_eq!(cluster.resolve(letter, Remedy::Discard), Fate::Done);
+        }
+        drop(letters);
+        cluster.pass_time(DAY_MS);
+        tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
+        assert_eq!(dead_letters(&cluster).len(), 301 - 50);
+    }
 }
 
 /// Requests to the actor `hog` fill the kernel after they were admitted, and then one to the given actor grows as they did.
@@ -230,11 +248,29 @@ fn a_large_request_does_not_fail_midway_for_other_requests_of_its_principal() {
     grow_amid_a_flood("large");
 }
 
-/// This is the known issue `own-flood-fails-a-request`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "bytes of waiting tasks and timers")]
 fn a_large_request_does_not_fail_midway_for_others_to_the_same_method_and_actor() {
     grow_amid_a_flood("hog");
+}
+
+#[test]
+fn requests_that_must_all_grow_twice_before_any_can_end_all_end_well() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..90_000).for_each(|_| cluster.step());
+    let grow = [Add(1), Sleep(DAY_MS), Hoard(2 * MB), Sleep(60_000), Hoard(MB), Sleep(1)];
+    let tickets: Vec<_> = (0..360).map(|_| cluster.begin("hog", &grow)).collect();
+    cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(1000)])]);
+    cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(5000)])]);
+    cluster.pass_time(DAY_MS);
+    cluster.pass_time(40_000);
+    assert_eq!(cluster.tell("hog", &[Cancel, Count]), ["true", "360"], "the timers are put off");
+    for _ in 0..100 {
+        cluster.pass_time(600_000);
+    }
+    tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
+    assert_eq!(cluster.count("hog"), 1360);
+    cluster.assert_no_incidents();
 }
 
 #[test]
@@ -269,7 +305,8 @@ fn a_trade_settles_on_a_kernel_that_other_requests_of_its_principal_have_filled(
     let [buyer, seller] = [1, 2].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
     let contract = cluster.open_contract(0, &buyer, &seller);
     let hog = cluster.id_on(1, "puppet", "hog");
-    let grow = [Sleep(DAY_MS), Hoard(MB / 2), Sleep(DAY_MS)];
+    // They grow at a reply, which cannot be put off. So a failure shows that the kernel is full.
+    let grow = [Call(hog.clone(), vec![Sleep(DAY_MS)]), Hoard(MB / 2), Sleep(DAY_MS)];
     let hogs: Vec<_> = (0..1400).map(|_| cluster.begin(&hog, &grow)).collect();
     cluster.drain();
     cluster.pass_time(DAY_MS);
@@ -277,14 +314,12 @@ fn a_trade_settles_on_a_kernel_that_other_requests_of_its_principal_have_filled(
     assert_eq!(cluster.trade(&contract, 1, 1), "settled");
 }
 
-/// This is the known issue `letter-dropped-with-its-senders`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the payer's letter")]
 fn a_letter_is_kept_though_other_requests_have_left_many_by_way_of_the_same_sender() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     (0..13)
         .for_each(|_| drop(cluster.tell("noisy", &[Send("relay".into(), vec![LargeLetter(MB)])])));
     cluster.tell("payer", &[Send("relay".into(), vec![LargeLetter(100)])]);
     cluster.drain();
-    assert!(dead_letters(&cluster).iter().all(|it| it.dropped == 0), "the payer's letter is gone");
+    assert!(dead_letters(&cluster).iter().all(is_whole), "the payer's letter is gone");
 }

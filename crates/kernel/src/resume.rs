@@ -1,0 +1,77 @@
+//! Going on with a handler that waits.
+
+use std::mem;
+
+use crank_abi::{CallId, Cause, Failure, FailureKind};
+
+use crate::Fault;
+use crate::crank::Crank;
+use crate::encoding::decode_own;
+use crate::id::TaskId;
+use crate::message::Body;
+use crate::task::{OpenCall, Phase, Task, Wait};
+use crate::upgrade::unconverted;
+
+impl Crank<'_> {
+    /// Ends a sleep, or times a call out.
+    pub fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
+        let step = |crank: &mut Self, task: &mut Task, place: usize| {
+            if task.may_have_had_a_reply_instead(place) && crank.stop_or_list(task)? {
+                return Ok(());
+            }
+            let woken = task.calls[place];
+            if woken.wait == Wait::Sleep {
+                task.calls.remove(place);
+                return crank.resume(task, (call, Some(woken)), Ok(&[]));
+            }
+            (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
+            let message = "no reply came in time; the call may still take effect";
+            crank.resume(
+                task,
+                (call, Some(woken)),
+                Err(Failure::new(FailureKind::Timeout, message)),
+            )
+        };
+        // The reply may have come, or the task failed, while this waited in its lane.
+        self.with_task((id, call), Wait::is_awaited, step).map(drop)
+    }
+
+    /// Runs the handler with the end of a call or sleep. If an alarm has brought that about, `woken` is the call as it was.
+    pub fn resume(
+        &mut self,
+        task: &mut Task,
+        (call, woken): (CallId, Option<OpenCall>),
+        reply: Result<&[u8], Failure>,
+    ) -> Result<(), Fault> {
+        let Phase::Waiting { module, actor: name, .. } = &task.phase else {
+            return Err(Fault::Damaged("a task that does not wait was resumed".into()));
+        };
+        let program = self.state.apps.program(*module)?.clone();
+        let name = name.clone();
+        let actor = name.address().ok_or_else(|| Fault::Damaged("a task has no actor".into()))?;
+        let early = mem::take(&mut task.early);
+        let cause = if early.is_empty() {
+            Cause::Resume { call, reply }
+        } else {
+            let replies = early.iter().map(|reply| decode_own(reply.read()?));
+            Cause::ResumeAll(replies.chain([Ok((call, reply))]).collect::<Result<_, _>>()?)
+        };
+        let run = self.run(task, &program, actor, &name, cause)?;
+        if let Some(failure) = unconverted(&run.end) {
+            self.hold_back(actor, failure);
+            task.early = early;
+            task.reopen(call, woken.map_or(Wait::Reply, |it| it.wait));
+            return Ok(());
+        }
+        if let Some(woken) = woken
+            && let Some(due) = self.put_off(task, &run, Body::Wake(task.id, call))?
+        {
+            task.early = early;
+            task.reopen(call, woken.wait);
+            let place = task.find_call(call).expect("it is open again");
+            task.calls[place] = OpenCall { alarm: Some(due), ..woken };
+            return Ok(());
+        }
+        self.conclude(task, run)
+    }
+}
