@@ -39,6 +39,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [false-summary-restored](false-summary-restored.md): A checkpoint with a false summary passed replay and was restored.
 - [fast-clock-hides-late-command](fast-clock-hides-late-command.md): A fast clock let a late resume lift a later pause.
 - [firms-park-each-other](firms-park-each-other.md): With a low quota two firms parked each other for good.
+- [first-cranks-starve-neighbours](first-cranks-starve-neighbours.md): One costly message to each of many vats makes a newcomer wait for them all.
 - [first-refusal-comes-late](first-refusal-comes-late.md): The first refusal without a majority came after over two seconds.
 - [first-value-forgotten](first-value-forgotten.md): A field that was set to its first value took the next version's.
 - [flapping-links](flapping-links.md): Trades waited for over five seconds while a leader's links came and went.
@@ -126,6 +127,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [removing-seeds-ends-cluster](removing-seeds-ends-cluster.md): Removing the seeds ended a secure cluster some weeks later.
 - [reopen-excuses-forgery](reopen-excuses-forgery.md): A reopening excused any forgery on its kernel's streams.
 - [repair-repeats-lost-work](repair-repeats-lost-work.md): A repair after a vouch repeated what lost batches had passed on.
+- [repeat-refused-for-load](repeat-refused-for-load.md): A repeat of a known key can get 429.
 - [repeats-exhaust-memory](repeats-exhaust-memory.md): Repeats of a key copied its whole result.
 - [replaced-disk-hides-a-loss](replaced-disk-hides-a-loss.md): A replaced disk that was put back opened a kernel without its confirmed batches.
 - [requests-pile-up-behind-dead-kernel](requests-pile-up-behind-dead-kernel.md): Requests that reached a dead kernel by way of another were never refused.
@@ -227,7 +229,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 ## Still open, wholly or in part
 
-- [first-cranks-starve-neighbours](first-cranks-starve-neighbours.md): One costly message to each of many vats makes a newcomer wait for them all.
 - [hung-copy-waits](hung-copy-waits.md): A dead replica is not replaced if its successor's copy hangs.
 - [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.

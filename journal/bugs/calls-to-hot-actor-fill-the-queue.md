@@ -25,9 +25,17 @@ One more run with it, at a load average of 215 on 32 cores, gave 5.7 s.
 
 ## Cost
 
-Such a queue can be half as long again. Calls that are spread over more than about ten actors count as a general overload, and fill it for all. A neighbour's call still waits its turn behind those that came first.
+Such a queue can be half as long again. A neighbour's call still waits its turn behind those that came first.
 
 ## Independent check
 
 The first fix looked for one actor with most of the calls. Beside two slow actors, the one with fewer counted as a neighbour, and its calls went into the reserve. Now each actor with about a tenth of the calls counts towards the flood
 (`node/src/replica/hog.rs`). `a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour` tries two, three and five, and was seen to fail before that.
+
+## Many slow actors
+
+A sample of the queue could not find more than about ten actors, so beside twenty a neighbour's call was refused again. A leader now counts its undecided calls exactly, by actor and by method (`node/src/replica/census.rs`).
+A call gets a place in the reserve if its actor or its method has at most half as much waiting as that of the average call, and under a sixteenth of what is left of the reserve.
+
+`a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_method` tests both. With one call to each of thousands of actors, another call of the same method is like all of them, and is refused with them.
+The cost: a leader updates two small hash tables three times for each call, which was not measured.

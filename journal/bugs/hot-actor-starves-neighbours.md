@@ -34,10 +34,9 @@ Format: the new section `Rests`, and a count in each queue's clock. Results: the
 
 ## Limits
 
-Nothing is known of a vat before its first crank. So an app that sends a costly message to each of many vats at once still makes a newcomer wait for all of those first cranks.
 An actor that shares the flooded vat waits for one crank and its rest at each message.
 
 ## Independent check
 
-The first limit was reproduced, and is [a known issue](first-cranks-starve-neighbours.md). The second is mild: fifty calls to the flooded actor itself, from another sender, waited for under three costly cranks in all, and a test now demands that.
+A costly message to each of many vats still made a newcomer wait, which [has since been fixed](first-cranks-starve-neighbours.md). The limit above is mild: fifty calls to the flooded actor itself, from another sender, waited for under three costly cranks in all, and a test now demands that.
 By reading, rests and their clock are saved and restored whole, and a vat that is paused or parked during a rest is not lined up twice.

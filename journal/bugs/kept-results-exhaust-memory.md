@@ -30,9 +30,13 @@ kept all fifty without the second limit.
 By default one principal gets about 190 KB a second of large results from calls to one kernel, and in an open cluster everybody is one principal. Formats: `Quotas` and `QuotaChanges` have
 `result_bytes`, also in the settings that data folders, stores and exports hold. Results: the refusal, and the failure.
 
-## Still open
+## Small outcomes
 
-Outcomes of up to 256 bytes are bounded by the principal's rate alone.
+Keys, and outcomes of up to 256 bytes, were bounded by the principal's rate alone, and an admin has none. A kernel now counts each principal's part of its pages of keys (`kernel/src/keys/volume.rs`). Once they take sixteen quotas together,
+which is 4 GiB by default, a principal with more than its even share of a quarter of that is refused until some expire. Its repeats are still answered.
+`keys::a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_expire` tests that.
+
+The cost: by default one kernel sustains about 10,000 calls a second that each have a different outcome of 256 bytes, or 70,000 with equal ones. A page is read twice more, which was not measured. No format has changed.
 
 ## Independent check
 

@@ -49,4 +49,5 @@ takes 1 MB, calls A back, and ends on the reply. If A makes all N calls before i
 - *Have admitted fewer.* Nothing says how far a request will grow, or on which kernel. Each may take 16 MiB or more, so a whole cluster could have about forty waiting requests and timers.
 - *Fail some,* which are undone as usual. That is what it does, and only to requests whose principal, method and actor are all over their shares.
 
-An answer from outside is as large as what its handler would keep, so to keep it waiting saves no room. The same failure ends a flood that has spent the reserve too, with none of its requests ending.
+An answer from outside is as large as what its handler would keep, so to keep it waiting saves no room. And requests that are put off may hold the whole room and the reserve, and all need more.
+Then one must give way or none ever ends, so the one that has the reserve fails after half an hour without room (`quotas::requests_for_which_even_the_reserve_has_no_room..`).

@@ -62,6 +62,8 @@ pub(crate) enum Section {
     Rests = 41,
     ToldLimits = 42,
     HeardLimits = 43,
+    LaneRests = 46,
+    Suspects = 47,
     Feed = 50,
     FeedExtent = 51,
     Fetches = 52,

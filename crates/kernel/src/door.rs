@@ -61,6 +61,11 @@ impl State {
         if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
             return Err(self.mail.turn_away(vat, what));
         }
+        if self.keys.are_too_many(claim.owner, self.mail.quotas().result_bytes) {
+            let detail =
+                "this principal's keys take too much room; try again once some have expired";
+            return Err(Problem::new(Code::Overloaded, detail));
+        }
         let envelope = Envelope { to, method, argument };
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let lineage = Lineage::of_request(claim, work.seed, attempt);

@@ -25,7 +25,8 @@ use crate::table::Table;
 /// millisecond for them. It is more than one flooded vat ever has waiting from another kernel.
 const YOUNG_MAX: usize = 20_000;
 
-/// Invariants: no vat or lane here is empty; `rotation` holds the vats that are neither suspended nor resting.
+/// Invariants: no vat or lane here is empty; a vat's rotation holds its lanes that do not rest; `rotation` holds the vats
+/// that have such a lane, and are neither suspended nor resting.
 pub(crate) struct Queue {
     /// The kernel that these messages are for.
     kernel: KernelId,
@@ -41,7 +42,8 @@ pub(crate) struct Queue {
     young: Vec<usize>,
     /// Vats that take messages but get no turns.
     suspended: Table<(KernelId, VatId), ()>,
-    rests: Rests,
+    rests: Rests<VatId>,
+    lane_rests: Rests<Lane>,
     vat_turns: Changes<(KernelId, VatId), VatTurn>,
     lane_turns: Changes<(KernelId, Lane), Turn>,
     messages: Changes<(KernelId, u64), Message>,
@@ -113,7 +115,8 @@ impl Queue {
             lane_places: Lookup::new(),
             young: Vec::new(),
             suspended: Table::of(Section::SuspendedVats, []),
-            rests: Rests::of(kernel, []),
+            rests: Rests::of(Section::Rests, kernel, Vec::new()),
+            lane_rests: Rests::of(Section::LaneRests, kernel, Vec::new()),
             vat_turns: Changes::new(Section::VatTurns),
             lane_turns: Changes::new(Section::LaneTurns),
             messages: Changes::new(Section::Messages),
@@ -142,6 +145,9 @@ impl Queue {
         let vat = self.vat_places.get(&lane.to).copied();
         let vat = vat.unwrap_or_else(|| self.open_vat(lane.to, ticket));
         let place = self.place_of(vat, lane).unwrap_or_else(|| self.open_lane(vat, lane, ticket));
+        if self.lane_rests.end(lane) {
+            self.line_up_lane(lane, Turn::after);
+        }
         self.lanes[place].backlog += weight;
         let (vat, messages) = (&mut self.vats[vat], &mut self.lanes[place].messages);
         if !messages.back().is_some_and(|(_, last)| last.is_young()) {
@@ -186,6 +192,9 @@ impl Queue {
             Some(_) => self.lane_places.add(lane, place),
         }
         vat.rotation.join(place, turn);
+        if vat.rotation.len() == 1 && vat.backlog > 0 {
+            self.line_up(lane.to, Turn::max);
+        }
         place
     }
 
@@ -264,7 +273,10 @@ impl Queue {
             self.vat_turns.remove(&(kernel, lane.to), self.vats.remove(vat_place).turn);
         } else {
             let next = VatTurn { turn: turn.charged(fuel, ticket), ..*vat.turn };
-            self.rotation.move_front(next.turn);
+            match vat.rotation.len() {
+                0 => self.rotation.remove_front(),
+                _ => self.rotation.move_front(next.turn),
+            }
             self.vat_turns.replace(&(kernel, lane.to), &mut vat.turn, next);
         }
         (message, backlog)
@@ -286,38 +298,11 @@ impl Queue {
         }
     }
 
-    /// Gives a vat no turns for so many batches, and as many again for each other vat that rests. So all
-    /// that rest have one share of the batches between them. Not to be called between `front` and `pop`.
-    pub fn rest(&mut self, vat: VatId, batches: u64) {
-        self.rests.begin(vat, self.clock.batches + batches * (self.rests.len() + 1));
-        if let Some(&place) = self.vat_places.get(&vat) {
-            self.rotation.leave(place);
-        }
-    }
-
-    /// Lets so many batches pass for the vats that rest. One whose rest is over still owes the rounds that it overspent.
-    pub fn pass_batches(&mut self, batches: u64) {
-        if self.has_rests() {
-            self.clock.batches += batches;
-            self.end_rests(self.clock.batches);
-        }
-    }
-
-    /// Ends the rests that would last until then at most.
-    pub fn end_rests(&mut self, until: u64) {
-        while let Some(vat) = self.rests.end_one(until) {
-            self.line_up(vat, Turn::max);
-        }
-    }
-
-    pub fn has_rests(&self) -> bool {
-        self.rests.len() > 0
-    }
-
     /// Puts a vat back in the rotation, if it belongs there. `choose` gets its old turn and a newcomer's.
-    fn line_up(&mut self, vat: VatId, choose: fn(Turn, Turn) -> Turn) {
+    fn line_up(&mut self, vat: VatId, choose: impl FnOnce(Turn, Turn) -> Turn) {
         if let Some(&place) = self.vat_places.get(&vat)
             && self.gets_turns(vat)
+            && self.vats[place].rotation.len() > 0
         {
             let tracked = &mut self.vats[place].turn;
             let turn =

@@ -29,8 +29,8 @@ pub(crate) struct Shortage {
     pub may_pass: bool,
 }
 
-/// The request that may use the reserve. It keeps it until it holds nothing, but only for so long, since it may itself
-/// be waiting for one that is put off. If that goes on until the reserve is spent, the favoured ones fail, and so give way.
+/// The request that may use the reserve. It keeps it until it has no task, but only for so long, since it may itself
+/// be waiting for one that is put off. If the reserve is spent too for half of that time, it fails, and so gives way.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Favour {
     account: Account,
@@ -78,13 +78,15 @@ impl Crank<'_> {
         if is_too_large || !self.favours(origin.account) {
             return Some(Shortage { failure, may_pass: !is_too_large });
         }
-        objection(FAVOUR_BYTES).map(|failure| Shortage { failure, may_pass: false })
+        let may_pass = self.state.head.time.0 + FAVOUR_MS / 2 < self.state.head.favour.until.0;
+        objection(FAVOUR_BYTES).map(|failure| Shortage { failure, may_pass })
     }
 
     /// Whether a request is the favoured one. It becomes that if no other is.
     fn favours(&mut self, account: Account) -> bool {
         let (favour, now) = (self.state.head.favour, self.state.head.time);
-        if favour.until <= now || self.state.tasks.usage().held(favour.account).request == 0 {
+        let has_ended = || self.state.tasks.usage().held(favour.account).request == 0;
+        if favour.until <= now || (favour.account != account && has_ended()) {
             self.state.head.favour = Favour { account, until: Time(now.0 + FAVOUR_MS) };
         }
         self.state.head.favour.account == account

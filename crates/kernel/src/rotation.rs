@@ -29,6 +29,11 @@ impl Turn {
         Self { round: round + 1, ticket, spent: 0 }
     }
 
+    /// The last place in the given round itself.
+    pub fn during(round: u64, ticket: u64) -> Self {
+        Self { round, ticket, spent: 0 }
+    }
+
     /// The place before all others during the given round, which is kept whatever is spent. Only one member may have it.
     pub fn first(round: u64) -> Self {
         Self { round, ticket: 0, spent: 0 }

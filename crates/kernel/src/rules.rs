@@ -52,6 +52,8 @@ pub(crate) const COSTLY_FUEL: u64 = 8_000_000;
 /// For a rest, a batch with nothing to do counts as so many. The longest crank is then followed by a few of them,
 /// which is more than a leader had cut before it could know of the inputs that came meanwhile.
 pub(crate) const IDLE_BATCH_WORTH: u64 = 16;
+/// For how many batches after its rest a costly crank is remembered, so that the next of its kind is no surprise.
+pub(crate) const SUSPECT_BATCHES: u64 = 256;
 
 /// What every crank costs, even one that runs no code, so that every budget runs out.
 pub(crate) const BASE_FUEL: u64 = 4_000;

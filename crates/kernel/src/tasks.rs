@@ -8,9 +8,10 @@ use crank_abi::VatId;
 
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::id::TaskId;
+use crate::message::{Body, Message, Waiter};
 use crate::table::HashedTable;
 use crate::task::{Phase, Task};
-use crate::usage::Usage;
+use crate::usage::{Account, Usage};
 use crate::{Fault, Hash};
 
 pub(crate) struct Tasks {
@@ -52,6 +53,17 @@ impl Tasks {
 
     pub fn usage(&self) -> &Usage {
         &self.usage
+    }
+
+    /// The request for which a message would run a handler, or the default. Damage is reported by its delivery.
+    pub fn account_of(&self, message: &Message) -> Account {
+        match message.open().map(|letter| letter.body) {
+            Ok(Body::Start(start)) => start.origin.account,
+            Ok(Body::Reply(Waiter::Task(id, _), _) | Body::Wake(id, _)) => {
+                self.table.get(&id).map(|task| task.origin.account).unwrap_or_default()
+            }
+            _ => Account::default(),
+        }
     }
 
     /// How many would resume on a module. One that has failed runs no more code.

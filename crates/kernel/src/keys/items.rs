@@ -1,11 +1,13 @@
 //! What a page of keys holds, and how it is read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::holdings::Holdings;
+use super::volume::Volume;
 use super::{Known, Owner, tag};
 use crate::encoding::take;
 use crate::index::{Index, Tag};
@@ -82,6 +84,24 @@ impl Items<'_> {
             Item::Sent(account, bytes) => count(sent, account, bytes),
             _ => {}
         })
+    }
+
+    /// Adds its keys to their owners' volume, each with an even part of the page, or with a sign of -1 takes them off.
+    /// Large outcomes are left out, since they have a quota of their own.
+    pub fn weigh(&self, volume: &mut Volume, sign: i64) -> Result<(), Fault> {
+        let mut bytes = self.0.iter().map(|piece| piece.len() as u64).sum::<u64>();
+        let (mut keys, mut owner) = (BTreeMap::<Owner, u64>::new(), Owner::default());
+        self.each_item(|item| match item {
+            Item::Owner(next) => owner = next,
+            Item::Key { .. } => *keys.entry(owner).or_default() += 1,
+            Item::Large(_, large) => bytes -= large,
+            _ => {}
+        })?;
+        let all = keys.values().sum::<u64>();
+        for (owner, count) in keys {
+            volume.change(owner, sign * (bytes * count / all).cast_signed());
+        }
+        Ok(())
     }
 
     pub fn find(

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use crank_abi::VatId;
 
+use super::rests::End;
 use super::{Clock, LaneQueue, Queue, Rests, VatQueue, VatTurn};
 use crate::changes::{Register, Tracked};
-use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::checkpoint::{Delta, Field, Listing, Part, Saved, Section};
 use crate::message::{Lane, Message};
 use crate::rotation::Turn;
 use crate::table::Table;
@@ -23,10 +24,8 @@ impl Queue {
         for (key, ()) in saved.take::<(KernelId, VatId), ()>(Section::SuspendedVats)? {
             suspended.entry(key.0).or_default().push((key, ()));
         }
-        let mut rests = BTreeMap::<KernelId, Vec<_>>::new();
-        for ((kernel, vat), end) in saved.take::<(KernelId, VatId), u64>(Section::Rests)? {
-            rests.entry(kernel).or_default().push((vat, end));
-        }
+        let mut rests = by_kernel::<VatId>(saved, Section::Rests)?;
+        let mut lane_rests = by_kernel::<Lane>(saved, Section::LaneRests)?;
         let mut clocks = saved.take::<KernelId, Clock>(Section::Queues)?;
         let kernels: Vec<_> = clocks.keys().chain(suspended.keys()).copied().collect();
         let mut queues = BTreeMap::new();
@@ -37,16 +36,18 @@ impl Queue {
                     Section::SuspendedVats,
                     suspended.remove(&kernel).unwrap_or_default(),
                 ),
-                rests: Rests::of(kernel, rests.remove(&kernel).unwrap_or_default()),
+                rests: Rests::of(Section::Rests, kernel, rests.remove(&kernel).unwrap_or_default()),
+                lane_rests: Rests::of(
+                    Section::LaneRests,
+                    kernel,
+                    lane_rests.remove(&kernel).unwrap_or_default(),
+                ),
                 ..Self::new(kernel, vat_backlog_max)
             });
         }
 
         for ((kernel, vat), turn) in saved.take::<(KernelId, VatId), VatTurn>(Section::VatTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
-            if queue.gets_turns(vat) {
-                queue.rotation.join(queue.vats.vacant_key(), turn.turn);
-            }
             queue.vat_places.add(vat, queue.vats.insert(VatQueue::new(Tracked::saved(turn))));
         }
         for ((kernel, lane), turn) in saved.take::<(KernelId, Lane), Turn>(Section::LaneTurns)? {
@@ -54,7 +55,12 @@ impl Queue {
             let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
             let waiting = LaneQueue::new(Tracked::saved(turn));
             let place = queue.lanes.insert(waiting);
-            queue.vats[vat].rotation.join(place, turn);
+            if !queue.lane_rests.contains(lane) {
+                queue.vats[vat].rotation.join(place, turn);
+                if queue.vats[vat].rotation.len() == 1 && queue.gets_turns(lane.to) {
+                    queue.rotation.join(vat, queue.vats[vat].turn.turn);
+                }
+            }
             queue.lane_places.add(lane, place);
         }
         for ((kernel, number), message) in
@@ -80,12 +86,24 @@ impl Queue {
     }
 }
 
+/// The rests of one section, by the kernel that their queue is for.
+type SavedRests<T> = BTreeMap<KernelId, Vec<(T, End)>>;
+
+fn by_kernel<T: Field + Ord>(saved: &mut Saved, section: Section) -> Result<SavedRests<T>, Fault> {
+    let mut rests = SavedRests::new();
+    for ((kernel, who), end) in saved.take::<(KernelId, T), End>(section)? {
+        rests.entry(kernel).or_default().push((who, end));
+    }
+    Ok(rests)
+}
+
 impl Part for Queue {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.adopt_young();
         self.clock.checkpoint(delta);
         self.suspended.checkpoint(delta);
         self.rests.checkpoint(delta);
+        self.lane_rests.checkpoint(delta);
         self.vat_turns.checkpoint(delta);
         self.lane_turns.checkpoint(delta);
         self.messages.checkpoint(delta);
@@ -103,6 +121,7 @@ impl Part for Queue {
             lane_places,
             suspended,
             rests,
+            lane_rests,
             vat_backlog_max,
             spread_backlog,
             len,
@@ -114,6 +133,7 @@ impl Part for Queue {
         clock.list(listing);
         suspended.list(listing);
         rests.list(listing);
+        lane_rests.list(listing);
         let (mut vat_at, mut lane_at) = (BTreeMap::new(), BTreeMap::new());
         let mut lane_backlogs = BTreeMap::new();
         let first_lanes = vat_places.unordered(0).filter_map(|&(to, vat)| {

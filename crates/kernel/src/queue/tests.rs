@@ -89,6 +89,10 @@ fn lanes_keep_their_order_and_a_restored_queue_takes_the_same_turns() {
                 model.entry(message.lane).or_default().push_back(message.clone());
                 both.into_iter().for_each(|queue| _ = queue.push(message.clone()));
             }
+            85..92 if both[0].vats_in_line() > 0 => {
+                both.into_iter().for_each(|queue| queue.rest_front_lane(from));
+            }
+            77..85 => both.into_iter().for_each(|queue| _ = queue.wake_lanes(|it| it == from)),
             45..92 => {
                 let [one, other] = both.map(|queue| deliver(queue, |_| fuel));
                 assert_eq!(one, other);
@@ -99,7 +103,7 @@ fn lanes_keep_their_order_and_a_restored_queue_takes_the_same_turns() {
             }
             92 => both.into_iter().for_each(|queue| queue.suspend(VatId(to))),
             93 if !both[0].rests.contains(VatId(to)) => {
-                both.into_iter().for_each(|queue| queue.rest(VatId(to), from + 1));
+                both.into_iter().for_each(|queue| _ = queue.rest(VatId(to), from + 1));
             }
             93 | 94 => both.into_iter().for_each(|queue| queue.pass_batches(from + 2)),
             95..98 => both.into_iter().for_each(|queue| queue.resume(VatId(to))),
@@ -111,6 +115,21 @@ fn lanes_keep_their_order_and_a_restored_queue_takes_the_same_turns() {
             }
         }
     }
+    (0..5).for_each(|vat| steady.resume(VatId(vat)));
+    steady.end_all_rests();
+    let left = std::iter::from_fn(|| deliver(&mut steady, |_| 1)).count();
+    assert_eq!(left, model.values().map(VecDeque::len).sum::<usize>());
+}
+
+#[test]
+fn resting_lanes_wake_one_of_each_group_at_a_time_and_oldest_first() {
+    let mut queue = queue_of(&Vec::from_iter((0..100).map(|vat| (1, vat, 1))));
+    (0..100).for_each(|vat| queue.rest_front_lane(vat / 50));
+    queue.push(message(1, 0, 1));
+    queue.rest_front_lane(0);
+    assert!(queue.wake_lanes(|_| true));
+    let woken = std::iter::from_fn(|| deliver(&mut queue, |_| 1)).map(|it| it.lane.to.0);
+    assert_eq!(woken.collect::<Vec<_>>(), [50, 0, 0]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A flood delays nobody but its target.
 
-use crank_kernel::{BATCH_FUEL, CRANK_FUEL, Code, KernelId, TURN_FUEL};
-use probe_actors::Step::{After, Call, Count, Emit, Send, Sleep, Spin, Within};
+use crank_kernel::{BATCH_FUEL, CRANK_FUEL, Code, KernelId, Request, TURN_FUEL};
+use probe_actors::Step::{self, After, Call, Count, Emit, Send, Sleep, Spin, Within};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ticket, encode};
@@ -272,16 +272,39 @@ fn a_sleep_and_a_timeout_do_not_wait_behind_the_due_timers_of_another_vat() {
     assert!(tickets.iter().all(|ticket| !cluster.fate(*ticket).is_open()));
 }
 
-/// This is the known issue `first-cranks-starve-neighbours`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "one waited for")]
 fn a_costly_message_to_each_of_many_vats_does_not_make_a_newcomer_wait_for_them_all() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+    let ways: [fn(usize) -> Step; 4] = [
+        |it| Send(format!("hot{it}"), vec![Spin]),
+        |it| Send(format!("relay{it}"), vec![Send(format!("hot{it}"), vec![Spin])]),
+        |it| Send(format!("hot{it}"), vec![Sleep(3), Spin]),
+        |it| Send(format!("hot{it}"), vec![Call(format!("echo{it}"), vec![]), Spin]),
+    ];
+    for (number, way) in ways.into_iter().enumerate() {
+        let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+        cluster.fuel = Some(BATCH_FUEL);
+        cluster.tell("drill", &(0..12).map(way).collect::<Vec<_>>());
+        let (_, longest) = serve_neighbours(&mut cluster, 80);
+        assert!(longest < 2 * CRANK_FUEL, "in way {number}, one waited for {longest}");
+    }
+}
+
+#[test]
+fn a_costly_call_to_each_of_many_vats_holds_up_no_other_method_or_principal() {
+    let mut cluster = Cluster::new(1, &["probe", "tidewater"], Weather::Calm, 0);
     cluster.fuel = Some(BATCH_FUEL);
-    let spins = (0..12).map(|it| Send(format!("hot{it}"), vec![Spin]));
-    cluster.tell("drill", &spins.collect::<Vec<_>>());
-    let (_, longest) = serve_neighbours(&mut cluster, 20);
-    assert!(longest < 4 * CRANK_FUEL, "one waited for {longest}");
+    let [buyer, seller] = [(); 2].map(|()| cluster.open_firm(0, (100, 100), false));
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    let spent = |cluster: &Cluster| cluster.outputs().map(|outputs| outputs.fuel_used).sum::<u64>();
+    let before = spent(&cluster);
+    let spins: Vec<_> = (0..8).map(|it| cluster.begin(&format!("hot{it}"), &[Spin])).collect();
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+    let request = cluster.request("puppet/hot7", "perform", encode(&[Count]));
+    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+    let waited = spent(&cluster) - before;
+    assert!(waited < 3 * CRANK_FUEL, "they waited for {waited}");
+    cluster.drain();
+    assert!(spins.into_iter().all(|spin| !cluster.fate(spin).is_open()));
 }
 
 #[test]

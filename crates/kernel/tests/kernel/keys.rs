@@ -277,3 +277,23 @@ fn a_full_quota_of_results_refuses_only_the_calls_that_may_add_to_it() {
     let gossip = cluster.id_on(0, "gossip", "g");
     cluster.call(&format!("gossip/{gossip}"), "start", &2).bytes();
 }
+
+#[test]
+fn a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_expire() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    let result_bytes = Some(4000);
+    cluster.direct(0, Command::SetQuotas(QuotaChanges { result_bytes, ..Default::default() }));
+    let script = vec![Random; 10];
+    let requests: Vec<_> = (0..400).map(|_| request(&mut cluster, "a", &script)).collect();
+    let fates: Vec<_> = requests.iter().map(|request| cluster.send(request.clone())).collect();
+    assert!(fates[0].bytes().len() <= 256);
+    let admitted = fates.iter().position(Fate::is_overloaded);
+    assert!(admitted.is_some_and(|count| count > 200), "{admitted:?} were admitted");
+    assert_eq!(cluster.send(requests[0].clone()), fates[0]);
+    cluster.send(Request { principal: "bob".into(), ..requests[399].clone() }).bytes();
+
+    while let Some(Time(due)) = cluster.members[0].kernel.pressure().next_due {
+        cluster.pass_time(due - cluster.time.0);
+    }
+    cluster.send(requests[399].clone()).bytes();
+}

@@ -257,20 +257,39 @@ fn a_large_request_does_not_fail_midway_for_others_to_the_same_method_and_actor(
 fn requests_that_must_all_grow_twice_before_any_can_end_all_end_well() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
     // A long log has the kernel compared with a restored one less often.
-    (0..90_000).for_each(|_| cluster.step());
+    (0..200_000).for_each(|_| cluster.step());
     let grow = [Add(1), Sleep(DAY_MS), Hoard(2 * MB), Sleep(60_000), Hoard(MB), Sleep(1)];
-    let tickets: Vec<_> = (0..360).map(|_| cluster.begin("hog", &grow)).collect();
+    let tickets: Vec<_> = (0..338).map(|_| cluster.begin("hog", &grow)).collect();
     cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(1000)])]);
     cluster.tell("hog", &[After(DAY_MS + 30_000, vec![Hoard(MB), Sleep(1), Add(5000)])]);
     cluster.pass_time(DAY_MS);
     cluster.pass_time(40_000);
-    assert_eq!(cluster.tell("hog", &[Cancel, Count]), ["true", "360"], "the timers are put off");
+    assert_eq!(cluster.tell("hog", &[Cancel, Count]), ["true", "338"], "the timers are put off");
     for _ in 0..100 {
-        cluster.pass_time(600_000);
+        if tickets.iter().any(|ticket| cluster.fate(*ticket).is_open()) {
+            cluster.pass_time(600_000);
+        }
     }
+    (0..2).for_each(|_| cluster.pass_time(600_000));
     tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
-    assert_eq!(cluster.count("hog"), 1360);
+    assert_eq!(cluster.count("hog"), 1338);
     cluster.assert_no_incidents();
+}
+
+#[test]
+fn requests_for_which_even_the_reserve_has_no_room_wait_and_give_way_one_by_one() {
+    let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
+    // A long log has the kernel compared with a restored one less often.
+    (0..100_000).for_each(|_| cluster.step());
+    let script = [Sleep(DAY_MS), LargeTimers(10, MB)];
+    let tickets: Vec<_> = (0..76).map(|_| cluster.begin("hog", &script)).collect();
+    cluster.drain();
+    let failures = [DAY_MS, 1_000_000, 1_000_000].map(|ms| {
+        cluster.pass_time(ms);
+        let fates = tickets.iter().map(|ticket| format!("{:?}", cluster.fate(*ticket)));
+        fates.filter(|fate| fate.contains("bytes of waiting tasks and timers")).count()
+    });
+    assert_eq!(failures, [0, 0, 1]);
 }
 
 #[test]

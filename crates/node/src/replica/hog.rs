@@ -3,10 +3,7 @@
 //! Allowances are for each node, so one principal can send a kernel far more than its queue holds by going
 //! through many. A full queue must then refuse that principal, and not whoever comes next. Counts for each
 //! principal would cost every request something, so a sample is taken instead, and only once the queue is full.
-//!
-//! In the same way, calls that wait for a few slow actors must not keep out those to their neighbours.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use crank_kernel::{Query, Request};
@@ -14,8 +11,8 @@ use rustc_hash::FxBuildHasher;
 
 use crate::Operation;
 
-/// Stands for a principal. Only an admin chooses their names, so nobody can aim for a collision.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// Stands for a principal, an actor or a method. Only an admin names principals, so nobody can aim for a collision of those.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Sender(u32);
 
 impl Sender {
@@ -29,10 +26,13 @@ impl Sender {
         Self(FxBuildHasher.hash_one(principal) as u32)
     }
 
-    /// Stands for the actor that is called. All other operations have the default.
-    pub fn of_actor(operation: &Operation) -> Self {
-        let Operation::Call(Request { actor, .. }, _) = operation else { return Self::default() };
-        Self(FxBuildHasher.hash_one((&actor.actor_type, &actor.id)) as u32)
+    /// Stand for the actor and the method that are called. All other operations have the default.
+    pub fn of_callee(operation: &Operation) -> [Self; 2] {
+        let Operation::Call(Request { actor, method, .. }, _) = operation else {
+            return Default::default();
+        };
+        [&actor.id, method]
+            .map(|name| Self(FxBuildHasher.hash_one((&actor.actor_type, name)) as u32))
     }
 
     /// The reader of a query that runs an actor's code. Where that names no principal, the actor stands in.
@@ -65,15 +65,6 @@ pub fn majority(weights: impl Iterator<Item = (Sender, usize)> + Clone) -> Optio
         if lead < 0 { (vote.0, -lead) } else { (suspect, lead) }
     });
     (weights.map(|vote| lead_of(suspect, vote)).sum::<i64>() > 0).then_some(suspect)
-}
-
-/// Whether a few others have more than half of all the weight. Each of them has more than one part of a sample.
-pub fn is_outweighed(one: Sender, weights: impl Iterator<Item = (Sender, usize)>) -> bool {
-    let mut sums = BTreeMap::<Sender, usize>::new();
-    weights.for_each(|(sender, weight)| *sums.entry(sender).or_default() += weight);
-    let total: usize = sums.values().sum();
-    sums.retain(|_, sum| *sum * SAMPLE * 2 > total * 3);
-    !sums.contains_key(&one) && sums.values().sum::<usize>() * 2 > total
 }
 
 #[test]

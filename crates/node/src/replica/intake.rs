@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crank_kernel::{Attempt, BatchIndex, Hash, Input, Notice, Packet, Request, RequestId};
 use rustc_hash::FxHashMap;
 
+use super::census::Census;
 use super::hog::{SAMPLE, Sender};
 use crate::date::Date;
 use crate::message::Slip;
@@ -34,7 +35,8 @@ pub struct Waiter {
     /// An input without one is not logged.
     pub date: Option<Date>,
     pub sender: Sender,
-    pub actor: Sender,
+    /// The actor and the method.
+    pub callee: [Sender; 2],
     /// A hash of its whole request, taken only while repeats are about.
     pub mark: Option<Hash>,
 }
@@ -48,6 +50,8 @@ pub struct Intake {
     queued_bytes: usize,
     /// In a batch, and neither saved nor refused yet.
     attempts: FxHashMap<Attempt, Waiter>,
+    /// Of those two, by actor and by method. A queued input has its weight, and one in a batch counts once.
+    callees: [Census; 2],
     /// Saved, and running.
     running: FxHashMap<RequestId, Vec<Waiter>>,
     /// When the last repeat came, unless its waiter would be forgotten by now.
@@ -80,20 +84,21 @@ impl Intake {
         self.queue.len()
     }
 
-    /// Some of what is undecided, each with the weight that it stands for.
-    pub fn sample(
-        &self,
-        whose: fn(&Waiter) -> Sender,
-    ) -> impl Iterator<Item = (Sender, usize)> + Clone {
+    /// The principals of some of what is undecided, each with the weight that it stands for.
+    pub fn sample(&self) -> impl Iterator<Item = (Sender, usize)> + Clone {
         let stride = |length: usize| length.div_ceil(SAMPLE).max(1);
         let (of_queued, of_batched) = (stride(self.queue.len()), stride(self.attempts.len()));
-        let queued = self.queue.iter().step_by(of_queued).map(move |(input, waiter)| {
-            (whose(waiter), of_queued * (1 + size(input) / BYTES_PER_WEIGHT))
-        });
+        let queued = self.queue.iter().step_by(of_queued);
+        let queued = queued.map(move |(input, it)| (it.sender, of_queued * weight(size(input))));
         // The order of a hashed table is as good as a shuffle.
-        let batched =
-            self.attempts.values().take(SAMPLE).map(move |waiter| (whose(waiter), of_batched));
+        let batched = self.attempts.values().take(SAMPLE).map(move |it| (it.sender, of_batched));
         queued.chain(batched)
+    }
+
+    /// Whether it is other actors or other methods that have filled the queue, which with its reserve holds `most`.
+    pub fn is_crowded_out(&self, callee: [Sender; 2], most: usize) -> bool {
+        let left = most.saturating_sub(self.undecided());
+        self.callees.iter().zip(callee).any(|(census, whose)| census.is_crowded_out(whose, left))
     }
 
     /// What tells a request from all others, if it may be a repeat of one that is running.
@@ -113,7 +118,9 @@ impl Intake {
     }
 
     pub fn push(&mut self, input: Input, waiter: Waiter) {
-        self.queued_bytes += size(&input);
+        let bytes = size(&input);
+        self.queued_bytes += bytes;
+        count(&mut self.callees, &waiter, weight(bytes) as i64);
         self.queue.push_back((input, waiter));
     }
 
@@ -145,12 +152,14 @@ impl Intake {
         }
         for _ in 0..max_requests {
             let Some((input, waiter)) = self.queue.pop_front() else { break };
-            if !accept(&input, &waiter) {
-                self.queued_bytes -= size(&input);
+            let (input_bytes, is_taken) = (size(&input), accept(&input, &waiter));
+            count(&mut self.callees, &waiter, i64::from(is_taken) - weight(input_bytes) as i64);
+            if !is_taken {
+                self.queued_bytes -= input_bytes;
                 continue;
             }
             self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
-            bytes += size(&input);
+            bytes += input_bytes;
             inputs.push(input);
             if bytes >= max_bytes {
                 break;
@@ -179,7 +188,8 @@ impl Intake {
                 return;
             }
         };
-        match (self.attempts.remove(&attempt), last_word) {
+        let waiter = self.attempts.remove(&attempt).inspect(|it| count(&mut self.callees, it, -1));
+        match (waiter, last_word) {
             (Some(waiter), saved @ Reply::Saved(request, ..))
                 if waiter.until == Until::Finished =>
             {
@@ -198,7 +208,9 @@ impl Intake {
 
     /// Forgets waiters from before this moment. A door that still cares has tried again since.
     pub fn forget_before(&mut self, moment: Instant) {
-        self.attempts.retain(|_, waiter| waiter.since >= moment);
+        for (_, waiter) in self.attempts.extract_if(|_, waiter| waiter.since < moment) {
+            count(&mut self.callees, &waiter, -1);
+        }
         self.running.retain(|_, waiters| {
             waiters.retain(|waiter| waiter.since >= moment);
             !waiters.is_empty()
@@ -211,6 +223,9 @@ impl Intake {
     /// acks have been heard, so nobody would ask for them again.
     pub fn drop_queued(&mut self) -> impl Iterator<Item = Origin> {
         self.queued_bytes = self.packets.iter().map(size).sum();
+        for (input, waiter) in &self.queue {
+            count(&mut self.callees, waiter, -(weight(size(input)) as i64));
+        }
         self.queue.drain(..).map(|(_, waiter)| waiter.origin)
     }
 
@@ -219,6 +234,14 @@ impl Intake {
         let waiters = self.attempts.into_values().chain(self.running.into_values().flatten());
         waiters.map(|waiter| waiter.origin)
     }
+}
+
+fn count(callees: &mut [Census; 2], waiter: &Waiter, weight: i64) {
+    callees.iter_mut().zip(waiter.callee).for_each(|(census, whose)| census.count(whose, weight));
+}
+
+fn weight(bytes: usize) -> usize {
+    1 + bytes / BYTES_PER_WEIGHT
 }
 
 /// What an input counts for in the queue and in a batch. It is never less than it takes in the log.

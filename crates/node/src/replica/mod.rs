@@ -12,6 +12,7 @@
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
+mod census;
 mod clock;
 mod damage;
 mod executor;

@@ -9,7 +9,7 @@ use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RUL
 use super::Replica;
 use super::executor::Asker;
 use super::fences::{Reader, Wish};
-use super::hog::{Sender, is_outweighed, majority};
+use super::hog::{Sender, majority};
 use super::intake::{Origin, Waiter};
 use super::lead::Lead;
 use crate::context::Context;
@@ -144,20 +144,20 @@ impl Replica {
             cx.remark(self.id, Remark::InputRefused);
             return Err(self.unavailable(why));
         }
-        let actor = Sender::of_actor(&operation);
+        let callee = Sender::of_callee(&operation);
         let intake = &mut self.lead.as_mut().expect("only a leader admits").intake;
         let mark = match &operation {
             Operation::Call(request, Until::Finished) => intake.mark(request),
             _ => None,
         };
         let since = cx.now.steady;
-        let waiter = |until| Waiter { origin, until, since, date, sender, actor, mark };
+        let waiter = |until| Waiter { origin, until, since, date, sender, callee, mark };
         if let Some(saved) = intake.join(waiter(Until::Finished)) {
             self.respond(cx, origin, Response::Reply(saved));
             return Ok(());
         }
         let is_full = match writes {
-            true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender, actor),
+            true => self.has_too_much_input(cx) && !self.is_crowded_out(cx, sender, callee),
             false => self.has_too_many_reads(cx, sender),
         };
         if is_full {
@@ -235,8 +235,8 @@ impl Replica {
         })
     }
 
-    /// Whether there is too much input only because of another principal or a few other actors, and some room in reserve.
-    fn is_crowded_out(&self, cx: &Context, sender: Sender, actor: Sender) -> bool {
+    /// Whether there is too much input only because of another principal or of calls to others, and some room in reserve.
+    fn is_crowded_out(&self, cx: &Context, sender: Sender, callee: [Sender; 2]) -> bool {
         let (Some(Lead { intake, .. }), limits) = (&self.lead, &cx.config.limits) else {
             return false;
         };
@@ -246,8 +246,8 @@ impl Replica {
                 && intake.queued_bytes() < limits.queued_bytes() * (4 + halves) / 4
         };
         // A principal can call other actors too, so half of the reserve is for other principals alone.
-        (has_room(2) && majority(intake.sample(|it| it.sender)).is_some_and(|hog| hog != sender))
-            || (has_room(1) && is_outweighed(actor, intake.sample(|it| it.actor)))
+        (has_room(2) && majority(intake.sample()).is_some_and(|hog| hog != sender))
+            || (has_room(1) && intake.is_crowded_out(callee, limits.queued_requests * 3 / 2))
     }
 
     /// There is room in reserve for those who are crowded out by somebody else.

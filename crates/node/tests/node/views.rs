@@ -118,3 +118,28 @@ fn a_queue_that_is_full_of_calls_to_a_few_actors_takes_one_to_their_neighbour() 
         assert_eq!(finished.count(), 51, "beside {actors} actors");
     }
 }
+
+#[test]
+fn a_queue_that_is_full_of_calls_to_many_actors_takes_one_to_another_actor_or_method() {
+    for (actors, last) in [(20, "puppet"), (120, "puppet"), (120, "gossip")] {
+        let mut group = with_puppets(Limits { queued_requests: 100, ..Limits::default() });
+        let flood =
+            (0..120).map(|number| ActorId::new("puppet", format!("hot{}", number % actors)));
+        for (number, actor) in flood.chain([ActorId::new(last, "neighbour")]).enumerate() {
+            let (method, argument) = match &*actor.actor_type {
+                "puppet" => ("perform", NOTHING),
+                _ => ("start", &b"\0"[..]),
+            };
+            let perform = call(|it| {
+                (it.actor, it.method) = (actor, method.into());
+                (it.key, it.argument) = (Key::Text(number.to_string()), argument.into());
+            });
+            group.ask(NODES[0], perform);
+        }
+        group.wait_until("all have ended", |group| group.replies.len() == 121);
+        let finished = group.replies.iter().filter(|it| matches!(it, Reply::Finished(_)));
+        // One call to each actor is a general overload, of which another like them is a part.
+        let expected = if (actors, last) == (120, "puppet") { 100 } else { 101 };
+        assert_eq!(finished.count(), expected, "beside {actors} actors");
+    }
+}
