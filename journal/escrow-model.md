@@ -3,7 +3,7 @@
 The escrow's protocol goes wrong, if at all, in rare orders of events: a hold that ends while its branch closes, or a recall that
 crosses a merge. Random tests meet few of those. `crates/sdk/tests/escrow_model` explores all of them at a small size, with Stateright.
 
-It compiles the library's own `Home`, `Branch`, `Lifecycle` and `Part::combine` over a store in memory, so there is no second
+It compiles the library's own `Home`, `Branch` and `Lifecycle` over a store in memory, and the kernel's `Sums`, so there is no second
 description of the protocol to drift from the first. There are a home, two branches and two assets, with an ordered channel
 between each pair of parts. A change may begin at any part, open or closed, and a hold may commit or release at any time.
 
@@ -49,7 +49,7 @@ One wrong guess: a closed branch that ignores a recall does no harm here, since 
 ## What it leaves out
 
 - More than two branches, two assets or three changes.
-- `escrow/mod.rs` and `methods.rs`, whose few steps the model repeats, and the TypeScript library. The kernel's tests
+- `escrow/mod.rs`, `methods.rs` and the kernel's `totals.rs`, whose few steps the model repeats, and the TypeScript library. The kernel's tests
   (`escrow.rs`, `trades.rs`, `outages.rs`, `placement.rs`) run the real Rust guest on several kernels.
 - Fairness. With finitely many changes nothing starves, so the model cannot show that a recalled asset stays at the home for long enough.
 - Limits. Changes that wait at the home for a branch that is down are not counted or refused, and a branch whose home is down

@@ -320,3 +320,14 @@ These changes have been checked by nobody but their author.
 |---|---|
 | `keys::bound_results_of` counts the results that are kept once the kernel is idle, where it waited for every request to end | Those that [are put off](bugs/own-flood-fails-a-request.md) end when keys have expired. The bound is the same |
 | The hogs of `quotas::a_trade_settles_on_a_kernel_that_other_requests..` grow at a reply, and not after a sleep | The test knows that the kernel is full by a hog's failure, and sleepers no longer fail |
+## The kernel adds up a split actor
+
+These changed with [that fix](bugs/typescript-cannot-read-rusts-split.md). The verdicts are those of the change's author.
+
+| Change | Verdict |
+|---|---|
+| The tests of `wide_shops` and `escrow` that write branches' results write them as postcard. TypeScript gets Rust's 14 MiB instead of 256 KiB | *Stricter* for the sums. The bound on a TypeScript branch is Rust's, with six times the assets |
+| `twins` no longer reads branches, nor demands "read again" | That code is no longer in either language. The kernel's one copy is under `escrow::reads_whose_steps_are_far_apart_show_whole_legs_through_splits_and_merges` and the model check |
+| `typescript::branch_rows` leaves out `escrow_names` and `escrow_heard`, as it did `escrow_moved` | A branch now keeps those on purpose. Accounts of both maps still count, each once |
+| `a_branch_that_fails_to_open_causes_no_wrong_refusal` and `accounts_that_the_home_fails_to_take_over_are_not_lost` relied on the bug to make a message fail. They now deploy a twin with slow arithmetic | *As strict.* Their demands are the same, and show that the message did fail |
+| The planted bugs `read-misses-closing-branch` and `closed-branch-keeps-accounts` were fitted to the new code | *The same bugs* |

@@ -29,6 +29,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [dead-letter-pushed-out](dead-letter-pushed-out.md): Others' failures pushed a dead letter out.
 - [dead-plus-restart](dead-plus-restart.md): With one machine dead, a restart of another kept a kernel shut.
 - [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
+- [deposit-half-made](deposit-half-made.md): In Rust, a deposit that failed had added some of its amounts.
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [destroy-with-open-hold](destroy-with-open-hold.md): An actor that was destroyed with a hold open let its successor overspend.
 - [dev-memory](dev-memory.md): An idle node kept the compiler's threads and their memory.
@@ -115,6 +116,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [read-error-cuts-log](read-error-cuts-log.md): One read error at a start cut synced writes off the log.
 - [recalls-chase-each-other](recalls-chase-each-other.md): An affordable change of a split actor was never decided while others traded.
 - [recalls-outlast-their-split](recalls-outlast-their-split.md): Refused changes left an actor unreadable for good.
+- [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
 - [referral-proves-a-loss](referral-proves-a-loss.md): A kernel went on without confirmed batches, though a running replica had heard of them.
 - [refusal-late-after-resignation](refusal-late-after-resignation.md): With few calls, the first refusal without a majority comes after over two seconds.
 - [refused-calls-fill-disks](refused-calls-fill-disks.md): Refused calls filled the disks.
@@ -162,6 +164,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [slow-link-stops-kernel](slow-link-stops-kernel.md): An entry that took over two seconds to cross a link stopped its kernel.
 - [slow-witnesses-keep-nodes-apart](slow-witnesses-keep-nodes-apart.md): The nodes of a secure cluster never met over slow links.
 - [sound-log-called-damaged](sound-log-called-damaged.md): A sound log was called damaged after a full disk.
+- [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
@@ -169,6 +172,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [stored-values-change](stored-values-change.md): Some stored values came back as other values.
 - [stranger-fills-memory](stranger-fills-memory.md): Connections with no token filled a node's memory.
 - [strangers-fill-the-lobby](strangers-fill-the-lobby.md): Silent connections kept newcomers from a node that had no cluster yet.
+- [successor-inherits-lost-changes](successor-inherits-lost-changes.md): After lost batches, an actor had the amounts of another of the same name.
 - [survivor-missed-a-move](survivor-missed-a-move.md): No vouch reopened a kernel whose only surviving log had missed a move.
 - [survivor-needs-removed-voters](survivor-needs-removed-voters.md): No vouch reopened a kernel whose surviving log named voters that had been removed.
 - [survivor-waits-for-lost-checkpoint](survivor-waits-for-lost-checkpoint.md): No vouch reopened a kernel whose survivor waited for a checkpoint that it did not need.
@@ -178,6 +182,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [task-numbers-reused-after-vouch](task-numbers-reused-after-vouch.md): After a vouch, a new trade took the reply of a lost one.
 - [time-step-hides-late-command](time-step-hides-late-command.md): A step of a kernel's time let a late resume lift a later pause.
 - [timely-repeat-runs-twice](timely-repeat-runs-twice.md): A repeat within the key window ran again.
+- [timer-of-a-closed-branch](timer-of-a-closed-branch.md): A timer that a closed branch had set changed a successor.
 - [timers-starve-neighbours](timers-starve-neighbours.md): One actor's due timers held up everyone's.
 - [trace-cancelled-pending](trace-cancelled-pending.md): A trace listed a cancelled timer as pending.
 - [trace-omits-first-run](trace-omits-first-run.md): After a vouch, a trace left out the run of a call that had moved the money.
@@ -195,6 +200,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-work-cut-short](ts-work-cut-short.md): A TypeScript handler's other work was dropped when the handler returned.
 - [two-machines-one-node](two-machines-one-node.md): Two machines ran as one node, and the same cash was spent twice.
 - [two-totals-never-answer](two-totals-never-answer.md): A view of two totals never answered once its actor had split.
+- [typescript-cannot-read-rusts-split](typescript-cannot-read-rusts-split.md): After an upgrade from Rust to TypeScript, a split actor could not be read.
 - [unacknowledged-call-runs-again](unacknowledged-call-runs-again.md): After a vouch, a call took effect a second time.
 - [uncommitted-message-dropped](uncommitted-message-dropped.md): After a vouch, a payment left its sender and reached nobody, with no incident.
 - [undo-lost-at-branch](undo-lost-at-branch.md): A branch lost the undo of a change that its home had made.
@@ -230,8 +236,6 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 ## Still open, wholly or in part
 
 - [hung-copy-waits](hung-copy-waits.md): A dead replica is not replaced if its successor's copy hangs.
-- [recount-too-large](recount-too-large.md): An actor with a long history of assets cannot be read while it recovers.
-- [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [unlistable-folder-stops-node](unlistable-folder-stops-node.md): A folder that cannot be listed stops its node at every start.
 - [unsent-gap-stops-archiving](unsent-gap-stops-archiving.md): A segment that was lost before it was sent keeps later history from the shared store.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -35,5 +35,5 @@ in TypeScript. A branch's status has `owned_bytes`.
 
 ## Independent check
 
-Rows of assets that nobody owns are not bounded. They made an actor unreadable [for good](recalls-outlast-their-split.md), which is fixed, and still do [while it is split](split-view-out-of-fuel.md). Nor is [a recount](recount-too-large.md) bounded.
-An upgrade from Rust to TypeScript was not tried. By reading, branches that own more than TypeScript's bound could then fail a read until the merge. The test of a branch's bound was seen to fail in TypeScript too.
+Rows of assets that nobody owns were not bounded. They made an actor unreadable [for good](recalls-outlast-their-split.md), and [while it was split](split-view-out-of-fuel.md). Nor was [a recount](recount-too-large.md) bounded,
+and [an upgrade to TypeScript](typescript-cannot-read-rusts-split.md) broke the bound. All four are fixed, and the last fix has the kernel add up the parts after all. The test of a branch's bound was seen to fail in TypeScript too.

@@ -27,6 +27,7 @@ To keep the count through a recovery was considered. That would have dropped a s
 
 A timer that outlives its split runs at the home, even if the actor has split again. Format and protocol: the manners `Timer` and `BranchTimer` have a split's number, and the escrow's status has `ended`.
 
-## Limits
+## Independent check
 
-By reading, a timer that a late handler sets at a branch which has already closed names no split. If the actor is then destroyed and batches are lost, it can still run.
+The fix held for the timers that it covered. It missed [those of a closed branch](timer-of-a-closed-branch.md), and it dropped a successor's own at a branch that had lost its merge.
+The same faults also gave a successor [its predecessor's amounts](successor-inherits-lost-changes.md). All three were reproduced and are fixed, and the count of confirmations is gone.

@@ -21,4 +21,9 @@ That test, in both languages. It was seen to fail in each without the fix.
 
 ## Cost
 
-None. The rows still count [until the merge](split-view-out-of-fuel.md).
+None.
+
+## Independent check
+
+By reading, a recall that the home begins while its last branch's last page is on its way still leaves a row. That no longer matters to a view, which [reads no such rows](split-view-out-of-fuel.md).
+No order was found in which the dropped note leads to a wrong refusal, and the model check finds none.

@@ -10,6 +10,21 @@ In two splits, one branch took in 1,200 assets with names of 1,000 bytes, which 
 
 Until an actor has recovered, a read adds up all changes that were ever made at each part. [A branch's bound](balance-out-of-fuel.md) covers only what it owns in one split.
 
-## Still open
+## Fix
 
-A fix must read the parts in pages, all as they were at one moment. It was not tried for want of time. The test is expected to fail. No read is wrong, and the failure ends with the recovery.
+The bound now covers what a branch has moved in earlier splits too (`count_names` in `escrow/branch.rs` and `branch.ts`). It leaves changes to further assets to the home, whose own rows
+need no message. So a recount always fits a read, and [the kernel adds it up](typescript-cannot-read-rusts-split.md).
+
+To read the parts in pages was considered. The fences would have had to stand for as long as the history is, so a long one would still have failed.
+To forget old merges is not safe, since nothing bounds how far back a disk may be.
+
+## Test
+
+That test, which was expected to fail until now. It runs in both languages, and also demands that the branch's result fits.
+
+## Cost
+
+An actor that keeps changing new assets uses up its branches' room for good. Changes to further assets then go to the home, as if the actor were whole.
+Each branch has room for about 50,000 short names with up to 14 kernels, and for 2,000 with 256. A `destroy` frees it.
+
+A change that gives a branch an asset, or leaves it without one, takes up to four more asks. The count has moved from the status's `owned_bytes` to the new map `escrow_names`.

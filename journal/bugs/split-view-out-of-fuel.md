@@ -10,7 +10,15 @@ A split shop in TypeScript that owned nothing was asked for 16,000 different ass
 
 Each refusal recalls its asset, which takes a row at the home and at every branch. [A branch's bound](balance-out-of-fuel.md) counts only the assets that it owns, but a view reads every row.
 
-## Still open
+## Fix
 
-The rows [now go with the merge](recalls-outlast-their-split.md), which comes when the actor is quiet, or by hand. To drop them sooner needs a message that ends the recall of an asset which nobody owns.
-That changes the protocol and its model check, and was not tried for want of time. The test is expected to fail. No read is wrong, and changes go on.
+An account that owns nothing is kept in a map of its own, `escrow_empty`, which no read looks at. So a read costs the same however many assets have only a recall, rights or a hold.
+The protocol is as it was: only the library's store knows of the two maps. A message that ends a recall was not needed.
+
+## Test
+
+That test, which was expected to fail until now. It runs in both languages, and also demands that a branch's part in the read takes no more fuel than before the refusals.
+
+## Cost
+
+To read or write an account that owns nothing takes two asks instead of one. Its row stays behind, unused, while the account owns something. There is the new map `escrow_empty`.

@@ -38,3 +38,6 @@ The escrow has the new messages `probe` and `ready`, and its status has `probed_
 
 The two tests of the probe were seen to fail in TypeScript too, with the probe taken out. By reading, a probe that meets a `destroy`, a split by hand or a loss is dropped cleanly, and a stuck vat is saved with the busy ones.
 A split by hand during an outage is the caller's own order, and what then waits is bounded as for any split actor.
+
+A second check confirmed, by reading, that a split by hand goes into a kernel that is down. No answer is wrong and nothing is lost: reads are refused and large changes wait until that kernel is back,
+as they would if it had gone down a moment later. It was left so, since `split` promises to return with the actor split.

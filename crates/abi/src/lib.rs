@@ -28,7 +28,7 @@ mod placement;
 mod version;
 pub mod words;
 
-pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId};
+pub use ask::{Ask, CallId, Envelope, LogLevel, Rows, TimerId, Totals};
 pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use failure::{Failure, FailureKind};

@@ -3,22 +3,29 @@
 //! The actor may have been destroyed since, and only its home knows that for certain. So such a timer runs at the home, and
 //! names its split. The home remembers the last split before a `destroy`, which holds even if the branch has lost that news.
 //!
-//! One that was set at a closed branch can name none. But it travels in the same lane as the branch's answer to the news of a
-//! `destroy`, so it comes first if it is the old actor's.
+//! A branch remembers its last split after it has closed, since a handler may still run there. News of a `destroy` gives it
+//! a number that comes after all of the old actor's.
 
 use crank_abi::{Address, Caller, Envelope, home_id, parse_branch_id};
 
 use crate::Fault;
+use crate::actors::ActorName;
+use crate::books::member;
 use crate::crank::Crank;
 use crate::message::{Manner, Start};
+use crate::shape::unmark;
+
+/// The map and key of the row in which the escrow library keeps what a branch has last heard from its home.
+const HEARD: (&str, &[u8]) = ("escrow_heard", &[0]);
 
 impl Crank<'_> {
-    /// The split that an actor is a branch of, or 0 if it is no branch or a closed one.
+    /// The last split that the running actor was a branch of, or 0 if it is no branch.
     pub fn split_of(&self, actor: Address<'_>) -> Result<u64, Fault> {
         if parse_branch_id(actor.id).is_none() {
             return Ok(0);
         }
-        Ok(self.state.escrow_status(actor)?.map_or(0, |status| status.generation))
+        let heard = self.state.actors.row(&ActorName::new(self.vat, actor), HEARD.0, HEARD.1)?;
+        Ok(heard.and_then(|row| member(unmark(row).1, "split")?.u64().ok()).unwrap_or(0))
     }
 
     /// Whether an actor is a branch that is not open in the given split, or that has heard of lost batches.
@@ -39,12 +46,9 @@ impl Crank<'_> {
         self.post(message)
     }
 
-    /// At the home: whether such a timer was set before a `destroy`. A branch that the merge under way has closed has heard of any.
+    /// At the home: whether such a timer was set before a `destroy`.
     pub fn is_predecessors(&self, timer: &Start<'_>, split: u64) -> Result<bool, Fault> {
-        let Some(home) = self.state.escrow_status(timer.envelope.to)? else { return Ok(false) };
-        let Caller::Actor(branch) = timer.caller else { return Ok(false) };
-        let number = parse_branch_id(branch.id).map_or(0, |(_, number)| number);
-        let may_not_have_heard = home.uncleared > 0 && !(1..=number).contains(&home.branches);
-        Ok((1..=home.ended).contains(&split) || may_not_have_heard)
+        let home = self.state.escrow_status(timer.envelope.to)?;
+        Ok(home.is_some_and(|home| (1..=home.ended).contains(&split)))
     }
 }

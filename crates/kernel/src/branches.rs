@@ -1,4 +1,5 @@
 //! What the kernel does for split actors: it finds the nearest part, and runs the steps of a combined read.
+//! It also [adds up the parts](crate::totals).
 //!
 //! All else is ordinary messages between ordinary actors, which the SDK's escrow library sends.
 //!
@@ -23,18 +24,22 @@ use crate::reader::{Halt, check_size};
 use crate::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
 use crate::shape::unmark;
 use crate::state::State;
+use crate::sums::Split;
+use crate::totals::Totals;
 use crate::work::Work;
 use crate::{Answer, Attempt, Code, Fault, Invocation, NAME_BYTES_MAX, Problem, Source};
 
 /// The largest argument for the view of a branch. It is sent to every kernel.
 const ARGUMENT_BYTES_MAX: usize = 4 << 10;
 /// CBOR's null, the argument whose results serve for any other.
-const EVERYTHING: &[u8] = &[0xf6];
-/// The escrow library's method and view, the map and key of a part's status, and the map of what merges have moved.
+pub(crate) const EVERYTHING: &[u8] = &[0xf6];
+/// The escrow library's method and view, the map and key of a part's status, and the maps of what merges have moved
+/// and of how much the names of those assets take.
 pub(crate) const ESCROW: &str = "escrow";
 pub(crate) const ESCROW_VIEW: &str = "escrow_part";
 pub(crate) const STATUS: (&str, &[u8]) = ("escrow_status", &[0]);
-const MOVED: &str = "escrow_moved";
+pub(crate) const MOVED: &str = "escrow_moved";
+const NAMES: &str = "escrow_names";
 
 /// What a view wants to read from its actor's branches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,7 +57,7 @@ pub struct BranchRead {
 pub struct BranchResults {
     /// What they were asked.
     pub read: BranchRead,
-    /// Each one's result as CBOR, in the order of the kernels. The home's kernel fills in its own if that is empty.
+    /// Each one's result, in the order of the kernels. The home's kernel fills in its own if that is empty.
     pub results: Vec<Bytes>,
 }
 
@@ -70,6 +75,8 @@ pub(crate) struct Branches<'a> {
     given: Option<&'a BranchResults>,
     wanted: Cell<Option<BranchRead>>,
     was_asked: Cell<bool>,
+    recounts: Cell<bool>,
+    pub totals: Totals,
     kernels: u32,
     fuel: u64,
 }
@@ -77,7 +84,8 @@ pub(crate) struct Branches<'a> {
 impl<'a> Branches<'a> {
     pub fn new(given: Option<&'a BranchResults>, kernels: u32) -> Self {
         let fuel = if given.is_some() { SPLIT_VIEW_FUEL } else { CRANK_FUEL };
-        Self { given, wanted: Cell::new(None), was_asked: Cell::new(false), kernels, fuel }
+        let (wanted, was_asked, recounts, totals) = Default::default();
+        Self { given, wanted, was_asked, recounts, totals, kernels, fuel }
     }
 
     /// For the view of a branch, which has none of its own.
@@ -119,6 +127,21 @@ impl<'a> Branches<'a> {
         Err(Halt::violation("the branches must be read first"))
     }
 
+    /// Ends the run, since the results that were given cannot be of one moment.
+    pub fn read_again(&self, branches: u32, view: &str, argument: &[u8]) -> Halt {
+        let halt = self.read(branches, view, argument, true).err();
+        halt.unwrap_or_else(|| Halt::violation("an actor that is whole owns a negative amount"))
+    }
+
+    /// Notes that the view allows for lost batches of which its actor has yet to hear.
+    pub fn note_recounts(&self) {
+        self.recounts.set(true);
+    }
+
+    pub fn recounts(&self) -> bool {
+        self.recounts.get()
+    }
+
     pub fn result(&self, branch: u32) -> Result<&[u8], Halt> {
         let result = self.given.and_then(|given| given.results.get(branch as usize));
         Ok(result.ok_or_else(|| Halt::violation("that branch was not read"))?)
@@ -136,7 +159,7 @@ impl<'a> Branches<'a> {
 }
 
 impl State {
-    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status.
+    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status, until it is to recover.
     pub fn nearest(&self, actor: Address<'_>) -> (Location, Option<VatId>) {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
@@ -145,7 +168,9 @@ impl State {
         if self.actors.may_have_branch(actor) {
             let branch = branch_id(actor.id, self.id.0);
             let vat = rule.vat_of(&branch);
-            if !matches!(self.actors.row(&name(vat, &branch), STATUS.0, STATUS.1), Ok(None)) {
+            if !matches!(self.actors.row(&name(vat, &branch), STATUS.0, STATUS.1), Ok(None))
+                && !self.is_to_recover(Address { id: &branch, ..actor })
+            {
                 return (Location::Branch(self.id.0), Some(vat));
             }
         }
@@ -156,6 +181,14 @@ impl State {
             true => Location::Absent,
         };
         (location, Some(vat))
+    }
+
+    /// Whether a branch may be open only because this kernel has lost its merge. Its actor may have been destroyed since,
+    /// and the timers that it would set for a successor would be dropped.
+    fn is_to_recover(&self, branch: Address<'_>) -> bool {
+        let has_heard = || matches!(self.escrow_status(branch), Ok(Some(it)) if it.is_recovering);
+        !self.eras.recoveries.is_empty()
+            && (has_heard() || matches!(self.has_yet_to_hear_of_loss(branch), Ok(true)))
     }
 
     /// Whether this is the escrow's one-way message from one part of an actor to another, or to itself.
@@ -218,6 +251,11 @@ impl State {
     pub fn view_branch(&self, home: Envelope<'_>, fuel: &mut u64) -> Result<Answer, Fault> {
         let (id, caller) = (branch_id(home.to.id, self.id.0), Caller::Actor(home.to));
         let to = Address { id: &id, ..home.to };
+        if self.has_escrow(to)
+            && let Some(answer) = self.view_books(to, home.method, home.argument, fuel)?
+        {
+            return Ok(answer);
+        }
         match self.apps.resolve(Some(caller), to, home.method) {
             Ok(target) if target.kind == MethodKind::View => {
                 let (envelope, branches) = (Envelope { to, ..home }, Branches::of_branch());
@@ -259,8 +297,9 @@ pub(crate) struct Status {
     /// The number of the last split, and of the last before a `destroy`.
     pub generation: u64,
     pub ended: u64,
-    /// How many former branches have yet to say that they have heard of a `destroy`.
-    pub uncleared: u32,
+    /// How many pages of accounts the closing branch has sent, or how many of those have come.
+    pub pages: u32,
+    pub holds: i64,
     /// Whether it waits for answers from other kernels, as it does before it splits by itself.
     pub is_waiting: bool,
     pub is_recovering: bool,
@@ -276,7 +315,8 @@ impl Status {
                     "branches" => status.branches = row.u32().ok()?.min(kernels),
                     "generation" => status.generation = row.u64().ok()?,
                     "ended" => status.ended = row.u64().ok()?,
-                    "uncleared" => status.uncleared = row.u32().ok()?,
+                    "pages" => status.pages = row.u32().ok()?,
+                    "holds" => status.holds = row.i64().ok()?,
                     "awaited_counts" => status.is_waiting = row.u32().ok()? > 0,
                     "stage" => status.is_recovering = row.str().ok()? == "recovering",
                     _ => row.skip().ok()?,
@@ -287,6 +327,10 @@ impl Status {
         members().unwrap_or(Self { branches: kernels, ..Self::default() })
     }
 
+    pub fn split(&self) -> Split {
+        Split { generation: self.generation, branches: self.branches, pages: self.pages }
+    }
+
     pub fn has_split(&self) -> bool {
         self.branches > 0 || self.generation > 0
     }
@@ -294,7 +338,7 @@ impl Status {
 
 /// Whether `destroy` leaves this row of an actor with an escrow. Both ends of a merge must keep their count of it.
 pub(crate) fn outlives_its_actor(place: &Place) -> bool {
-    matches!(place, Place::Row(row) if row.map_and_key().0 == MOVED.as_bytes())
+    matches!(place, Place::Row(row) if [MOVED, NAMES].map(str::as_bytes).contains(&row.map_and_key().0))
 }
 
 /// Why an id that comes from outside the runtime may not be used, if it is a branch's.

@@ -180,7 +180,7 @@ impl State {
         };
         let branches = Branches::new(given, self.mail.slots.kernels);
         let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
-        if branches.was_asked() && self.would_miscount(to)? {
+        if branches.was_asked() && self.would_miscount(to, branches.recounts())? {
             let detail = "this kernel was reopened, and the actor has yet to recover; retry later";
             return Ok(Answer::Refused(Problem::new(Code::Unavailable, detail)));
         }

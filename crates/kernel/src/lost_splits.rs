@@ -19,8 +19,6 @@ use crate::{ActorId, Attempt, Fault, KernelId};
 /// The escrow library's messages `"lost"` and `"recover"`, as CBOR.
 const LOST: &[u8] = b"\x64lost";
 const RECOVER: &[u8] = b"\x67recover";
-/// Its view that gives what the changes at one part add up to.
-const RECOUNT_VIEW: &str = "escrow_made";
 /// The most actors that one tally names. If it names so many, the reopened kernel asks for those after the last.
 pub(crate) const BRANCHED_MAX: usize = 2000;
 
@@ -86,10 +84,9 @@ impl State {
         Ok(false)
     }
 
-    /// Whether an actor's view would trust a status that may be out of date. Only a library that can recount asks about that.
-    pub fn would_miscount(&self, actor: Address<'_>) -> Result<bool, Fault> {
-        let can_recount = || self.apps.resolve(None, actor, RECOUNT_VIEW).is_ok();
-        Ok(self.eras.is_reconciling() || (self.has_yet_to_hear_of_loss(actor)? && !can_recount()))
+    /// Whether an actor's view would trust a status that may be out of date. One that recounts has asked about that.
+    pub fn would_miscount(&self, actor: Address<'_>, recounts: bool) -> Result<bool, Fault> {
+        Ok(self.eras.is_reconciling() || (!recounts && self.has_yet_to_hear_of_loss(actor)?))
     }
 
     /// The branches here, open or not. One that has nothing stored, but a message or a task waiting, may be about to open.

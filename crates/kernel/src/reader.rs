@@ -8,6 +8,7 @@ use crate::branches::Branches;
 use crate::encoding::{append, decode, encode};
 use crate::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::shape::Lens;
+use crate::totals::Adder;
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 
 /// Why the host ends a run.
@@ -97,7 +98,7 @@ pub(crate) fn run_guest(
 struct Decoder<'a, A> {
     answers: &'a mut A,
     halt: Option<Halt>,
-    /// The fuel of migrations. The batch pays for it, but the guest has as much left as it would have without them.
+    /// The fuel of migrations, and of adding up an actor's parts. The batch pays for it, but the guest has as much left as it would have without them.
     converted: u64,
 }
 
@@ -171,10 +172,24 @@ impl Reader<'_> {
                 Ok(0)
             }
             (Ask::UnheardLoss, Some(Lens { state, actor, .. })) => {
-                self.branches()?;
+                self.branches()?.note_recounts();
                 let is_unheard = state.has_yet_to_hear_of_loss(*actor)?;
                 append(answer, &if is_unheard { state.mail.slots.kernels } else { 0 });
                 Ok(0)
+            }
+            (Ask::Total(asset), Some(Lens { state, actor, .. })) => {
+                let adder =
+                    Adder { state, actor: *actor, branches: self.branches()?, overhead: converted };
+                let (amount, fuel) = adder.total(asset)?;
+                append(answer, &amount);
+                Ok(fuel)
+            }
+            (Ask::Totals(first), Some(Lens { state, actor, .. })) => {
+                let adder =
+                    Adder { state, actor: *actor, branches: self.branches()?, overhead: converted };
+                let (page, fuel) = adder.totals(first as usize)?;
+                append(answer, &page);
+                Ok(fuel)
             }
             (Ask::Log { level, text }, _) => {
                 if let Some(logs) = &mut self.logs {

@@ -9,7 +9,7 @@ const { ModifierFlags, SymbolFlags } = ts;
 /** How many changes a second split an actor, unless its type says otherwise. */
 const SPLIT_ABOVE = 1000;
 /** The methods and maps that a type gains with an escrow. */
-const ESCROW_NAMES = ["escrow", "escrow_part", "escrow_made", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds"];
+const ESCROW_NAMES = ["escrow", "escrow_part", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard"];
 
 /** Each has its class's `node`, its `fields`, the SDK's `description` of it, and its part of the `manifest`. */
 export function describeActors(checker, files, complaints) {

@@ -462,6 +462,8 @@ fn garbled_asks_never_harm_the_host() {
         Ask::Kernels,
         Ask::ReadBranches { branches: 2, view: "look", argument: b"", again: false },
         Ask::BranchResult(0),
+        Ask::Total("cash"),
+        Ask::Totals(0),
     ];
     let mut repertoire = effects();
     repertoire.extend(others.iter().map(say).chain([Move::Exit(WAITING), Move::Exit(WAITING)]));

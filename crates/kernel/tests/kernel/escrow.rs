@@ -278,7 +278,7 @@ fn a_balance_adds_up_2000_symbols_from_each_of_256_branches() {
         // Each lacks a few, and not the same ones.
         let symbols = (0..2000).filter(|symbol| symbol % 256 != branch);
         let owned: Vec<_> = symbols.map(|it| (format!("shares/SYM{it:04}"), 300 + it)).collect();
-        encode(&json!({"generation": 1, "pages": 0, "sent": [], "holds": 0, "owned": owned}))
+        crate::exchange::branch_result(&owned)
     };
     let results = (0..256).map(part).collect();
     let answer = cluster.combine(&name, "balance", BranchResults { read, results });

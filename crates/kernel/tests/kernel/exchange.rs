@@ -99,6 +99,12 @@ impl Cluster {
     }
 }
 
+/// The result of a branch that is open in its actor's first split, and owns this.
+pub fn branch_result(owned: &[(String, i64)]) -> bytes::Bytes {
+    let (generation, pages, sent, holds) = (1_u64, 0_u32, Vec::<()>::new(), 0_i64);
+    postcard::to_extend(&(generation, pages, sent, holds, owned), Vec::new()).unwrap().into()
+}
+
 pub fn terms(buyer: &str, seller: &str) -> Value {
     json!({"buyer": buyer, "seller": seller, "symbol": "ACME"})
 }

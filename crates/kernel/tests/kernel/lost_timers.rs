@@ -1,14 +1,11 @@
 //! A timer at a branch goes with its actor and with no other, whichever kernel loses batches. Each test runs in both languages.
 
-use crank_kernel::{Command, KernelId};
+use crank_kernel::{Answer, Command, KernelId};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, encode};
+use crate::fate::Fate;
+use crate::lost_destroys::replace_the_shop;
 use crate::shops::{SHOP, order, run, seats, shops};
-
-fn replace_the_shop(cluster: &mut Cluster) {
-    cluster.call(SHOP, "close", &()).bytes();
-    cluster.call(SHOP, "open", &[("seats", 10)]).bytes();
-}
 
 #[test]
 fn a_timer_that_waits_at_the_home_when_a_recovery_begins_does_not_change_a_successor() {
@@ -67,5 +64,53 @@ fn a_successors_timers_fire_through_a_recovery_and_through_another_split() {
         run(&mut cluster, "split");
         cluster.pass_time(60_000);
         assert_eq!(seats(&cluster), 14);
+    }
+}
+
+/// Has the till's order wait at the branch, which sets its timer only after the merge.
+fn set_a_timer_at_a_closed_branch(cluster: &mut Cluster, till: &str) {
+    run(cluster, "split");
+    let late = cluster.start(till, "much_later", &order("seats", 2, 30_000));
+    cluster.drain();
+    run(cluster, "merge");
+    cluster.pass_time(30_000);
+    cluster.wait(late).bytes();
+}
+
+#[test]
+fn a_timer_that_was_set_at_a_closed_branch_goes_with_its_actor_and_with_no_other() {
+    for (is_replaced, expected) in [(false, 102), (true, 10)] {
+        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+            set_a_timer_at_a_closed_branch(&mut cluster, &till);
+            cluster.drain();
+            let survives = cluster.batch(away);
+            is_replaced.then(|| replace_the_shop(&mut cluster));
+            cluster.drain();
+            cluster.lose(away, survives);
+            cluster.drain();
+            cluster.pass_time(60_000);
+            assert_eq!(seats(&cluster), expected);
+        }
+    }
+}
+
+#[test]
+fn a_timer_that_is_set_for_a_successor_fires_though_the_kernel_has_lost_the_merge() {
+    for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
+        run(&mut cluster, "split");
+        let survives = cluster.batch(away);
+        run(&mut cluster, "merge");
+        replace_the_shop(&mut cluster);
+        // With so many assets it takes a while until the recovery closes the branch.
+        for page in Vec::from_iter((0..8000).map(|item| (format!("item{item}"), 1))).chunks(400) {
+            cluster.call(SHOP, "deposit", &page).bytes();
+        }
+        cluster.drain();
+        cluster.lose(away, survives);
+        while let Fate::Refused(_) = cluster.call(&till, "later", &order("seats", 2, 30_000)) {}
+        cluster.drain();
+        cluster.pass_time(60_000);
+        let total = cluster.view_bytes(SHOP, "total", encode(&"seats"));
+        assert_eq!(total, Answer::View(Ok(encode(&12))));
     }
 }

@@ -3,7 +3,7 @@
 use crank_kernel::{ActorId, Command, KernelId, Remedy};
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, decode};
 use crate::fate::Fate;
 use crate::lost_books::assert_free;
 use crate::network::Weather::Calm;
@@ -166,6 +166,14 @@ fn a_successors_timer_at_a_former_branch_fires_though_another_kernel_has_not_hea
         cluster.network.cut_off = None;
         cluster.wait(merge).bytes();
         assert_eq!(seats(&cluster), 12);
+    }
+}
+
+#[test]
+fn a_deposit_that_fails_adds_nothing_though_its_handler_goes_on() {
+    for (mut cluster, ..) in shops(&[("seats".into(), 100), ("full".into(), i64::MAX)]) {
+        let fate = cluster.call(SHOP, "try_deposit", &[("seats", 5), ("full", 1)]);
+        assert_eq!((decode(fate.bytes()), seats(&cluster)), (false, json!(100)));
     }
 }
 

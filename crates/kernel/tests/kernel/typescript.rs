@@ -2,6 +2,7 @@
 //!
 //! `crates/typescript/tests/typescript/twins.rs` compares the same app with its Rust twin, crank by crank.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use crank_abi::{FailureKind, branch_id};
@@ -54,12 +55,15 @@ fn read(cluster: &Cluster, view: &str, argument: &Value) -> Value {
     }
 }
 
-/// How many rows each branch has, apart from its counts of what it has moved to the home.
+/// How many rows each branch has, apart from its counts of what it has moved to the home and its last split.
 fn branch_rows(cluster: &Cluster) -> [usize; KERNELS] {
     std::array::from_fn(|kernel| {
         let branch = ActorId::new("shop", branch_id("a", kernel as u32));
         let rows = cluster.members[kernel].kernel.actor_state(&branch, usize::MAX).unwrap().rows;
-        rows.iter().filter(|(map, ..)| map != "escrow_moved").count()
+        let kept = ["escrow_moved", "escrow_names", "escrow_heard"];
+        let rows = rows.iter().filter(|(map, ..)| !kept.contains(&&**map));
+        // An account may have a row in each of two maps.
+        BTreeSet::from_iter(rows.map(|(map, key, _)| (map.trim_end_matches("_empty"), key))).len()
     })
 }
 
@@ -315,16 +319,35 @@ fn wide_shop(amount: i64) -> (Cluster, String) {
     (cluster, till)
 }
 
-/// Lets a paused part meet Rust's message in TypeScript, which lacks the fuel for it.
+/// The TypeScript twin, with arithmetic so slow that a crank has the fuel for only a few amounts.
+#[allow(clippy::disallowed_methods, reason = "the test builds a module")]
+fn slow_typescript(name: &str) -> Vec<u8> {
+    const SLOW: &str = "
+const wrap = BigInt.asIntN;
+Reflect.set(BigInt, 'asIntN', (bits: number, amount: bigint) => {
+  for (let turn = 0; turn < 100_000; turn++);
+  return wrap(bits, amount);
+});";
+    let project = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let source = include_str!("../../../typescript/tests/shops/src/shops.ts").to_owned() + SLOW;
+    let package = include_str!("../../../typescript/tests/shops/package.json");
+    std::fs::create_dir_all(project.join("src")).unwrap();
+    std::fs::write(project.join("src/shops.ts"), source).unwrap();
+    std::fs::write(project.join("package.json"), package).unwrap();
+    let module = crank_typescript::build(&project).unwrap_or_else(|error| panic!("{error}"));
+    std::fs::read(module).unwrap()
+}
+
+/// Lets a paused part meet Rust's message in code that lacks the fuel for it.
 fn resume_in_typescript(cluster: &mut Cluster, part: &str) {
-    cluster.deploy(&typescript()).unwrap();
+    cluster.deploy(&slow_typescript(&part.replace('/', "-"))).unwrap();
     cluster.pull(part, Command::Resume);
     cluster.drain();
 }
 
 #[test]
 fn a_branch_that_fails_to_open_causes_no_wrong_refusal() {
-    // The opening names every asset that is nearly full.
+    // The opening brings the first 50 shares.
     let (mut cluster, _) = wide_shop(i64::MAX);
     let branch = format!("shop/{}", branch_id("a", KERNELS as u32 - 1));
     cluster.pull(&branch, Command::Pause);

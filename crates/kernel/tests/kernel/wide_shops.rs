@@ -1,10 +1,15 @@
 //! A view that answers for a whole actor answers after it has split, however many assets it has, in both languages.
 
-use crank_kernel::{Answer, BranchResults, Command};
-use serde_json::json;
+use std::collections::BTreeMap;
+
+use crank_kernel::{ActorId, Answer, BranchResults, Command, KernelId, Query, VALUE_BYTES_MAX};
+use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode, encode};
+use crate::exchange::branch_result;
+use crate::network::Weather::Calm;
 use crate::shops::{SHOP, order, run, shops, shops_on};
+use crate::typescript::typescript;
 
 /// What the results of all branches may have together at a node's door.
 const RESULTS_BYTES_MAX: usize = 14 << 20;
@@ -55,18 +60,17 @@ fn a_view_that_takes_nearly_all_fuel_answers_after_a_split_whatever_the_branches
 #[test]
 fn a_view_adds_up_many_branches_that_each_own_the_most_they_may() {
     const KERNELS: usize = 64;
-    let limits = [(10_000, RESULTS_BYTES_MAX), (1_000, 256 << 10)];
-    for (mut cluster, (page, bytes)) in shops_on(KERNELS as u32, &[]).into_iter().zip(limits) {
+    for (mut cluster, page) in shops_on(KERNELS as u32, &[]).into_iter().zip([10_000, 1_000]) {
         let count = fill(&mut cluster, page);
         run(&mut cluster, "split");
         let Answer::NeedsBranches(read) = cluster.view_bytes(SHOP, "kinds", encode(&())) else {
             panic!("the shop is not split")
         };
-        let each = bytes / KERNELS / (name(0).len() + 13);
+        let each = RESULTS_BYTES_MAX / KERNELS / (name(0).len() + 13);
         let part = |branch| {
             let items = (0..each).map(|it| it * (count / each) + branch % (count / each));
-            let owned: Vec<_> = items.map(|item| (name(item), 1_u64 << 40)).collect();
-            encode(&json!({"generation": 1, "pages": 0, "sent": [], "holds": 0, "owned": owned}))
+            let owned: Vec<_> = items.map(|item| (name(item), 1 << 40)).collect();
+            branch_result(&owned)
         };
         let results = (0..KERNELS).map(part).collect();
         let answer = cluster.combine(SHOP, "kinds", BranchResults { read, results });
@@ -77,9 +81,9 @@ fn a_view_adds_up_many_branches_that_each_own_the_most_they_may() {
 
 #[test]
 fn a_branch_owns_no_more_assets_than_a_read_can_carry() {
-    let limits = [(1200, RESULTS_BYTES_MAX), (200, 256 << 10)];
+    let assets = 1200;
     for kernels in [2, 16] {
-        for (mut cluster, (assets, limit)) in shops_on(kernels, &[]).into_iter().zip(limits) {
+        for mut cluster in shops_on(kernels, &[]) {
             let till = format!("till/{}", cluster.id_on(1, "till", "t"));
             run(&mut cluster, "split");
             for chunk in Vec::from_iter(0..assets).chunks(8) {
@@ -94,7 +98,8 @@ fn a_branch_owns_no_more_assets_than_a_read_can_carry() {
                 panic!("the shop is not split")
             };
             let bytes = cluster.read_branch(SHOP, &read, 1).len();
-            assert!((8_000..=limit / kernels as usize).contains(&bytes), "{bytes}");
+            let limit = (RESULTS_BYTES_MAX / kernels as usize).min(VALUE_BYTES_MAX);
+            assert!((8_000..=limit).contains(&bytes), "{bytes}");
             assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), assets);
         }
     }
@@ -120,35 +125,120 @@ fn what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_after_the_mer
     }
 }
 
-/// This is the known issue `split-view-out-of-fuel`, so the test is expected to fail. TypeScript gets there sooner.
+/// The size and the fuel of a branch's part in a read.
+fn cost_of_branch(cluster: &Cluster, kernel: usize) -> (usize, u64) {
+    let Answer::NeedsBranches(read) = cluster.view_bytes(SHOP, "kinds", encode(&())) else {
+        panic!("the shop is not split")
+    };
+    let (actor, mut fuel) = (ActorId::new("shop", "a"), 0);
+    let query = Query::Branch { actor, view: read.view, argument: read.argument };
+    match cluster.members[kernel].kernel.query_counting(&query, &mut fuel).unwrap() {
+        Answer::Branch(result) => (result.len(), fuel),
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
-#[should_panic(expected = "OutOfFuel")]
 fn what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_before_the_merge() {
-    let [_, (mut cluster, ..)] = shops(&[]);
+    for ((mut cluster, away, _), count) in shops(&[]).into_iter().zip([1_000, 16_000]) {
+        run(&mut cluster, "split");
+        let cost = cost_of_branch(&cluster, away);
+        ask_in_vain(&mut cluster, count, 100);
+        assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
+        assert_eq!(cost_of_branch(&cluster, away), cost);
+    }
+}
+
+#[test]
+fn an_actor_whose_branches_have_handed_over_many_assets_can_be_read_during_a_recovery() {
+    for mut cluster in shops_on(2, &[]) {
+        let till = format!("till/{}", cluster.id_on(1, "till", "t"));
+        for half in [0..600, 600..1200] {
+            for (step, door, change) in [("split", &*till, 1), ("merge", SHOP, -1)] {
+                run(&mut cluster, step);
+                for chunk in Vec::from_iter(half.clone()).chunks(50) {
+                    let mut order = order("", 0, 0);
+                    order["changes"] =
+                        chunk.iter().map(|it| json!([format!("{it:_<1000}"), change])).collect();
+                    cluster.call(door, "change", &order).bytes();
+                    cluster.time.0 += 1_000;
+                }
+            }
+        }
+        cluster.pull(SHOP, Command::Pause);
+        cluster.lose_a_harmless_batch(0);
+        assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
+        assert!((900_000..=VALUE_BYTES_MAX).contains(&cost_of_branch(&cluster, 1).0));
+    }
+}
+
+#[test]
+fn an_actor_can_be_read_after_an_upgrade_to_typescript_whatever_its_branches_own() {
+    let [(mut cluster, _, till), _] = shops(&[]);
     run(&mut cluster, "split");
-    ask_in_vain(&mut cluster, 16_000, 100);
+    for (door, change) in [(&*till, 1), (SHOP, -1)] {
+        for chunk in Vec::from_iter(0..20_000).chunks(500) {
+            let mut order = order("", 0, 0);
+            order["changes"] = chunk.iter().map(|item| json!([name(*item), change])).collect();
+            cluster.call(door, "change", &order).bytes();
+        }
+    }
+    cluster.deploy(&typescript()).unwrap();
     assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
 }
 
-/// This is the known issue `recount-too-large`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "a result has")]
-fn an_actor_whose_branches_have_handed_over_many_assets_can_be_read_during_a_recovery() {
-    let [(mut cluster, ..), _] = shops(&[]);
-    let till = format!("till/{}", cluster.id_on(1, "till", "t"));
-    for half in [0..600, 600..1200] {
-        for (step, door, change) in [("split", &*till, 1), ("merge", SHOP, -1)] {
-            run(&mut cluster, step);
-            for chunk in Vec::from_iter(half.clone()).chunks(50) {
-                let mut order = order("", 0, 0);
-                order["changes"] =
-                    chunk.iter().map(|it| json!([format!("{it:_<1000}"), change])).collect();
-                cluster.call(door, "change", &order).bytes();
-                cluster.time.0 += 1_000;
+fn odd_names_are_read_and_merged_whether_they_are_owned_or_not() {
+    let (longest, zeros) = ("x".repeat(1022), "\0".repeat(511));
+    let names = ["", "\0", "\0\u{1}", "a", "a\0", "\u{fffd}", "\u{1f600}", &longest, &zeros];
+    for (mut cluster, _, till) in shops(&[]) {
+        for owned in [0, 1] {
+            run(&mut cluster, "split");
+            for (place, name) in names.iter().enumerate() {
+                if place % 2 == owned {
+                    cluster.call(&till, "change", &order(name, 5, 0)).bytes();
+                } else {
+                    cluster.call(SHOP, "change", &order(name, -9, 0)).failure();
+                }
             }
+            let split: Value = cluster.combined(SHOP, "stock");
+            run(&mut cluster, "merge");
+            assert_eq!(cluster.combined::<Value>(SHOP, "stock")["amounts"], split["amounts"]);
+        }
+        cluster.lose_a_harmless_batch(0);
+        let stock: Value = cluster.combined(SHOP, "stock");
+        assert_eq!(stock["amounts"], json!(BTreeMap::from(names.map(|name| (name, 5)))));
+        for name in names {
+            assert_eq!(
+                cluster.view_bytes(SHOP, "total", encode(&name)),
+                Answer::View(Ok(encode(&5)))
+            );
         }
     }
-    cluster.pull(SHOP, Command::Pause);
-    cluster.lose_a_harmless_batch(0);
-    assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
+}
+
+#[test]
+fn typescript_has_the_fuel_for_what_rust_had_sent_to_split_or_merge() {
+    let script = typescript();
+    for (step, amount) in [("split", i64::MAX), ("merge", 1_000_000)] {
+        let mut cluster = Cluster::new(2, &["shops"], Calm, 0);
+        let stock = Vec::from_iter((0..7000).map(|item| (item.to_string(), amount)));
+        cluster.call(SHOP, "open", &stock).bytes();
+        let mut receiver = 1 - cluster.home(&ActorId::new("shop", "a"));
+        if step == "merge" {
+            run(&mut cluster, "split");
+            (0..150).for_each(|_| cluster.pass_time(25));
+            receiver = 1 - receiver;
+        }
+        cluster.network.cut_off = Some(KernelId(receiver as u32));
+        cluster.start(SHOP, step, &());
+        (0..200).for_each(|_| cluster.step());
+        cluster.deploy(&script).unwrap();
+        cluster.network.cut_off = None;
+        cluster.drain();
+        // These need all rights, so the other part must be running.
+        for change in [-amount, amount] {
+            cluster.call(SHOP, "change", &order("6999", change, 0)).bytes();
+        }
+    }
 }

@@ -4,13 +4,16 @@ use super::account::{Account, Recall, Rights};
 use super::message::{Action, Changes, Message};
 use super::recovery;
 use super::status::{Stage, Status, branch_net_max};
-use super::store::Store;
-use super::totals::Page;
+use super::store::{Heard, Page, Store};
 
 /// What the results of all branches may have in one read, and what one result may have.
 const READ_BYTES_MAX: (u32, u32) = (14 << 20, 1 << 20);
 /// The most that an amount takes in a result, apart from its name.
 const AMOUNT_BYTES: u32 = 13;
+/// What one page of a merge may have. After an upgrade it may reach TypeScript, which has the fuel for no more.
+const MERGE_PAGE_BYTES: usize = 32 << 10;
+/// The longest name that fits the key of what was moved. A zero byte counts twice.
+const NAME_BYTES_MAX: usize = 1014;
 
 /// One branch, for the length of a crank. It need not be open: messages may come after it has closed.
 pub struct Branch<'a, S> {
@@ -54,10 +57,7 @@ impl<'a, S: Store> Branch<'a, S> {
         }
         status.changes += 1;
         status.holds += i64::from(action == Action::Hold);
-        if action == Action::Apply {
-            self.count_owned(&mut status, changes, &accounts)?;
-        }
-        self.save(&status, changes, &accounts)
+        self.save(&status, changes, &accounts, action == Action::Apply)
     }
 
     /// Ends a hold, wherever it was taken, or writes nothing.
@@ -76,10 +76,7 @@ impl<'a, S: Store> Branch<'a, S> {
             accounts.push(account);
         }
         status.holds -= 1;
-        if commits {
-            self.count_owned(&mut status, changes, &accounts)?;
-        }
-        self.save(&status, changes, &accounts)
+        self.save(&status, changes, &accounts, commits)
     }
 
     /// Acts on a one-way message from the home.
@@ -88,15 +85,16 @@ impl<'a, S: Store> Branch<'a, S> {
             Message::Lost => recovery::stop(self.store),
             // Only lost batches can have an open branch opened again.
             Message::Open { .. } if self.status.is_some() => recovery::stop(self.store),
-            Message::Surrender { recovery } => {
-                recovery::surrender(self.store, self.number, recovery)
+            Message::Surrender { recovery, ended } => {
+                recovery::surrender(self.store, self.number, recovery, ended)
             }
             Message::Rebuild { recovery, step, from } => {
                 recovery::rebuild_branch(self.store, self.number, recovery, step, &from)
             }
-            Message::Open { generation, room, spend, recalled, recovery } => {
+            Message::Open { generation, room, spend, recalled, recovery, ended } => {
                 let status =
-                    Status { generation, recovery, branch_room: room, ..Status::default() };
+                    Status { generation, recovery, ended, branch_room: room, ..Status::default() };
+                self.store.set_heard(Heard { split: generation, ended });
                 self.store.set_status(Some(&status));
                 self.take_shares(spend);
                 let recall = Some(Recall::default());
@@ -140,28 +138,48 @@ impl<'a, S: Store> Branch<'a, S> {
     }
 
     /// Counts the assets that these changes have given it or left it without. It takes on no more than a read can carry.
-    fn count_owned(
-        &self,
-        status: &mut Status,
+    /// Those that it has moved in earlier splits still count, since a recount reads them.
+    #[inline(never)]
+    fn count_names(
+        &mut self,
+        ended: u64,
         changes: &Changes,
         accounts: &[Account],
     ) -> Result<(), AskHome> {
-        let before = status.owned_bytes;
+        let (mut added, mut removed) = (0, 0);
         for ((asset, change), account) in changes.iter().zip(accounts) {
-            let bytes = asset.len() as u32 + AMOUNT_BYTES;
-            if account.owned == *change {
-                status.owned_bytes += bytes;
-            } else if account.owned == 0 {
-                status.owned_bytes = status.owned_bytes.saturating_sub(bytes);
+            let count = match account.owned {
+                0 => &mut removed,
+                owned if owned == *change => &mut added,
+                _ => continue,
+            };
+            if asset.len() + asset.bytes().filter(|byte| *byte == 0).count() > NAME_BYTES_MAX {
+                return Err(AskHome { lacking: None });
+            }
+            if self.store.moved(ended, asset) == 0 {
+                *count += asset.len() as u32 + AMOUNT_BYTES;
             }
         }
-        // A sixty-fourth is left for the rest of the result.
-        let limit = || (READ_BYTES_MAX.0 / self.store.kernels()).min(READ_BYTES_MAX.1) / 64 * 63;
-        let is_full = status.owned_bytes > before && status.owned_bytes > limit();
-        if is_full { Err(AskHome { lacking: None }) } else { Ok(()) }
+        if added != removed {
+            let bytes = (self.store.name_bytes(ended) + added).saturating_sub(removed);
+            // A sixty-fourth is left for the rest of the result.
+            let limit = (READ_BYTES_MAX.0 / self.store.kernels()).min(READ_BYTES_MAX.1) / 64 * 63;
+            if added > removed && bytes > limit {
+                return Err(AskHome { lacking: None });
+            }
+            self.store.set_name_bytes(ended, bytes);
+        }
+        Ok(())
     }
 
-    fn save(self, status: &Status, changes: &Changes, accounts: &[Account]) -> Result<(), AskHome> {
+    /// Writes the accounts, in which the changes were made or only held, or writes nothing.
+    fn save(
+        mut self,
+        status: &Status,
+        changes: &Changes,
+        accounts: &[Account],
+        are_made: bool,
+    ) -> Result<(), AskHome> {
         // Nearly every sum is within the limit of the largest cluster, which saves asking for this one's.
         let is_within = |kernels: u32| {
             let limit = branch_net_max(kernels);
@@ -169,6 +187,10 @@ impl<'a, S: Store> Branch<'a, S> {
         };
         if !is_within(crank_abi::SLOTS) && !is_within(self.store.kernels()) {
             return Err(AskHome { lacking: None });
+        }
+        let mut pairs = changes.iter().zip(accounts);
+        if are_made && pairs.any(|((_, change), it)| it.owned == 0 || it.owned == *change) {
+            self.count_names(status.ended, changes, accounts)?;
         }
         for ((asset, _), account) in changes.iter().zip(accounts) {
             self.store.set_account(asset, account);
@@ -190,10 +212,9 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Holds that are still open go to the home with the accounts, so this waits for nothing.
     fn close(self) {
         let Some(status) = self.status.filter(|it| it.stage != Stage::Recovering) else { return };
-        let (mut accounts, is_last) = self.store.first_page(1);
+        let (mut accounts, is_last) = self.store.first_page(S::PAGE_BYTES.min(MERGE_PAGE_BYTES), 1);
         for (asset, account) in &mut accounts {
-            self.store.set_account(asset, &Account::default());
-            self.store.add_moved(asset, account.owned);
+            hand_over(self.store, status.ended, asset, account.owned);
             account.recall = None;
         }
         let holds = is_last.then_some(status.holds);
@@ -213,5 +234,14 @@ impl<'a, S: Store> Branch<'a, S> {
             }));
             self.store.send_branches(self.number..self.number + 1, &Message::Close);
         }
+    }
+}
+
+/// Drops a branch's account, and counts what that owned as moved to the home.
+pub fn hand_over(store: &mut impl Store, ended: u64, asset: &str, owned: i64) {
+    store.set_account(asset, &Account::default());
+    if store.add_moved(ended, asset, owned) {
+        let bytes = store.name_bytes(ended).saturating_sub(asset.len() as u32 + AMOUNT_BYTES);
+        store.set_name_bytes(ended, bytes);
     }
 }

@@ -1,10 +1,11 @@
 //! Destroying an actor that has an escrow, so that nothing of it reaches a later actor of the same name.
 //!
 //! It must be whole and have no open hold, which would later free what its successor never set aside. Its former branches
-//! may still have timers and rows of its handlers, so each is told to drop them. Until all have answered, the kernel drops
-//! the timers that they pass to the home. A change that one passes on may come from a handler of the old actor, and fails.
+//! may still have timers and rows of its handlers, so each is told to drop them.
 //!
-//! A recovery needs the counts of what was moved to agree, even if one end has lost the `destroy`. So every part keeps its own.
+//! That news can be late or lost, so nothing depends on it. The home remembers the old actor's last split as
+//! [`Status::ended`], and all of a successor's splits and recoveries have higher numbers. A branch's timers and changes
+//! name a split, and its holds a recovery. What merges have moved is kept apart for each actor.
 
 use super::message::Message;
 use super::status::Status;
@@ -20,24 +21,15 @@ pub fn objection(status: &Status) -> Option<&'static str> {
 
 /// At the home, which had this status, once its rows are gone.
 pub fn destroyed(store: &mut impl Store, status: Status) {
-    let Status { generation, recovery, uncleared, .. } = status;
-    if generation > 0 {
-        let kernels = store.kernels();
-        store.send_branches(0..kernels, &Message::Destroyed);
-        let (uncleared, ended) = (uncleared + kernels, generation);
-        let status = Status { generation, recovery, uncleared, ended, ..Status::default() };
+    let (ended, next) = (status.generation, status.generation + 1);
+    if ended > 0 {
+        store.send_branches(0..store.kernels(), &Message::Destroyed { ended });
+        let status = Status { generation: next, recovery: next, ended, ..Status::default() };
         store.set_status(Some(&status));
     }
 }
 
-/// At the home: a former branch has dropped all that it had.
-pub fn cleared(store: &mut impl Store, status: Status) {
-    if status.uncleared > 0 {
-        store.set_status(Some(&Status { uncleared: status.uncleared - 1, ..status }));
-    }
-}
-
-/// Whether a change may come from a handler of an actor that was destroyed. A branch that lacks a right is open, so it has heard.
-pub fn may_be_predecessors(home: &Status, lacking: Option<usize>) -> bool {
-    home.uncleared > 0 && lacking.is_none()
+/// Whether the number of a split or of a recovery is that of an actor which was destroyed.
+pub fn is_predecessors(number: u64, ended: u64) -> bool {
+    ended > 0 && number <= ended
 }

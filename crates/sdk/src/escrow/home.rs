@@ -1,6 +1,7 @@
 //! The home: it keeps a reserve, hands rights out, recalls them, and alone may say no.
 
 use super::account::{Account, Recall, Rights, recent_max};
+use super::ending::is_predecessors;
 use super::lifecycle::Lifecycle;
 use super::message::{Action, Changes, Message, Refusal};
 use super::recovery;
@@ -96,6 +97,10 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// Ends a hold that was set aside under the given recovery, wherever it was taken.
     pub fn end_hold(mut self, changes: &Changes, commits: bool, recovery: u64) {
+        // Its actor was destroyed, so it has ended before, in batches that are lost.
+        if is_predecessors(recovery, self.status.ended) {
+            return;
+        }
         let is_counted = recovery == self.status.recovery;
         for (asset, change) in changes {
             let mut account = self.account(asset);
@@ -129,6 +134,13 @@ impl<'a, S: Store> Home<'a, S> {
         has_room
     }
 
+    /// Takes back a deposit of this crank.
+    pub fn take_back(&mut self, asset: &str, amount: i64) {
+        let account = self.account(asset);
+        let owned = account.owned.wrapping_sub(amount);
+        self.store.set_account(asset, &Account { owned, ..account });
+    }
+
     /// Acts on a one-way message from a branch or a timer.
     pub fn receive(self, message: Message) {
         match message {
@@ -156,7 +168,7 @@ impl<'a, S: Store> Home<'a, S> {
                     // A recall that stayed would keep a row for an asset that the actor does not own, and views pay for each.
                     account.recall.take_if(|_| self.status.branches == 1);
                     self.store.set_account(&asset, &account);
-                    self.store.add_moved(&asset, theirs.owned);
+                    self.store.add_moved(self.status.ended, &asset, theirs.owned);
                 }
                 self.lifecycle().absorbed(holds)
             }

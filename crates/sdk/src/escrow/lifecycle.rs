@@ -22,6 +22,9 @@ const COOL_RATIO: u64 = 8;
 const PROBE_MS_MAX: u64 = 5_000;
 /// The pause between two pages of a split, which makes a second for 2,000 assets.
 const PAGE_PAUSE_MS: u64 = 25;
+/// How many assets a split keeps at the home for being nearly full, and how many for being nearly gone. After an upgrade
+/// their names may reach TypeScript, which has the fuel for no more.
+const RECALLED_MAX: usize = 512;
 
 /// The home's part in splitting and merging. Each method that changes the status ends by storing it.
 pub struct Lifecycle<'a, S> {
@@ -158,9 +161,8 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             if self.status.branches > 0 {
                 self.close_highest_branch();
             } else {
-                let Status { holds, generation, recovery, uncleared, ended, .. } = self.status;
-                self.status =
-                    Status { holds, generation, recovery, uncleared, ended, ..Status::default() };
+                let Status { holds, generation, recovery, ended, .. } = self.status;
+                self.status = Status { holds, generation, recovery, ended, ..Status::default() };
             }
         }
         self.save();
@@ -195,16 +197,18 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     #[inline(never)]
     fn open_branches(&mut self) {
         let (branches, generation) = (self.store.kernels(), self.status.generation + 1);
-        let (accounts, is_all) = self.store.first_page(branches);
-        let (count, room) =
-            (i64::from(branches), if is_all { branch_net_max(branches) } else { 0 });
-        let Status { useful_share, recovery, .. } = self.status;
+        let (accounts, is_all) = self.store.first_page(S::PAGE_BYTES, branches);
+        let (count, room) = (i64::from(branches), branch_net_max(branches));
+        let full = accounts.iter().filter(|(_, it)| it.rights(i64::MAX).room < count * room);
+        let room = if is_all && full.count() <= RECALLED_MAX { room } else { 0 };
+        let Status { useful_share, recovery, ended, .. } = self.status;
         let status = self.status.without_probe();
         self.status = Status { generation, branches, branch_room: room, useful_share: 0, ..status };
         let (left, mut page, mut recalled) = (accounts.len(), Vec::new(), Vec::new());
         for (asset, mut account) in accounts {
             let rights = account.rights(i64::MAX);
-            if rights.room < count * room || rights.spend / (2 * count) < useful_share {
+            let is_scarce = rights.spend / (2 * count) < useful_share;
+            if rights.room < count * room || (is_scarce && recalled.len() < RECALLED_MAX) {
                 // It is as if the branches had been given their room, and had returned it.
                 account.receive(Rights { spend: 0, room: count * room });
                 account.recall = Some(Recall { generation, ..Recall::default() });
@@ -216,7 +220,7 @@ impl<'a, S: Store> Lifecycle<'a, S> {
             }
         }
         let spend = self.give_shares(page, left);
-        let message = Message::Open { generation, room, spend, recalled, recovery };
+        let message = Message::Open { generation, room, spend, recalled, recovery, ended };
         self.store.send_branches(0..branches, &message);
     }
 

@@ -43,7 +43,8 @@ pub enum Message {
     ///
     /// It is decided only under this recovery, and the answer names any other. So a task must ask again after a loss,
     /// and one that was written off is given nothing.
-    Change { action: Action, changes: Changes, lacking: Option<usize>, recovery: u64 },
+    /// `split` is what the branch has last heard of, and the change fails if that actor was destroyed.
+    Change { action: Action, changes: Changes, lacking: Option<usize>, recovery: u64, split: u64 },
     /// To the home: make these changes, which take back those of a crank that has failed. A refusal is an error.
     Revert { changes: Changes },
     /// To the home: end a hold that a branch may not.
@@ -62,6 +63,7 @@ pub enum Message {
         spend: Vec<(String, i64)>,
         recalled: Vec<String>,
         recovery: u64,
+        ended: u64,
     },
     /// To the home, from its timer: hand out the next of the `left` assets that begin with this one.
     HandOut { generation: u64, from: String, left: usize },
@@ -89,16 +91,14 @@ pub enum Message {
     Absorbed { page: u32 },
 
     /// To a former branch: the actor is gone, so drop its timers and rows.
-    Destroyed,
-    /// To the home: the answer to that.
-    Cleared,
+    Destroyed { ended: u64 },
 
     /// To any part, from its kernel: some kernel has given up batches.
     Lost,
     /// To the home: a branch has heard that.
     Recover,
     /// To a branch, open or not: report to the home, and be gone.
-    Surrender { recovery: u64 },
+    Surrender { recovery: u64, ended: u64 },
     /// To the home: a branch has moved so much to it in all, and its tasks have these holds.
     Report { recovery: u64, moved: Changes, holds: Vec<Changes> },
     /// To the home: that branch has no more to report.

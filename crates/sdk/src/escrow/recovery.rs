@@ -15,9 +15,11 @@
 //! answers to any other are ignored. A hold's row has the number of the last recovery that counted it.
 
 use super::account::Account;
+use super::branch::hand_over;
+use super::ending::is_predecessors;
 use super::message::{Changes, Message, Step};
 use super::status::{Stage, Status};
-use super::store::{Held, Store};
+use super::store::{Heard, Held, Store};
 
 /// A sum below this has wrapped round from above 2^63 - 1.
 const WRAPPED_BELOW: i64 = i64::MIN / 2;
@@ -71,16 +73,19 @@ pub fn rebuild_home(store: &mut impl Store, recovery: u64, step: Step, from: &st
             after(step, rest, Some(Step::Moved))
         }
         Step::Moved => {
-            let (moved, rest) = page(store.moved_from(from), |_| 1);
+            let (moved, rest) = page(store.moved_from(status.ended, from), |_| 1);
             let back = moved.into_iter().map(|(asset, it)| (asset, it.wrapping_neg())).collect();
             count(store, status, back, Vec::new());
             after(step, rest, Some(Step::Holds))
         }
         Step::Holds => {
-            let (holds, rest) = renew_holds(store, recovery, from);
+            let (holds, rest) = renew_holds(store, recovery, status.ended, from);
             count(store, status, Vec::new(), holds);
             if rest.is_none() {
-                store.send_branches(0..status.branches, &Message::Surrender { recovery });
+                store.send_branches(
+                    0..status.branches,
+                    &Message::Surrender { recovery, ended: status.ended },
+                );
             }
             after(step, rest, None)
         }
@@ -107,36 +112,42 @@ pub fn rebuild_home(store: &mut impl Store, recovery: u64, step: Step, from: &st
 }
 
 /// At a branch: begins to tell the home all that it knows, and to close.
-pub fn surrender(store: &mut impl Store, number: u32, recovery: u64) {
+pub fn surrender(store: &mut impl Store, number: u32, recovery: u64, ended: u64) {
     let pages: Vec<_> = store.pages().map(|page| page.number).collect();
     pages.into_iter().for_each(|number| store.set_page(number, None));
-    store.set_status(Some(&Status { stage: Stage::Recovering, recovery, ..Status::default() }));
+    store.set_heard(Heard { split: recovery, ended });
+    // Its accounts are another actor's if either end has lost a `destroy`.
+    let ended = store.status().map_or(ended, |status| status.ended);
+    store.set_status(Some(&Status {
+        stage: Stage::Recovering,
+        recovery,
+        ended,
+        ..Status::default()
+    }));
     rebuild_branch(store, number, recovery, Step::Accounts, "");
 }
 
 /// At a branch: takes one page of a step, and has the next one follow. After the last it is gone, and says so.
 pub fn rebuild_branch(store: &mut impl Store, number: u32, recovery: u64, step: Step, from: &str) {
-    if under_way(store, recovery).is_none() {
-        return;
-    }
+    let Some(status) = under_way(store, recovery) else { return };
+    let ended = store.heard().ended;
     let (mut moved, mut holds) = (Vec::new(), Vec::new());
     let next = match step {
         Step::Accounts => {
             let (accounts, rest) = page(store.accounts_from(from), |_| 1);
             for (asset, Account { owned, .. }) in accounts {
-                store.set_account(&asset, &Account::default());
-                store.add_moved(&asset, owned);
+                hand_over(store, status.ended, &asset, owned);
             }
             after(step, rest, Some(Step::Moved))
         }
         Step::Moved => {
             let rest;
-            (moved, rest) = page(store.moved_from(from), |_| 1);
+            (moved, rest) = page(store.moved_from(ended, from), |_| 1);
             after(step, rest, Some(Step::Holds))
         }
         Step::Holds | Step::Amounts => {
             let rest;
-            (holds, rest) = renew_holds(store, recovery, from);
+            (holds, rest) = renew_holds(store, recovery, ended, from);
             after(step, rest, None)
         }
     };
@@ -174,7 +185,7 @@ fn count(store: &mut impl Store, mut status: Status, moved: Changes, holds: Vec<
         let account = store.account(&asset);
         store
             .set_account(&asset, &Account { owned: account.owned.wrapping_add(amount), ..account });
-        store.add_moved(&asset, amount);
+        store.add_moved(status.ended, &asset, amount);
     }
     for (asset, change) in holds.iter().flatten() {
         let mut account = store.account(asset);
@@ -185,19 +196,21 @@ fn count(store: &mut impl Store, mut status: Status, moved: Changes, holds: Vec<
     store.set_status(Some(&status));
 }
 
-/// Marks a page of this part's holds as counted. Gives their changes, and the name of the next.
+/// Marks a page of this part's holds as counted. Gives their changes, and the name of the next. It drops those of a
+/// destroyed actor, which have ended in lost batches.
 fn renew_holds(
     store: &mut impl Store,
     recovery: u64,
+    ended: u64,
     from: &str,
 ) -> (Vec<Changes>, Option<String>) {
     let (holds, rest) = page(store.holds_from(from), |held| held.changes.len().max(1));
     let renew = |(name, held): (String, Held)| {
-        let held = Held { recovery, ..held };
-        store.set_hold(&name, Some(&held));
-        held.changes
+        let held = (!is_predecessors(held.recovery, ended)).then_some(Held { recovery, ..held });
+        store.set_hold(&name, held.as_ref());
+        Some(held?.changes)
     };
-    (holds.into_iter().map(renew).collect(), rest)
+    (holds.into_iter().filter_map(renew).collect(), rest)
 }
 
 /// Brings an amount into the range in which all holds can be committed. It is outside that only if a lost change had
@@ -213,7 +226,7 @@ fn correct(store: &mut impl Store, asset: &str, account: Account) {
 }
 
 /// The amount that is nearest to a sum of changes.
-pub fn in_range(sum: i64) -> i64 {
+fn in_range(sum: i64) -> i64 {
     if sum < WRAPPED_BELOW { i64::MAX } else { sum.max(0) }
 }
 

@@ -1,4 +1,4 @@
-//! The [`Store`] of the actor that is running: five of its maps, and the kernel.
+//! The [`Store`] of the actor that is running: some of its maps, and the kernel.
 
 use std::ops::Range;
 
@@ -7,8 +7,7 @@ use crank_abi::{Address, Ask, branch_id, home_id};
 use super::account::Account;
 use super::message::Message;
 use super::status::Status;
-use super::store::{Held, Store};
-use super::totals::Page;
+use super::store::{Heard, Held, Page, Store};
 use crate::cbor::Integers;
 use crate::encoding::{decode_stored, encode};
 use crate::question::{self, Question, Tag};
@@ -17,15 +16,20 @@ use crate::{Data, Scan, crank, host, key};
 
 /// The method through which the parts of an actor talk.
 pub const METHOD: &str = "escrow";
-/// The map of accounts, by asset.
+/// The map of accounts that own something, by asset. A view that reads them all pays for no other.
 const ACCOUNTS: &str = "escrow";
+/// The map of those that have only rights, holds or a recall. A row means nothing while the first map has the same asset.
+const EMPTY_ACCOUNTS: &str = "escrow_empty";
 /// A map whose only row is the status, under the key `false`.
 const STATUS: &str = "escrow_status";
 const STATUS_KEY: bool = false;
 /// The map of a closing branch's pages, by number.
 const PAGES: &str = "escrow_pages";
-/// The map of what merges have moved, by asset. The kernel keeps it when the actor is destroyed.
+/// The map of what merges have moved, and that of the size of a branch's names. The kernel keeps both when the actor is destroyed.
 const MOVED: &str = "escrow_moved";
+const NAMES: &str = "escrow_names";
+/// A map whose only row is what a branch has last heard, under the same key as the status.
+const HEARD: &str = "escrow_heard";
 /// The map of open holds, by the names that the kernel gives them.
 const HOLDS: &str = "escrow_holds";
 
@@ -33,7 +37,7 @@ const HOLDS: &str = "escrow_holds";
 pub struct Rows(pub &'static str);
 
 /// The maps' part of the manifest.
-pub fn maps() -> [crank_abi::Map; 5] {
+pub fn maps() -> [crank_abi::Map; 8] {
     let map = |name: &str, key_schema, value_schema| crank_abi::Map {
         name: name.into(),
         key_schema,
@@ -43,8 +47,11 @@ pub fn maps() -> [crank_abi::Map; 5] {
         map(ACCOUNTS, schema::<String>(), schema::<Account>()),
         map(STATUS, schema::<bool>(), schema::<Status>()),
         map(PAGES, schema::<u32>(), schema::<Page>()),
-        map(MOVED, schema::<String>(), schema::<i64>()),
+        map(MOVED, schema::<(u64, String)>(), schema::<i64>()),
         map(HOLDS, schema::<String>(), schema::<Held>()),
+        map(EMPTY_ACCOUNTS, schema::<String>(), schema::<Account>()),
+        map(NAMES, schema::<u64>(), schema::<u32>()),
+        map(HEARD, schema::<bool>(), schema::<Heard>()),
     ]
 }
 
@@ -61,15 +68,24 @@ impl Store for Rows {
 
     fn account(&self, asset: &str) -> Account {
         let decode = |row: &[u8]| usual_account(row).unwrap_or_else(|| unusual(row, ACCOUNTS));
-        question::get(ACCOUNTS, asset, decode).unwrap_or_default()
+        question::get(ACCOUNTS, asset, decode).unwrap_or_else(|| empty_account(asset))
     }
 
     fn set_account(&mut self, asset: &str, account: &Account) {
-        question::put(ACCOUNTS, asset, Some(account).filter(|it| **it != Account::default()));
+        question::put(ACCOUNTS, asset, Some(account).filter(|it| it.owned != 0));
+        if account.owned == 0 {
+            set_empty_account(asset, account);
+        }
     }
 
     fn accounts_from(&self, first: &str) -> impl Iterator<Item = (String, Account)> {
-        Scan::new(ACCOUNTS, Some(key::encode(first)), None)
+        let scan = |map| Scan::<String, Account>::new(map, Some(key::encode(first)), None);
+        let (mut owning, mut empty) = (scan(ACCOUNTS).peekable(), scan(EMPTY_ACCOUNTS).peekable());
+        std::iter::from_fn(move || {
+            let Some((next, _)) = owning.peek() else { return empty.next() };
+            let earlier = empty.next_if(|(asset, _)| asset <= next);
+            earlier.filter(|(asset, _)| asset != next).or_else(|| owning.next())
+        })
     }
 
     fn pages(&self) -> impl Iterator<Item = Page> {
@@ -80,15 +96,34 @@ impl Store for Rows {
         question::put(PAGES, &number, page);
     }
 
-    fn add_moved(&mut self, asset: &str, amount: i64) {
-        if amount != 0 {
-            let before = question::get(MOVED, asset, |row| unusual(row, MOVED)).unwrap_or(0);
-            question::put(MOVED, asset, Some(&amount.wrapping_add(before)).filter(|it| **it != 0));
-        }
+    fn moved(&self, ended: u64, asset: &str) -> i64 {
+        question::get(MOVED, &(ended, asset.to_owned()), |row| unusual(row, MOVED)).unwrap_or(0)
     }
 
-    fn moved_from(&self, first: &str) -> impl Iterator<Item = (String, i64)> {
-        Scan::new(MOVED, Some(key::encode(first)), None)
+    fn set_moved(&mut self, ended: u64, asset: &str, amount: i64) {
+        question::put(MOVED, &(ended, asset.to_owned()), Some(&amount).filter(|it| **it != 0));
+    }
+
+    fn moved_from(&self, ended: u64, first: &str) -> impl Iterator<Item = (String, i64)> {
+        let (from, until) = (key::encode(&(ended, first.to_owned())), key::encode(&(ended + 1)));
+        let rows = Scan::<(u64, String), i64>::new(MOVED, Some(from), Some(until));
+        rows.map(|((_, asset), amount)| (asset, amount))
+    }
+
+    fn name_bytes(&self, ended: u64) -> u32 {
+        question::get(NAMES, &ended, |row| unusual(row, NAMES)).unwrap_or(0)
+    }
+
+    fn set_name_bytes(&mut self, ended: u64, bytes: u32) {
+        question::put(NAMES, &ended, Some(&bytes).filter(|it| **it != 0));
+    }
+
+    fn heard(&self) -> Heard {
+        question::get(HEARD, &STATUS_KEY, |row| unusual(row, HEARD)).unwrap_or_default()
+    }
+
+    fn set_heard(&mut self, heard: Heard) {
+        question::put(HEARD, &STATUS_KEY, Some(&heard));
     }
 
     fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)> {
@@ -140,6 +175,17 @@ impl Rows {
     }
 }
 
+#[inline(never)]
+fn empty_account(asset: &str) -> Account {
+    let decode = |row: &[u8]| usual_account(row).unwrap_or_else(|| unusual(row, EMPTY_ACCOUNTS));
+    question::get(EMPTY_ACCOUNTS, asset, decode).unwrap_or_default()
+}
+
+#[inline(never)]
+fn set_empty_account(asset: &str, account: &Account) {
+    question::put(EMPTY_ACCOUNTS, asset, Some(account).filter(|it| **it != Account::default()));
+}
+
 /// Reads an account, unless it is recalled. Every change reads two or so, and the status.
 #[inline(always)]
 fn usual_account(row: &[u8]) -> Option<Account> {
@@ -166,7 +212,6 @@ fn usual_status(row: &[u8]) -> Option<Status> {
         branches: members.take("branches").unwrap_or(0),
         recovery: members.take("recovery").unwrap_or(0),
         useful_share: members.take("useful_share").unwrap_or(0),
-        owned_bytes: members.take("owned_bytes").unwrap_or(0),
         ended: members.take("ended").unwrap_or(0),
         ..Status::default()
     };
@@ -217,7 +262,7 @@ mod tests {
                     recovery,
                     branches,
                     useful_share: other,
-                    owned_bytes: size as u32,
+                    ended: changes,
                     ..status
                 },
                 usual_status,

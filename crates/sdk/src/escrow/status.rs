@@ -40,22 +40,16 @@ pub struct Status {
     /// At the home: how many branches have yet to answer a probe, to say how busy they are or, in a recovery, that they are gone.
     #[serde(default, skip_serializing_if = "is_default")]
     pub awaited_counts: u32,
-    /// The number of the last recovery from lost batches, or 0.
+    /// The number of the last recovery from lost batches, or 0. A `destroy` takes such a number too.
     #[serde(default, skip_serializing_if = "is_default")]
     pub recovery: u64,
     /// At a home that is about to split: how much an asset must have for each branch to be worth handing out.
     #[serde(default, skip_serializing_if = "is_default")]
     pub useful_share: i64,
-    /// At a branch: the most that the amounts which it owns take in the result of a read.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub owned_bytes: u32,
     /// At a home that is about to split: when it began to probe the kernels.
     #[serde(default, skip_serializing_if = "is_default")]
     pub probed_ms: u64,
-    /// At the home: how many former branches have yet to say that they have heard of a `destroy`.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub uncleared: u32,
-    /// At the home: the last split before a `destroy`. The kernel drops the timers that branches have set in it, or earlier.
+    /// The last split before a `destroy`, which tells an actor from its predecessors.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ended: u64,
 }
@@ -84,11 +78,6 @@ impl Status {
     /// A whole actor's status, with its probe given up.
     pub fn without_probe(self) -> Self {
         Self { awaited_counts: 0, probed_ms: 0, ..self }
-    }
-
-    /// What a recount goes by, in place of the home's own.
-    pub fn recounting(kernels: u32) -> Self {
-        Self { branches: kernels, stage: Stage::Recovering, ..Self::default() }
     }
 
     /// The room that the home began with, less that of its branches.

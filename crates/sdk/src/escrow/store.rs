@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use super::account::Account;
 use super::message::{Changes, Message};
 use super::status::Status;
-use super::totals::Page;
 
 /// The row of an open hold.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -15,6 +14,28 @@ pub struct Held {
     pub changes: Changes,
     /// The number of the recovery under which that is set aside.
     pub recovery: u64,
+}
+
+/// What a closing branch has sent to the home in one message. Only the kernel reads it, to add up the parts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Page {
+    /// The split that it belongs to.
+    pub generation: u64,
+    /// Its place among the branch's pages, from 0.
+    pub number: u32,
+    /// The branch's holds if it is the last, and otherwise 0.
+    pub holds: i64,
+    /// In the order of the names.
+    pub owned: Changes,
+}
+
+/// What a branch has last heard from its home. It keeps that when it closes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Heard {
+    /// The number of a split, a recovery or a `destroy`. The branch's timers and changes name it.
+    pub split: u64,
+    /// The home's [`Status::ended`].
+    pub ended: u64,
 }
 
 /// The stored rows, the clock and the messages of one part of an actor.
@@ -38,10 +59,21 @@ pub trait Store {
     fn pages(&self) -> impl Iterator<Item = Page>;
     /// Writes or removes one.
     fn set_page(&mut self, number: u32, page: Option<&Page>);
-    /// Adds to all that merges have ever moved of an asset: from this branch, or to this home. Only a recovery reads that.
-    fn add_moved(&mut self, asset: &str, amount: i64);
+    /// All that merges have ever moved of an asset: from this branch, or to this home. Each actor of this name has its own
+    /// sums, under its [`Status::ended`].
+    fn moved(&self, ended: u64, asset: &str) -> i64;
+    /// Writes that.
+    fn set_moved(&mut self, ended: u64, asset: &str, amount: i64);
     /// Those sums, in the order of the assets' names, from this name on.
-    fn moved_from(&self, first: &str) -> impl Iterator<Item = (String, i64)>;
+    fn moved_from(&self, ended: u64, first: &str) -> impl Iterator<Item = (String, i64)>;
+    /// At a branch: the most that the assets which it owns, or has moved, take in the result of a read.
+    fn name_bytes(&self, ended: u64) -> u32;
+    /// Writes that.
+    fn set_name_bytes(&mut self, ended: u64, bytes: u32);
+    /// At a branch: what it has last heard.
+    fn heard(&self) -> Heard;
+    /// Writes that.
+    fn set_heard(&mut self, heard: Heard);
     /// The open holds of its tasks, in the order of their names, from this name on.
     fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)>;
     /// Writes or removes one.
@@ -61,16 +93,26 @@ pub trait Store {
     /// How many kernels there are.
     fn kernels(&self) -> u32;
 
+    /// Adds to what was moved of an asset, and says whether that has brought it back to zero.
+    fn add_moved(&mut self, ended: u64, asset: &str, amount: i64) -> bool {
+        if amount == 0 {
+            return false;
+        }
+        let sum = self.moved(ended, asset).wrapping_add(amount);
+        self.set_moved(ended, asset, sum);
+        sum == 0
+    }
+
     /// All of its accounts that are not empty.
     fn accounts(&self) -> impl Iterator<Item = (String, Account)> {
         self.accounts_from("")
     }
 
-    /// As many of its first accounts as fit in one message to so many receivers, and whether those are all.
-    fn first_page(&self, receivers: u32) -> (Vec<(String, Account)>, bool) {
+    /// As many of its first accounts as fit in one message of this size to so many receivers, and whether those are all.
+    fn first_page(&self, bytes_max: usize, receivers: u32) -> (Vec<(String, Account)>, bool) {
         let (mut page, mut bytes, mut sent) = (Vec::new(), 0, 0);
         for (asset, account) in self.accounts() {
-            if bytes >= Self::PAGE_BYTES || sent >= SENT_BYTES_MAX {
+            if bytes >= bytes_max || sent >= SENT_BYTES_MAX {
                 return (page, false);
             }
             bytes += asset.len() + ACCOUNT_BYTES;

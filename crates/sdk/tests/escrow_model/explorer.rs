@@ -1,6 +1,6 @@
 //! Every step that can come next, and what it does.
 //!
-//! The steps do what `escrow/mod.rs` and `escrow/methods.rs` do in a guest. Replies are left out: a task may go
+//! The steps do what `escrow/mod.rs` and `escrow/methods.rs` do in a guest, and `totals.rs` in the kernel. Replies are left out: a task may go
 //! on at any time after the home has decided, which allows more orders than a real reply would.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,11 +10,12 @@ use stateright::{Model, Property};
 
 use crate::branch::{AskHome, Branch};
 use crate::home::{Decision, Home, Request};
-use crate::memory::{HOME, Memory, Rows, place_of};
+use crate::memory::{ASSETS, HOME, Memory, Rows, place_of};
 use crate::message::{Action, Changes, Message, Refusal};
 use crate::rules::{Broken, require};
-use crate::status::Stage;
-use crate::totals::{Combined, Part};
+use crate::status::{Stage, Status};
+use crate::store::{self, Store};
+use crate::sums::{Page, Part, Split, Sums};
 use crate::world::{
     Amounts, Mistake, Reached, Read, Size, Step, Task, World, amounts_of, changes_of,
 };
@@ -138,9 +139,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             // With nothing under way, a read is accepted at once and is exact.
             let parts: Vec<_> = world.parts.iter().map(|rows| self.read(*rows, world)).collect();
             let status = world.parts[HOME].status.unwrap_or_default();
-            let sum =
-                parts[HOME].clone().combine(&status, |it, sum| sum.add(it, &parts[it as usize]));
-            let sum = sum.map(|sum| (amounts_of(&sum.owned).map(i128::from), sum.holds));
+            let sum = combine(status, &parts[HOME], &parts);
             require(sum == Some((world.truth, world.holds().count() as i64)), Broken::WrongRead)?;
         }
         Ok(())
@@ -213,7 +212,11 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         match self.crank(world, part, attempt) {
             (Ok(()), _) => world.accept(part, action, amounts),
             (Err(AskHome { lacking }), has_effects) => {
-                world.post(part, HOME, Message::Change { action, changes, lacking, recovery: 0 });
+                world.post(
+                    part,
+                    HOME,
+                    Message::Change { action, changes, lacking, recovery: 0, split: 0 },
+                );
                 require(!has_effects, Broken::RefusalHadEffects)?;
             }
         }
@@ -314,25 +317,29 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         if parts.len() < status.branches as usize {
             return Ok(());
         }
-        let branch = |number, sum: &mut Combined<'_>| {
-            sum.add(number, parts[number as usize].as_ref().expect("every branch was read"))
-        };
-        let Some(sum) = self.read(rows, world).combine(&status, branch) else {
+        let parts = Vec::from_iter(parts.into_iter().flatten());
+        let Some((sum, _)) = combine(status, &self.read(rows, world), &parts) else {
             self.note(
                 if status.stage == Stage::Steady { Reached::WrongSum } else { Reached::ReadAgain },
                 true,
             );
             return Ok(());
         };
-        let sum = amounts_of(&sum.owned).map(i128::from);
         require(sums.contains(&sum) && sum.iter().all(|it| *it >= 0), Broken::WrongRead)
     }
 
     fn read(&self, rows: Rows, world: &World) -> Part {
-        let mut part =
-            Part::read(&self.memory(rows, world), &rows.status.unwrap_or_default(), None);
-        part.sent.retain(|_| !self.makes(Mistake::ReadIgnoresMoving));
-        part
+        let (store, Status { generation, pages, holds, .. }) =
+            (self.memory(rows, world), rows.status.unwrap_or_default());
+        let sent = store.pages().filter(|_| !self.makes(Mistake::ReadIgnoresMoving));
+        let sent = sent.map(|store::Page { generation, number, holds, owned }| Page {
+            generation,
+            number,
+            holds,
+            owned,
+        });
+        let owned = changes_of(rows.accounts.map(|account| account.owned));
+        Part { generation, pages, sent: sent.collect(), holds, owned }
     }
 
     fn at_home<T>(
@@ -379,4 +386,15 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             seen.store(true, Relaxed);
         }
     }
+}
+
+/// The amounts and holds of a home and its branches. Gives nothing if they must be read again.
+fn combine(status: Status, home: &Part, branches: &[Part]) -> Option<([i128; 2], i64)> {
+    let split =
+        Split { generation: status.generation, branches: status.branches, pages: status.pages };
+    let mut sums = Sums::default();
+    (0..split.branches).try_for_each(|it| sums.add_branch(split, it, &branches[it as usize]))?;
+    sums.add(home.holds, &home.owned);
+    let amounts = ASSETS.map(|asset| sums.amounts.get(asset).copied().unwrap_or(0).into());
+    sums.is_possible().then_some((amounts, sums.holds))
 }

@@ -9,8 +9,8 @@
 mod account;
 #[path = "../../src/escrow/branch.rs"]
 mod branch;
-#[path = "../../src/bytes.rs"]
-mod bytes;
+#[path = "../../src/escrow/ending.rs"]
+mod ending;
 #[path = "../../src/escrow/home.rs"]
 mod home;
 #[path = "../../src/escrow/lifecycle.rs"]
@@ -23,10 +23,8 @@ mod recovery;
 mod status;
 #[path = "../../src/escrow/store.rs"]
 mod store;
-#[path = "../../src/escrow/sums.rs"]
+#[path = "../../../kernel/src/sums.rs"]
 mod sums;
-#[path = "../../src/escrow/totals.rs"]
-mod totals;
 
 mod explorer;
 mod memory;

@@ -5,8 +5,7 @@ use std::ops::Range;
 use crate::account::Account;
 use crate::message::Message;
 use crate::status::Status;
-use crate::store::{Held, Store};
-use crate::totals::Page;
+use crate::store::{Heard, Held, Page, Store};
 
 /// The parts are the branches, by their numbers, and then the home.
 pub const BRANCHES: usize = 2;
@@ -82,10 +81,28 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
         });
     }
 
-    // Only a recovery reads the next two kinds of row, and no batch is lost here.
-    fn add_moved(&mut self, _: &str, _: i64) {}
+    // The next kinds of row matter only after a loss or a `destroy`, or with very many assets. None of those comes up here.
+    fn moved(&self, _: u64, _: &str) -> i64 {
+        0
+    }
 
-    fn moved_from(&self, _: &str) -> impl Iterator<Item = (String, i64)> {
+    fn set_moved(&mut self, _: u64, _: &str, _: i64) {}
+
+    fn name_bytes(&self, _: u64) -> u32 {
+        0
+    }
+
+    fn set_name_bytes(&mut self, _: u64, _: u32) {
+        self.has_effects |= !self.is_bookkeeping;
+    }
+
+    fn heard(&self) -> Heard {
+        Heard::default()
+    }
+
+    fn set_heard(&mut self, _: Heard) {}
+
+    fn moved_from(&self, _: u64, _: &str) -> impl Iterator<Item = (String, i64)> {
         std::iter::from_fn(|| panic!("no batch is lost here, yet the actor recovers"))
     }
 

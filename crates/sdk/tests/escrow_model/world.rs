@@ -3,7 +3,7 @@
 use crate::memory::{ASSETS, BRANCHES, Rows};
 use crate::message::{Action, Changes, Message};
 use crate::rules::Broken;
-use crate::totals::Part;
+use crate::sums::Part;
 
 /// A number for each asset.
 pub type Amounts = [i64; 2];

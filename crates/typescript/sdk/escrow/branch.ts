@@ -16,10 +16,10 @@ export interface AskHome {
 const ASK_HOME: AskHome = { lacking: null };
 /** The limit in the largest cluster. */
 const LEAST_NET_MAX = branchNetMax(1 << 16);
-/** What the results of all branches may have in one read. This is far less than in Rust, for want of fuel to add them up. */
-const READ_BYTES_MAX = 256 << 10;
-/** The most that an amount takes in a result, apart from its name. */
-const AMOUNT_BYTES = 13;
+/** What the results of all branches may have in one read, and what one result may have. */
+const [READ_BYTES_MAX, RESULT_BYTES_MAX] = [14 << 20, 1 << 20];
+/** The longest name that fits the key of what was moved. A zero byte counts twice. */
+const NAME_BYTES_MAX = 1014;
 
 /** Applies or holds all of the changes, and gives the number of the last recovery, or writes nothing. */
 export function attempt(action: Action, changes: Changes): AskHome | number {
@@ -33,8 +33,7 @@ export function attempt(action: Action, changes: Changes): AskHome | number {
   }
   status.changes++;
   if (action === "hold") status.holds++;
-  else if (!countOwned(status, changes, accounts)) return ASK_HOME;
-  return save(status, changes, accounts) ?? status.recovery;
+  return save(status, changes, accounts, action === "apply") ?? status.recovery;
 }
 
 /**
@@ -51,29 +50,29 @@ export function end(changes: Changes, commits: boolean, recovery: number): AskHo
     accounts.push(account);
   }
   status.holds--;
-  if (commits && !countOwned(status, changes, accounts)) return ASK_HOME;
-  return save(status, changes, accounts);
+  return save(status, changes, accounts, commits);
 }
 
 /** Acts on a one-way message from the home. */
 export function hear(number: number, message: ToBranch): void {
   if (message === "close") {
     close(number);
-  } else if (message === "destroyed") {
-    clear();
   } else if (message === "lost") {
     stop();
+  } else if ("destroyed" in message) {
+    clear(message.destroyed.ended);
   } else if ("rebuild" in message) {
     rebuildBranch(number, message.rebuild.recovery, message.rebuild.step, message.rebuild.from);
   } else if ("surrender" in message) {
-    surrender(number, message.surrender.recovery);
+    surrender(number, message.surrender.recovery, message.surrender.ended);
   } else if ("probe" in message) {
     store.sendHome({ ready: message.probe });
   } else if ("open" in message) {
     // Only lost batches can have an open branch opened again.
     if (store.status() !== undefined) return stop();
-    const { generation, room, spend, recalled, recovery } = message.open;
-    store.setStatus({ ...newStatus(), generation, recovery, branch_room: room });
+    const { generation, room, spend, recalled, recovery, ended } = message.open;
+    store.setHeard({ split: generation, ended });
+    store.setStatus({ ...newStatus(), generation, recovery, ended, branch_room: room });
     takeShares(spend);
     for (const asset of recalled) store.setAccount(asset, { ...newAccount(), incoming: room, recall: newRecall() });
   } else if ("absorbed" in message) {
@@ -104,20 +103,33 @@ function takeShares(shares: [string, bigint][]): void {
   }
 }
 
-/** Counts the assets that these changes have given it or left it without, and says whether a read can carry them. */
-function countOwned(status: Status, changes: Changes, accounts: Account[]): boolean {
-  const before = status.owned_bytes;
+/**
+ * Counts the assets that these changes have given it or left it without, unless a read could not carry them.
+ * Those that it has moved in earlier splits still count, since a recount reads them.
+ */
+function countNames(ended: number, changes: Changes, accounts: Account[]): boolean {
+  let added = 0;
   for (let place = 0; place < changes.length; place++) {
     const { owned } = accounts[place], sign = owned === changes[place][1] ? 1 : owned === 0n ? -1 : 0;
-    if (sign !== 0) status.owned_bytes = Math.max(status.owned_bytes + sign * (store.byteLength(changes[place][0]) + AMOUNT_BYTES), 0);
+    if (sign === 0) continue;
+    const asset = changes[place][0], length = store.byteLength(asset);
+    if (2 * length > NAME_BYTES_MAX && length + asset.split("\0").length - 1 > NAME_BYTES_MAX) return false;
+    if (store.moved(ended, asset) === 0n) added += sign * (length + store.AMOUNT_BYTES);
   }
-  return status.owned_bytes <= before || status.owned_bytes <= READ_BYTES_MAX / store.kernels();
+  if (added === 0) return true;
+  const bytes = Math.max(store.nameBytes(ended) + added, 0);
+  // A sixty-fourth is left for the rest of the result.
+  if (added > 0 && bytes > (Math.min(READ_BYTES_MAX / store.kernels(), RESULT_BYTES_MAX) >> 6) * 63) return false;
+  store.setNameBytes(ended, bytes);
+  return true;
 }
 
-function save(status: Status, changes: Changes, accounts: Account[]): AskHome | undefined {
+/** Writes the accounts, in which the changes were made or only held, or writes nothing. */
+function save(status: Status, changes: Changes, accounts: Account[], areMade: boolean): AskHome | undefined {
   // Nearly every sum is within the limit of the largest cluster, which saves asking for this one's.
   const isWithin = (limit: bigint) => accounts.every(({ owned }) => owned <= limit && -owned <= limit);
   if (!isWithin(LEAST_NET_MAX) && !isWithin(branchNetMax(store.kernels()))) return ASK_HOME;
+  if (areMade && !countNames(status.ended, changes, accounts)) return ASK_HOME;
   accounts.forEach((account, place) => store.setAccount(changes[place][0], account));
   store.setStatus(status);
 }
@@ -139,8 +151,7 @@ function close(number: number): void {
   if (status === undefined || status.stage === "recovering") return;
   const [page, isLast] = store.firstPage(1);
   const accounts = page.map(([asset, account]): [string, Partial<Account>] => {
-    store.setAccount(asset, newAccount());
-    store.addMoved(asset, account.owned);
+    store.handOver(status.ended, asset, account.owned);
     account.recall = undefined;
     return [asset, shortAccount(account)];
   });

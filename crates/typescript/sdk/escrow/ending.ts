@@ -8,29 +8,23 @@ import * as store from "./store.ts";
 
 /** Destroys the running actor, and tells its former branches to drop their timers and rows. */
 export function destroy(): void {
-  const { branches, holds, generation, recovery, uncleared } = store.status() ?? newStatus();
+  const { branches, holds, generation: ended } = store.status() ?? newStatus();
   if (branches > 0 || branchOf(scene.id) !== undefined) throw new TypeError("a split actor cannot be destroyed: merge it first");
   if (holds !== 0) throw new TypeError("an actor cannot be destroyed until its holds have ended");
   state.destroy();
-  if (generation === 0) return;
-  const kernels = store.kernels();
-  store.sendBranches(0, kernels, "destroyed");
-  store.setStatus({ ...newStatus(), generation, recovery, uncleared: uncleared + kernels, ended: generation });
+  if (ended === 0) return;
+  store.sendBranches(0, store.kernels(), { destroyed: { ended } });
+  store.setStatus({ ...newStatus(), generation: ended + 1, recovery: ended + 1, ended });
 }
 
-/** At a former branch. */
-export function clear(): void {
+/** At a former branch. One that has a status has lost its merge, and a recovery will need its accounts. */
+export function clear(ended: number): void {
+  if (store.status() !== undefined) return;
   state.destroy();
-  store.sendHome("cleared");
+  store.setHeard({ split: ended + 1, ended });
 }
 
-/** At the home: a former branch has dropped all that it had. */
-export function cleared(): void {
-  const status = store.status();
-  if (status?.uncleared) store.setStatus({ ...status, uncleared: status.uncleared - 1 });
-}
-
-/** Whether a change may come from a handler of an actor that was destroyed. A branch that lacks a right is open, so it has heard. */
-export function mayBePredecessors(lacking: number | null): boolean {
-  return lacking === null && !!store.status()?.uncleared;
+/** Whether the number of a split or of a recovery is that of an actor which was destroyed. */
+export function isPredecessors(number: number, ended: number): boolean {
+  return ended > 0 && number <= ended;
 }

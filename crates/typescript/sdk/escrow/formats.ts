@@ -28,7 +28,7 @@ export interface Held {
 }
 
 export type ToHome =
-  | { change: { action: Action; changes: Changes; lacking: number | null; recovery: number } }
+  | { change: { action: Action; changes: Changes; lacking: number | null; recovery: number; split: number } }
   | { revert: { changes: Changes } }
   | { end_hold: { changes: Changes; commits: boolean; recovery: number } }
   | { return: { generation: number; asset: string; rights: Rights } }
@@ -43,36 +43,30 @@ export type ToHome =
   | Rebuild
   | { corrected: { words: string } }
   | "lost"
-  | "cleared"
   | "recover";
 
 export type ToBranch =
   | { probe: { probed_ms: number } }
-  | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[]; recovery: number } }
+  | { open: { generation: number; room: bigint; spend: [string, bigint][]; recalled: string[]; recovery: number; ended: number } }
   | { shares: { spend: [string, bigint][] } }
   | { grant: { asset: string; rights: Rights } }
   | { recall: { generation: number; asset: string } }
   | { count: { generation: number } }
   | { absorbed: { page: number } }
-  | { surrender: { recovery: number } }
+  | { destroyed: { ended: number } }
+  | { surrender: { recovery: number; ended: number } }
   | Rebuild
   | "close"
-  | "destroyed"
   | "lost";
 
-/** What one part owns, as its view `escrow_part` gives it. */
-export interface Part {
-  /** The split that it belongs to, or 0 for a branch that is not open. */
-  generation: number;
-  /** How many pages of accounts it has sent to the home, while it has more. */
-  pages: number;
-  /** Those of them that the home may not have yet. */
-  sent: Page[];
-  holds: number;
-  owned: [string, bigint][];
+/** What a branch has last heard from its home. It keeps that when it closes. */
+export interface Heard {
+  /** The number of a split, a recovery or a `destroy`. The branch's timers and changes name it. */
+  split: number;
+  ended: number;
 }
 
-/** What a closing branch has sent to the home in one message. Only reads use it. */
+/** What a closing branch has sent to the home in one message. Only the kernel reads it, to add up the parts. */
 export interface Page {
   generation: number;
   /** Its place among the branch's pages, from 0. */
@@ -89,18 +83,18 @@ const byAsset = (value: Schema): Schema => ({ items: { prefixItems: [text, value
 const allOf = (properties: Record<string, Schema>): Schema => ({ type: "object", properties, required: Object.keys(properties) });
 const someOf = (properties: Record<string, Schema>): Schema => ({ type: "object", properties });
 
-const [generation, recovery, asset, changes] = [count, count, text, byAsset(amount)];
+const [generation, recovery, ended, asset, changes] = [count, count, count, text, byAsset(amount)];
 const rights = allOf({ spend: amount, room: amount });
 const recall = allOf({ generation, awaited: count, until_ms: count, large_change: amount });
 const account = someOf({ owned: amount, outgoing: amount, incoming: amount, recall });
 const messages = someOf({
-  change: allOf({ action: text, changes, lacking: nullable(count), recovery }),
+  change: allOf({ action: text, changes, lacking: nullable(count), recovery, split: generation }),
   revert: allOf({ changes }),
   end_hold: allOf({ changes, commits: flag, recovery }),
   abandon: allOf({ name: text, commits: flag }),
   probe: allOf({ probed_ms: count }),
   ready: allOf({ probed_ms: count }),
-  open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery }),
+  open: allOf({ generation, room: amount, spend: byAsset(amount), recalled: { items: text }, recovery, ended }),
   hand_out: allOf({ generation, from: text, left: count }),
   shares: allOf({ spend: byAsset(amount) }),
   grant: allOf({ asset, rights }),
@@ -111,7 +105,8 @@ const messages = someOf({
   counted: allOf({ generation, changes: count }),
   absorb: allOf({ accounts: byAsset(account), holds: nullable(count) }),
   absorbed: allOf({ page: count }),
-  surrender: allOf({ recovery }),
+  destroyed: allOf({ ended }),
+  surrender: allOf({ recovery, ended }),
   surrendered: allOf({ recovery }),
   report: allOf({ recovery, moved: changes, holds: { items: changes } }),
   rebuild: allOf({ recovery, step: text, from: text }),
@@ -119,18 +114,17 @@ const messages = someOf({
 });
 
 export const ACCOUNT = compile(account);
-export const STATUS = compile(
-  someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, owned_bytes: count, probed_ms: count, uncleared: count, ended: generation }),
-);
+const status = someOf({ holds: count, changes: count, since_ms: count, generation, branch_room: amount, branches: count, stage: text, pages: count, awaited_counts: count, recovery, useful_share: amount, probed_ms: count, ended });
+export const STATUS = compile(status);
+export const ANY_STATUS = compile(nullable(status));
+export const HEARD = compile(allOf({ split: generation, ended }));
+export const COUNT = compile(count);
+export const NOTHING = compile({ type: "null" });
 export const AMOUNT = compile(amount);
 export const HELD = compile(allOf({ changes, recovery }));
 export const MESSAGE = compile({ anyOf: [text, messages] });
 export const VERDICT = compile(someOf({ Ok: count, Err: someOf({ short: text, overflow: text }) }));
-const page = allOf({ generation, number: count, holds: count, owned: byAsset(amount) });
-export const PAGE = compile(page);
-export const PART = compile(allOf({ generation, pages: count, sent: { items: page }, holds: count, owned: byAsset(amount) }));
-/** The argument of `escrow_part`: one asset, or null for all. */
-export const ONLY = compile(nullable(text));
+export const PAGE = compile(allOf({ generation, number: count, holds: count, owned: byAsset(amount) }));
 
 /** An account as it is written, without the members that have their first value. */
 export function shortAccount({ owned, outgoing, incoming, recall }: Account): Partial<Account> {
@@ -151,9 +145,7 @@ export function shortStatus(status: Status): Partial<Status> {
     awaited_counts: status.awaited_counts || undefined,
     recovery: status.recovery || undefined,
     useful_share: status.useful_share || undefined,
-    owned_bytes: status.owned_bytes || undefined,
     probed_ms: status.probed_ms || undefined,
-    uncleared: status.uncleared || undefined,
     ended: status.ended || undefined,
   };
 }

@@ -17,7 +17,7 @@ import {
   recentMax,
   sizeOf,
 } from "./account.ts";
-import { cleared } from "./ending.ts";
+import { isPredecessors } from "./ending.ts";
 import type { Action, Changes, ToHome, Verdict } from "./formats.ts";
 import { Lifecycle } from "./lifecycle.ts";
 import * as recovery from "./recovery.ts";
@@ -68,6 +68,8 @@ export class Home {
 
   /** Ends a hold that was set aside under the given recovery, wherever it was taken. */
   end(changes: Changes, commits: boolean, lastRecovery: number): void {
+    // Its actor was destroyed, so it has ended before, in batches that are lost.
+    if (isPredecessors(lastRecovery, this.status.ended)) return;
     const isCounted = this.status.recovery === lastRecovery;
     for (const [asset, change] of changes) {
       const account = this.account(asset);
@@ -98,8 +100,6 @@ export class Home {
   hear(message: Exclude<ToHome, { change: unknown } | { revert: unknown } | { end_hold: unknown } | { corrected: unknown }>): void {
     if (message === "lost") {
       recovery.hearOfLoss(this.status);
-    } else if (message === "cleared") {
-      cleared();
     } else if (message === "recover") {
       recovery.begin(this.status);
     } else if ("surrendered" in message) {
@@ -125,7 +125,7 @@ export class Home {
         // A recall that stayed would keep a row for an asset that the actor does not own, and views pay for each.
         if (this.status.branches === 1) account.recall = undefined;
         store.setAccount(asset, account);
-        store.addMoved(asset, owned);
+        store.addMoved(this.status.ended, asset, owned);
       }
       new Lifecycle(this.status).absorbed(message.absorb.holds);
     } else if ("probe" in message) {

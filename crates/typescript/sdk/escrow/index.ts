@@ -15,12 +15,14 @@ import { Ask, begin, tell } from "../runtime/wire.ts";
 import { wrap } from "./account.ts";
 import * as branch from "./branch.ts";
 import * as ending from "./ending.ts";
-import { type Action, type Changes, MESSAGE, type Message, ONLY, PART, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
+import { type Action, ANY_STATUS, type Changes, MESSAGE, type Message, NOTHING, shortStatus, type ToBranch, type ToHome, VERDICT, type Verdict } from "./formats.ts";
 import { Home, type Request } from "./home.ts";
 import { Lifecycle } from "./lifecycle.ts";
 import * as store from "./store.ts";
-import { combine, readMade, readPart, RECOUNT_VIEW, VIEW } from "./totals.ts";
+import { total, totals } from "./totals.ts";
 
+/** The view that gives a part's status. The kernel knows a type that has an escrow by it. */
+const VIEW = "escrow_part";
 /** The shortest and the longest pause between two looks at whether a wait is over. */
 const [PAUSE_MS_MIN, PAUSE_MS_MAX] = [8, 1000];
 /** On a busy kernel a look can be late. A change allows for as much as it has waited so far, up to this. */
@@ -31,8 +33,7 @@ export function addEscrow(actorType: string): void {
   const type = types.get(actorType)!;
   const common = { actorType, use: "none", takesArgument: true } as const;
   type.methods.set(store.METHOD, { ...common, name: store.METHOD, argument: MESSAGE, result: VERDICT, handler: hear });
-  type.methods.set(VIEW, { ...common, name: VIEW, argument: ONLY, result: PART, handler: showPart });
-  type.methods.set(RECOUNT_VIEW, { ...common, name: RECOUNT_VIEW, argument: ONLY, result: PART, handler: showMade });
+  type.methods.set(VIEW, { ...common, name: VIEW, argument: NOTHING, result: ANY_STATUS, handler: showStatus });
   type.escrow = escrow;
   type.destroy = ending.destroy;
 }
@@ -58,13 +59,8 @@ const escrow: Escrow = {
     if (full !== undefined) throw new Refusal("overflow", full);
   },
 
-  total: (asset) => combine(asset).owned.get(asset) ?? 0n,
-
-  totals() {
-    const { owned, holds } = combine(null);
-    const assets = [...owned.keys()].filter((asset) => owned.get(asset) !== 0n).sort();
-    return { amounts: Object.fromEntries(assets.map((asset) => [asset, owned.get(asset)!])), holds: BigInt(Math.max(holds, 0)) };
-  },
+  total,
+  totals,
 
   get isSplit() {
     return isBranch() || (store.status()?.branches ?? 0) > 0;
@@ -130,7 +126,7 @@ async function askHome(action: Action, changes: Changes, lacking: number | null)
   for (let recovery = -1; recovery !== verdict.Ok; ) {
     recovery = verdict.Ok;
     tell(begin(Ask.Interlude));
-    verdict = await callHome({ change: { action, changes, lacking, recovery } }, action === "hold" ? revert(recovery) : undefined);
+    verdict = await callHome({ change: { action, changes, lacking, recovery, split: store.heard().split } }, action === "hold" ? revert(recovery) : undefined);
     if ("Err" in verdict) return verdict;
   }
   registerUndo(Ask.Revert, revert(verdict.Ok));
@@ -176,8 +172,9 @@ function hear(message: Message): Verdict | Promise<Verdict> {
     const decided = decideAtHome({ action: "apply", changes: toHome.revert.changes });
     return Promise.resolve(decided).then((verdict) => ({ Ok: accept(verdict) }));
   } else if (typeof toHome === "object" && "change" in toHome) {
-    const { action, changes, lacking: place, recovery } = toHome.change;
-    if (ending.mayBePredecessors(place)) return fail("error", "the actor was destroyed");
+    const { action, changes, lacking: place, recovery, split } = toHome.change, status = store.status();
+    // In a recovery the branch may have lost the news, and be running a handler of the successor.
+    if (status?.stage !== "recovering" && ending.isPredecessors(split, status?.ended ?? 0)) return fail("error", "the actor was destroyed");
     return decideAtHome({ action, changes, lacking: asker === undefined || place === null ? undefined : { branch: asker, place }, recovery });
   } else if (typeof toHome === "object" && "corrected" in toHome) {
     return fail("error", toHome.corrected.words);
@@ -187,14 +184,10 @@ function hear(message: Message): Verdict | Promise<Verdict> {
   return { Ok: 0 };
 }
 
-function showPart(only: string | null) {
+function showStatus() {
   callingBranch();
-  return readPart(only);
-}
-
-function showMade(only: string | null) {
-  callingBranch();
-  return readMade(!isBranch(), only);
+  const status = store.status();
+  return status === undefined ? null : shortStatus(status);
 }
 
 /** The number of the branch that calls, unless the home does. Refuses every other actor. */

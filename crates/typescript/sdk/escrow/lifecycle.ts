@@ -122,7 +122,7 @@ export class Lifecycle {
       status.pages = 0;
       status.holds += holds;
       if (--status.branches > 0) this.closeHighestBranch();
-      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery, uncleared: status.uncleared, ended: status.ended };
+      else this.status = { ...newStatus(), holds: status.holds, generation: status.generation, recovery: status.recovery, ended: status.ended };
     }
     store.setStatus(this.status);
   }
@@ -155,7 +155,7 @@ export class Lifecycle {
     const [branches, generation] = [store.kernels(), this.status.generation + 1];
     const [accounts, isAll] = store.firstPage(branches);
     const [count, room] = [BigInt(branches), isAll ? branchNetMax(branches) : 0n];
-    const { useful_share, recovery } = this.status, recalled: string[] = [];
+    const { useful_share, recovery, ended } = this.status, recalled: string[] = [];
     Object.assign(this.status, { generation, branches, branch_room: room, useful_share: 0n, awaited_counts: 0, probed_ms: 0 });
     for (const [asset, account] of accounts) {
       const rights = freeRights(account, AMOUNT_MAX);
@@ -168,7 +168,7 @@ export class Lifecycle {
       }
     }
     const spend = this.giveShares(accounts, accounts.length);
-    store.sendBranches(0, branches, { open: { generation, room, spend, recalled, recovery } });
+    store.sendBranches(0, branches, { open: { generation, room, spend, recalled, recovery, ended } });
   }
 
   /**

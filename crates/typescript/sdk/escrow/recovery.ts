@@ -3,6 +3,7 @@
 
 import { scene } from "../runtime/scene.ts";
 import { type Account, AMOUNT_MAX, apply, hold, newAccount, wrap } from "./account.ts";
+import { isPredecessors } from "./ending.ts";
 import type { Changes, Step } from "./formats.ts";
 import { newStatus, type Status } from "./status.ts";
 import * as store from "./store.ts";
@@ -45,13 +46,13 @@ export function rebuildHome(recovery: number, step: Step, from: string): void {
     for (const [asset, { owned }] of accounts) store.setAccount(asset, { ...newAccount(), owned });
     next = after(step, rest, "moved");
   } else if (step === "moved") {
-    const [moved, rest] = page(store.moved(from));
+    const [moved, rest] = page(store.movedFrom(status.ended, from));
     count(status, moved.map(([asset, amount]) => [asset, wrap(-amount)]), []);
     next = after(step, rest, "holds");
   } else if (step === "holds") {
-    const [holds, rest] = renewHolds(recovery, from);
+    const [holds, rest] = renewHolds(recovery, status.ended, from);
     count(status, [], holds);
-    if (rest === undefined) store.sendBranches(0, status.branches, { surrender: { recovery } });
+    if (rest === undefined) store.sendBranches(0, status.branches, { surrender: { recovery, ended: status.ended } });
     next = after(step, rest);
   } else {
     const [accounts, rest] = page(store.accounts(from));
@@ -63,28 +64,28 @@ export function rebuildHome(recovery: number, step: Step, from: string): void {
 }
 
 /** At a branch: begins to tell the home all that it knows, and to close. */
-export function surrender(number: number, recovery: number): void {
+export function surrender(number: number, recovery: number, ended: number): void {
   for (const { number } of store.pages()) store.setPage(number, undefined);
-  store.setStatus({ ...newStatus(), stage: "recovering", recovery });
+  store.setHeard({ split: recovery, ended });
+  // Its accounts are another actor's if either end has lost a `destroy`.
+  store.setStatus({ ...newStatus(), stage: "recovering", recovery, ended: store.status()?.ended ?? ended });
   rebuildBranch(number, recovery, "accounts", "");
 }
 
 /** At a branch: takes one page of a step, and has the next one follow. After the last it is gone, and says so. */
 export function rebuildBranch(number: number, recovery: number, step: Step, from: string): void {
-  if (underWay(recovery) === undefined) return;
+  const status = underWay(recovery), { ended } = store.heard();
+  if (status === undefined) return;
   let moved: Changes = [], holds: Changes[] = [], rest: string | undefined, next: Next;
   if (step === "accounts") {
     const [accounts, rest] = page(store.accounts(from));
-    for (const [asset, { owned }] of accounts) {
-      store.setAccount(asset, newAccount());
-      store.addMoved(asset, owned);
-    }
+    for (const [asset, { owned }] of accounts) store.handOver(status.ended, asset, owned);
     next = after(step, rest, "moved");
   } else if (step === "moved") {
-    [moved, rest] = page(store.moved(from));
+    [moved, rest] = page(store.movedFrom(ended, from));
     next = after(step, rest, "holds");
   } else {
-    [holds, rest] = renewHolds(recovery, from);
+    [holds, rest] = renewHolds(recovery, ended, from);
     next = after(step, rest);
   }
   if (moved.length > 0 || holds.length > 0) store.sendHome({ report: { recovery, moved, holds } });
@@ -114,7 +115,7 @@ function count(status: Status, moved: Changes, holds: Changes[]): void {
     const account = store.account(asset);
     apply(account, amount);
     store.setAccount(asset, account);
-    store.addMoved(asset, amount);
+    store.addMoved(status.ended, asset, amount);
   }
   for (const [asset, change] of holds.flat()) {
     const account = store.account(asset);
@@ -124,11 +125,16 @@ function count(status: Status, moved: Changes, holds: Changes[]): void {
   store.setStatus({ ...status, holds: status.holds + holds.length });
 }
 
-/** Marks a page of this part's holds as counted. Gives their changes, and the name of the next. */
-function renewHolds(recovery: number, from: string): [Changes[], string | undefined] {
+/** Marks a page of this part's holds as counted. Gives their changes, and the name of the next. It drops those of a destroyed actor. */
+function renewHolds(recovery: number, ended: number, from: string): [Changes[], string | undefined] {
   const [holds, rest] = page(store.holds(from), ({ changes }) => Math.max(changes.length, 1));
-  for (const [name, { changes }] of holds) store.setHold(name, { changes, recovery });
-  return [holds.map(([, { changes }]) => changes), rest];
+  const renewed: Changes[] = [];
+  for (const [name, { changes, recovery: last }] of holds) {
+    const isOpen = !isPredecessors(last, ended);
+    store.setHold(name, isOpen ? { changes, recovery } : undefined);
+    if (isOpen) renewed.push(changes);
+  }
+  return [renewed, rest];
 }
 
 /** Brings an amount into the range in which all holds can be committed. If it was not, that leaves a dead letter. */
@@ -139,11 +145,6 @@ function correct(asset: string, account: Account): void {
   if (owned === sum) return;
   store.setAccount(asset, { ...account, owned });
   store.setTimer(scene.nowMs, { corrected: { words: `after lost batches, ${asset} added up to ${sum} and is now ${owned}` } });
-}
-
-/** The amount that is nearest to a sum of changes. */
-export function inRange(sum: bigint): bigint {
-  return sum < WRAPPED_BELOW ? AMOUNT_MAX : sum < 0n ? 0n : sum;
 }
 
 /** The first rows that fill a page, and the key of the next. */

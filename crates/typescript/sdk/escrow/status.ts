@@ -20,22 +20,18 @@ export interface Status {
   pages: number;
   /** At the home: how many branches have yet to answer a probe, to say how busy they are or, in a recovery, that they are gone. */
   awaited_counts: number;
-  /** The number of the last recovery from lost batches, or 0. */
+  /** The number of the last recovery from lost batches, or 0. A `destroy` takes such a number too. */
   recovery: number;
   /** At a home that is about to split: how much an asset must have for each branch to be worth handing out. */
   useful_share: bigint;
-  /** At a branch: the most that the amounts which it owns take in the result of a read. */
-  owned_bytes: number;
   /** At a home that is about to split: when it began to probe the kernels. */
   probed_ms: number;
-  /** At the home: how many former branches have yet to say that they have heard of a `destroy`. */
-  uncleared: number;
-  /** At the home: the last split before a `destroy`. The kernel drops the timers that branches have set in it, or earlier. */
+  /** The last split before a `destroy`, which tells an actor from its predecessors. */
   ended: number;
 }
 
 export function newStatus(): Status {
-  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, owned_bytes: 0, probed_ms: 0, uncleared: 0, ended: 0 };
+  return { holds: 0, changes: 0, since_ms: 0, generation: 0, branch_room: 0n, branches: 0, stage: "steady", pages: 0, awaited_counts: 0, recovery: 0, useful_share: 0n, probed_ms: 0, ended: 0 };
 }
 
 /** What one branch may own or owe of one asset, in a cluster of so many kernels. Together they stay within 2^60. */

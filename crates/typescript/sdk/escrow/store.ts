@@ -1,4 +1,4 @@
-// All that the protocol uses of the world: five maps of the part that is running, and the kernel.
+// All that the protocol uses of the world: some maps of the part that is running, and the kernel.
 
 import { branchId, homeId } from "../runtime/branch.ts";
 import { type Codec, readStored, writeValue } from "../runtime/codec.ts";
@@ -9,7 +9,7 @@ import { noteChange } from "../runtime/state.ts";
 import * as wire from "../runtime/wire.ts";
 import { Table } from "../table.ts";
 import { type Account, newAccount, wrap } from "./account.ts";
-import { ACCOUNT, AMOUNT, HELD, type Held, MESSAGE, type Message, PAGE, type Page, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
+import { ACCOUNT, AMOUNT, COUNT, HEARD, type Heard, HELD, type Held, MESSAGE, type Message, PAGE, type Page, shortAccount, shortStatus, STATUS, type ToBranch, type ToHome } from "./formats.ts";
 import { newStatus, type Status } from "./status.ts";
 
 /** The method through which the parts of an actor talk. */
@@ -25,6 +25,8 @@ const ACCOUNT_BYTES = 64;
 const SHARE_BYTES = 13;
 /** What the messages of a split may have together. Sending that takes two fifths of a crank's fuel. */
 const SENT_BYTES_MAX = 24 << 20;
+/** The most that an amount takes in the result of a read, apart from its name. */
+export const AMOUNT_BYTES = 13;
 
 interface Rows {
   name: string;
@@ -32,14 +34,20 @@ interface Rows {
   valueCodec: Codec;
 }
 
+/** The accounts that own something. A view that reads them all pays for no other. */
 const ACCOUNTS: Rows = { name: "escrow", keyCodec: compileKey({ type: "string" }), valueCodec: ACCOUNT };
+/** Those that have only rights, holds or a recall. A row means nothing while the first map has the same asset. */
+const EMPTY_ACCOUNTS: Rows = { ...ACCOUNTS, name: "escrow_empty" };
 /** Its only row is under the key `false`. */
 const STATUSES: Rows = { name: "escrow_status", keyCodec: compileKey({ type: "boolean" }), valueCodec: STATUS };
-const table = Object.assign(new Table<string, Partial<Account>>(), ACCOUNTS as object);
+const HEARD_ROW: Rows = { ...STATUSES, name: "escrow_heard", valueCodec: HEARD };
+const accountTables = [ACCOUNTS, EMPTY_ACCOUNTS].map((rows) => Object.assign(new Table<string, Partial<Account>>(), rows as object));
 const PAGES: Rows = { name: "escrow_pages", keyCodec: compileKey({ type: "integer", format: "uint32" }), valueCodec: PAGE };
 const pageTable = Object.assign(new Table<number, Page>(), PAGES as object);
-const MOVED: Rows = { name: "escrow_moved", keyCodec: ACCOUNTS.keyCodec, valueCodec: AMOUNT };
-const movedTable = Object.assign(new Table<string, bigint>(), MOVED as object);
+const ENDED = { type: "integer", format: "uint64" } as const;
+const MOVED: Rows = { name: "escrow_moved", keyCodec: compileKey({ prefixItems: [ENDED, { type: "string" }] }), valueCodec: AMOUNT };
+const movedTable = Object.assign(new Table<[bigint, string], bigint>(), MOVED as object);
+const NAMES: Rows = { name: "escrow_names", keyCodec: compileKey(ENDED), valueCodec: COUNT };
 const HOLDS: Rows = { name: "escrow_holds", keyCodec: ACCOUNTS.keyCodec, valueCodec: HELD };
 const holdTable = Object.assign(new Table<string, Held>(), HOLDS as object);
 
@@ -54,18 +62,32 @@ export function setStatus(status: Status | undefined): void {
 /** The account of an asset, which is empty if there is none. */
 export function account(asset: string): Account {
   const account = newAccount();
-  return get(ACCOUNTS, asset, account) ?? account;
+  return get(ACCOUNTS, asset, account) ?? get(EMPTY_ACCOUNTS, asset, account) ?? account;
 }
 
 /** An empty account takes no row. */
 export function setAccount(asset: string, account: Account): void {
-  const isEmpty = !(account.owned || account.outgoing || account.incoming || account.recall);
-  put(ACCOUNTS, asset, isEmpty ? undefined : shortAccount(account));
+  put(ACCOUNTS, asset, account.owned ? shortAccount(account) : undefined);
+  if (!account.owned) put(EMPTY_ACCOUNTS, asset, account.outgoing || account.incoming || account.recall ? shortAccount(account) : undefined);
 }
 
 /** All that are not empty, in the order of their names, from this name on. */
-export function accounts(from = ""): IteratorObject<[string, Account]> {
-  return table.entries({ from }).map(([asset, account]) => [asset, Object.assign(newAccount(), account)]);
+export function* accounts(from = ""): Generator<[string, Account], void, undefined> {
+  const [owning, empty] = accountTables.map((table) => table.entries({ from }));
+  for (let one = owning.next().value, other = empty.next().value; one || other; ) {
+    const [asset, account] = (!one || (other && precedes(other[0], one[0])) ? other : one)!;
+    yield [asset, Object.assign(newAccount(), account)];
+    if (one && one[0] === asset) one = owning.next().value;
+    if (other && other[0] === asset) other = empty.next().value;
+  }
+}
+
+/** The order of keys is that of code points, from which `<` differs only for surrogates. */
+function precedes(one: string, other: string): boolean {
+  if (byteLength(one) === one.length || byteLength(other) === other.length) return one < other;
+  let at = 0;
+  while (at < one.length && one[at] === other[at]) at++;
+  return (one.codePointAt(at) ?? -1) < (other.codePointAt(at) ?? -1);
 }
 
 /** As many of the first accounts as fit in one message to so many receivers, and whether those are all. */
@@ -91,14 +113,45 @@ export function setPage(number: number, page: Page | undefined): void {
   put(PAGES, number, page);
 }
 
-/** Adds to all that merges have ever moved of an asset: from this branch, or to this home. Only a recovery reads that. */
-export function addMoved(asset: string, amount: bigint): void {
-  if (amount !== 0n) put(MOVED, asset, wrap((get<bigint>(MOVED, asset) ?? 0n) + amount) || undefined);
+/** All that merges have ever moved of an asset: from this branch, or to this home. Each actor of this name has its own sums. */
+export function moved(ended: number, asset: string): bigint {
+  return get<bigint>(MOVED, [BigInt(ended), asset]) ?? 0n;
+}
+
+/** Adds to that, and says whether this has brought it back to zero. */
+export function addMoved(ended: number, asset: string, amount: bigint): boolean {
+  if (amount === 0n) return false;
+  const sum = wrap(moved(ended, asset) + amount);
+  put(MOVED, [BigInt(ended), asset], sum || undefined);
+  return sum === 0n;
 }
 
 /** Those sums, in the order of the assets' names, from this name on. */
-export function moved(from: string): Iterable<[string, bigint]> {
-  return movedTable.entries({ from });
+export function movedFrom(ended: number, from: string): Iterable<[string, bigint]> {
+  return movedTable.entries({ from: [BigInt(ended), from], until: [BigInt(ended + 1), ""] }).map(([key, amount]) => [key[1], amount]);
+}
+
+/** At a branch: the most that the assets which it owns, or has moved, take in the result of a read. */
+export function nameBytes(ended: number): number {
+  return get<number>(NAMES, BigInt(ended)) ?? 0;
+}
+
+export function setNameBytes(ended: number, bytes: number): void {
+  put(NAMES, BigInt(ended), bytes || undefined);
+}
+
+/** Drops a branch's account, and counts what that owned as moved to the home. */
+export function handOver(ended: number, asset: string, owned: bigint): void {
+  setAccount(asset, newAccount());
+  if (addMoved(ended, asset, owned)) setNameBytes(ended, Math.max(nameBytes(ended) - byteLength(asset) - AMOUNT_BYTES, 0));
+}
+
+export function heard(): Heard {
+  return get(HEARD_ROW, false) ?? { split: 0, ended: 0 };
+}
+
+export function setHeard(heard: Heard): void {
+  put(HEARD_ROW, false, heard);
 }
 
 /** The hold of this name, unless it has ended. */
@@ -182,7 +235,7 @@ function get<T>(rows: Rows, key: unknown, into?: T & object): T | undefined {
   return value;
 }
 
-function put(rows: Rows, key: unknown, value: object | bigint | undefined): void {
+function put(rows: Rows, key: unknown, value: object | bigint | number | undefined): void {
   const start = begin(wire.Ask.Put, rows, key);
   wire.writeByte(value === undefined ? 0 : 1);
   if (value !== undefined) writeValue(rows.valueCodec, value, "row");

@@ -40,6 +40,8 @@ export const enum Ask {
   Revert,
   Name,
   UnheardLoss,
+  Total,
+  Totals,
 }
 
 /** The glue sets this byte when the engine reads the time. */

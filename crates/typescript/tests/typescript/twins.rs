@@ -8,7 +8,7 @@ use std::path::Path;
 
 use crank_abi::{
     Address, Ask, CallId, Caller, Cause, Entry, Failure, FailureKind, Location, Rows, Scene,
-    branch_id,
+    Totals, branch_id,
 };
 use crank_sandbox::{End, Host, Image, Module, Optimize, Sandbox, Stop};
 use rand::rngs::StdRng;
@@ -47,8 +47,6 @@ struct World<'a> {
     /// By sender and receiver.
     lanes: BTreeMap<(String, String), VecDeque<Mail>>,
     alarms: Vec<(u64, String, Mail)>,
-    /// What each branch said when it was last read, which may be long ago.
-    parts: BTreeMap<String, Vec<u8>>,
     /// The kinds of message and of answer that came up.
     seen: BTreeSet<String>,
 }
@@ -56,7 +54,6 @@ struct World<'a> {
 /// The host of one crank.
 struct Crank<'a> {
     world: &'a World<'a>,
-    id: &'a str,
     stored: Stored,
     calls: u32,
     /// All asks but those that only read.
@@ -70,10 +67,11 @@ impl Host for Crank<'_> {
             self.effects.push(postcard::to_allocvec(&ask).unwrap());
         }
         let told = match ask {
-            Ask::Fail(_) | Ask::ReadBranches { again: true, .. } => return Err(Stop),
+            Ask::Fail(_) => return Err(Stop),
             Ask::Get { map, key } => postcard::to_allocvec(&rows.get(&(map.into(), key.into()))),
-            Ask::Range { map, from, .. } => {
+            Ask::Range { map, from, until, .. } => {
                 let rows = rows.range((map.into(), from.into())..).filter(|(at, _)| at.0 == map);
+                let rows = rows.filter(|(at, _)| until.is_none_or(|until| *at.1 < *until));
                 let rows = rows.map(|((_, key), value)| (&key[..], &value[..])).collect();
                 postcard::to_allocvec(&Rows { rows, more: false })
             }
@@ -83,10 +81,14 @@ impl Host for Crank<'_> {
             }
             Ask::SetTimer { .. } => Ok(vec![0]),
             Ask::Name => postcard::to_allocvec(&format!("{:032x}", self.world.cranks)),
-            Ask::UnheardLoss => Ok(vec![0]),
             Ask::Kernels => postcard::to_allocvec(&KERNELS),
             Ask::Locate(shop) => postcard::to_allocvec(&self.world.locate(shop.id, 1)),
-            Ask::BranchResult(number) => Ok(self.world.parts[&branch_id(self.id, number)].clone()),
+            // The kernel adds up the parts for both languages, so any pages will do.
+            Ask::Totals(first) => {
+                let amounts =
+                    vec![[("few", self.world.cranks), ("full", i64::MAX as u64)][first as usize]];
+                postcard::to_allocvec(&Totals { holds: 3, more: first == 0, amounts })
+            }
             Ask::Put { map, key, value } => {
                 match value {
                     Some(value) => rows.insert((map.into(), key.into()), value.into()),
@@ -145,7 +147,7 @@ impl World<'_> {
         let entry = postcard::to_allocvec(&Entry::Deliver { scene, cause }).unwrap();
         let [rust, script] = [0, 1].map(|language| {
             let (stored, calls) = (stored.clone(), task.map_or(0, |task| task.calls));
-            let mut crank = Crank { world: self, id, stored, calls, effects: Vec::new() };
+            let mut crank = Crank { world: self, stored, calls, effects: Vec::new() };
             let image = task.map(|task| &task.images[language]);
             let run = self.modules[language].run(&entry, image, 500_000_000, &mut crank).unwrap();
             (run.end, crank.effects, crank.stored, crank.calls)
@@ -204,7 +206,6 @@ impl World<'_> {
                 let mail = Mail::Resume(task.take().unwrap(), Ok(Vec::new()));
                 self.alarms.push((self.now_ms + duration_ms, id.into(), mail));
             }
-            Ask::ReadBranches { again: true, .. } => _ = self.seen.insert("read again".into()),
             _ => {}
         }
     }
@@ -212,12 +213,6 @@ impl World<'_> {
     fn call(&mut self, from: &str, id: &str, method: &str, argument: &Value) -> Option<Vec<u8>> {
         let argument = serde_cbor_2::to_vec(argument).unwrap();
         self.deliver(from, id, Mail::Start { method: method.into(), argument, caller: None })
-    }
-
-    fn read_branch(&mut self, shop: &str, kernel: u32) {
-        let branch = branch_id(shop, kernel);
-        let part = self.call(shop, &branch, "escrow_part", &Value::Null).unwrap();
-        self.parts.insert(branch, part);
     }
 
     /// A branch forgets all, and every part hears of it.
@@ -242,18 +237,10 @@ impl World<'_> {
         self.call("", "c", "open", &json!([]));
         self.call("", "c", "split", &Value::Null);
         settle(self);
-        (0..KERNELS).for_each(|kernel| self.read_branch("c", kernel));
         self.call("", &branch_id("c", 0), "change", &order(5));
         self.call("", "c", "change", &order(-5));
         settle(self);
-        // The branches were read before the credit, so they must be read again.
-        self.call("", "c", "stock", &Value::Null);
         self.lose_branch("c", 0);
-        for branch in (0..KERNELS).map(|kernel| branch_id("c", kernel)) {
-            let made = self.call("c", &branch, "escrow_made", &Value::Null).unwrap();
-            self.parts.insert(branch, made);
-        }
-        self.call("", "c", "stock", &Value::Null).expect("a recount is answered");
         settle(self);
     }
 
@@ -275,24 +262,14 @@ impl World<'_> {
         let nearest = if is_split { branch_id(shop, kernel) } else { shop.into() };
         match random.random_range(0..200) {
             0 => self.call("", shop, "split", &Value::Null),
-            1 => {
-                // A merge is soon over, so a read in the middle of one is not left to chance.
-                self.call("", shop, "merge", &Value::Null);
-                (0..random.random_range(0..6)).for_each(|_| self.step(random));
-                self.read_branch(shop, KERNELS - 1);
-                self.call("", shop, "stock", &Value::Null)
-            }
+            1 => self.call("", shop, "merge", &Value::Null),
             2 => self.call("", shop, "deposit", &json!([["full", 20], ["few", 40]])),
-            3 => self.call(other, &nearest, "escrow_part", &json!("few")),
+            3 => self.call(other, &nearest, "escrow_part", &Value::Null),
             4 if self.loses_batches => {
                 self.lose_branch(shop, kernel);
                 None
             }
-            4..30 => self.call("", shop, "stock", &Value::Null),
-            30..60 => {
-                self.read_branch(shop, kernel);
-                None
-            }
+            4..60 => self.call("", shop, "stock", &Value::Null),
             _ => self.call(
                 "",
                 &nearest,
@@ -312,7 +289,7 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
     let mut seen = BTreeSet::new();
     for seed in 0..14 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (actors, lanes, alarms, parts) = Default::default();
+        let (actors, lanes, alarms) = Default::default();
         let mut world = World {
             modules: &modules,
             now_ms: 1 << 40,
@@ -321,7 +298,6 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
             actors,
             lanes,
             alarms,
-            parts,
             seen,
         };
         for shop in SHOPS {
@@ -336,7 +312,6 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
                 let idle: Vec<_> = (0..110).map(|it| (format!("a{it}"), it)).collect();
                 world.call("", shop, "deposit", &json!(idle));
             }
-            (0..KERNELS).for_each(|kernel| world.read_branch(shop, kernel));
         }
         for _ in 0..2_000 {
             world.now_ms +=
@@ -347,11 +322,11 @@ fn an_escrow_writes_and_sends_the_same_bytes_in_both_languages() {
         seen = std::mem::take(&mut world.seen);
         world.spend_a_lost_credit(&mut random);
         // All else must come up by chance, or the random steps could cover less without anyone's noticing.
-        seen.extend(world.seen.into_iter().filter(|it| it == "corrected" || it == "read again"));
+        seen.extend(world.seen.into_iter().filter(|it| it == "corrected"));
     }
     let messages = "change end_hold open grant recall return check_load count counted close absorb \
                     recover surrender report rebuild corrected surrendered hand_out shares probe ready";
-    let answers = ["there is too little few", "full would overflow", "undone", "read again"];
+    let answers = ["there is too little few", "full would overflow", "undone"];
     for kind in messages.split(' ').chain(answers) {
         assert!(seen.contains(kind), "`{kind}` never came up, among {seen:?}");
     }

@@ -45,6 +45,12 @@ impl Shop {
         ctx.escrow().deposit(amounts)
     }
 
+    /// The same, but it goes on after a failure.
+    #[public]
+    fn try_deposit(&self, ctx: Context<Self>, amounts: Vec<(String, u64)>) -> bool {
+        ctx.escrow().deposit(amounts).is_ok()
+    }
+
     #[public]
     async fn change(ctx: Context<Self>, order: Order) -> Result<()> {
         Ok(ctx.escrow().apply(order.changes).await?)
@@ -65,6 +71,13 @@ impl Shop {
     #[public]
     fn later(ctx: Context<Self>, order: Order) {
         ctx.after(Duration::from_millis(order.pause_ms.into()), |me| me.change(order));
+    }
+
+    /// The same, but it also pauses before it sets the timer.
+    #[public]
+    async fn much_later(ctx: Context<Self>, order: Order) {
+        ctx.sleep(Duration::from_millis(order.pause_ms.into())).await;
+        Self::later(ctx, order);
     }
 
     /// Makes the changes here and their opposites at the other shop, or neither.
@@ -172,6 +185,11 @@ impl Till {
     #[public]
     fn later(ctx: Context<Self>, order: Order) -> Answer<()> {
         Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).later(order))
+    }
+
+    #[public]
+    fn much_later(ctx: Context<Self>, order: Order) -> Answer<()> {
+        Answer::Forward(ctx.nearest::<Shop>(&order.shop.clone()).much_later(order))
     }
 
     #[public]

@@ -23,6 +23,16 @@ export class Shop {
     ctx.escrow.deposit(Object.fromEntries(amounts));
   }
 
+  /** The same, but it goes on after a failure. */
+  @method try_deposit(amounts: [string, u64][]): boolean {
+    try {
+      ctx.escrow.deposit(Object.fromEntries(amounts));
+      return true;
+    } catch {
+      return false;
+    }
+  }
+
   @method async change({ changes }: Order): Promise<void> {
     await ctx.escrow.apply(Object.fromEntries(changes));
   }
@@ -35,6 +45,12 @@ export class Shop {
 
   /** Makes the changes after the pause, from a timer. */
   @method later(order: Order): void {
+    ctx.after(order.pause_ms, ctx.me(Shop).change(order));
+  }
+
+  /** The same, but it also pauses before it sets the timer. */
+  @method async much_later(order: Order): Promise<void> {
+    await ctx.sleep(order.pause_ms);
     ctx.after(order.pause_ms, ctx.me(Shop).change(order));
   }
 
@@ -113,6 +129,10 @@ export class Till {
 
   @method later(order: Order): Forward<void> {
     return ctx.nearest(Shop, order.shop).later(order).forward();
+  }
+
+  @method much_later(order: Order): Forward<void> {
+    return ctx.nearest(Shop, order.shop).much_later(order).forward();
   }
 
   @method trade(order: Order): Forward<void> {
